@@ -1,0 +1,67 @@
+package dev.headstart.broker.http;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** An authorized request whose body has been received and decompressed. */
+public final class ApiRequest {
+  private final Map<String, String> pathParameters;
+  private final Map<String, List<String>> queryParameters;
+  private final HttpHeaders headers;
+  private final byte[] body;
+
+  public ApiRequest(
+      Map<String, String> pathParameters,
+      Map<String, List<String>> queryParameters,
+      HttpHeaders headers,
+      byte[] body) {
+    this.pathParameters = pathParameters;
+    this.queryParameters = queryParameters;
+    this.headers = headers;
+    this.body = body;
+  }
+
+  /** Returns the percent-decoded segment that matched {@code {name}} in the route's template. */
+  public String getPathParameter(String name) {
+    String value = pathParameters.get(name);
+    if (value == null) {
+      throw new IllegalArgumentException("the route has no path parameter " + name);
+    }
+    return value;
+  }
+
+  /** Returns the query parameter; a parameter that is given twice gets 400. */
+  public Optional<String> getQueryParameter(String name) {
+    List<String> values = queryParameters.getOrDefault(name, List.of());
+    if (values.size() > 1) {
+      throw new ApiException(400, "query parameter \"" + name + "\" is given more than once");
+    }
+    return values.stream().findFirst();
+  }
+
+  /** Answers 400 if the query has a parameter that is not in {@code knownNames}. */
+  public void rejectUnknownQueryParameters(List<String> knownNames) {
+    for (String name : queryParameters.keySet()) {
+      if (!knownNames.contains(name)) {
+        throw new ApiException(
+            400, "unknown query parameter \"" + name + "\"; expected one of " + knownNames);
+      }
+    }
+  }
+
+  public Optional<String> getHeader(String name) {
+    return Optional.ofNullable(headers.get(name));
+  }
+
+  /** Returns the body without copying it. */
+  public byte[] getBody() {
+    return body;
+  }
+
+  /** Binds the snake_case JSON body to {@code type}; a body that does not fit gets 400. */
+  public <T> T parseJsonBody(Class<T> type) {
+    return JsonBodies.parseBody(body, type);
+  }
+}

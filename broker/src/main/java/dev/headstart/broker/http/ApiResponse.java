@@ -1,0 +1,93 @@
+package dev.headstart.broker.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable HTTP response with a complete or a streamed body. */
+public final class ApiResponse {
+  private static final String CONTENT_TYPE = "Content-Type";
+
+  private final int status;
+  private final Map<String, String> headers;
+  private final byte[] body;
+  private final @Nullable BodyStream stream;
+
+  private ApiResponse(
+      int status, Map<String, String> headers, byte[] body, @Nullable BodyStream stream) {
+    this.status = status;
+    this.headers = headers;
+    this.body = body;
+    this.stream = stream;
+  }
+
+  /** Returns a response that holds {@code body} without copying it. */
+  public static ApiResponse ofBytes(int status, String contentType, byte[] body) {
+    return new ApiResponse(status, Map.of(CONTENT_TYPE, contentType), body, null);
+  }
+
+  /** Returns 200 with {@code value} as snake_case JSON. */
+  public static ApiResponse ofJson(Object value) {
+    return ofJson(200, value);
+  }
+
+  public static ApiResponse ofJson(int status, Object value) {
+    return ofBytes(status, "application/json", encodeJsonLine(value));
+  }
+
+  /** Returns an RFC 9457 problem whose title is the reason phrase of {@code status}. */
+  public static ApiResponse ofProblem(int status, String detail) {
+    return ofProblem(status, detail, Map.of());
+  }
+
+  public static ApiResponse ofProblem(int status, String detail, Map<String, ?> extensions) {
+    Map<String, Object> problem = new LinkedHashMap<>();
+    problem.put("title", HttpResponseStatus.valueOf(status).reasonPhrase());
+    problem.put("status", status);
+    problem.put("detail", detail);
+    problem.putAll(extensions);
+    return ofBytes(status, "application/problem+json", encodeJsonLine(problem));
+  }
+
+  /** Returns 200 with a chunked body that {@code stream} writes. */
+  public static ApiResponse ofStream(String contentType, BodyStream stream) {
+    return new ApiResponse(200, Map.of(CONTENT_TYPE, contentType), new byte[0], stream);
+  }
+
+  public ApiResponse withHeader(String name, String value) {
+    Map<String, String> extended = new LinkedHashMap<>(headers);
+    extended.put(name, value);
+    return new ApiResponse(status, Map.copyOf(extended), body, stream);
+  }
+
+  /** Adds {@code Retry-After}: {@code delay} rounded up to whole seconds, and at least 1. */
+  public ApiResponse withRetryAfter(Duration delay) {
+    return withHeader("Retry-After", Long.toString(Math.max(1, (delay.toMillis() + 999) / 1000)));
+  }
+
+  public int getStatus() {
+    return status;
+  }
+
+  public Map<String, String> getHeaders() {
+    return headers;
+  }
+
+  public byte[] getBody() {
+    return body;
+  }
+
+  @Nullable BodyStream getStream() {
+    return stream;
+  }
+
+  private static byte[] encodeJsonLine(Object value) {
+    byte[] json = JsonBodies.encode(value);
+    byte[] line = Arrays.copyOf(json, json.length + 1);
+    line[json.length] = '\n';
+    return line;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.headstart.broker.http;
+
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The broker's route table. Thread-safe: routes may be added while requests are served. */
+public final class HttpRouter {
+  /** A route with the values of its path parameters. */
+  record RouteMatch(Route route, Map<String, String> pathParameters) {}
+
+  private record CompiledRoute(Route route, List<String> segments) {}
+
+  private final List<CompiledRoute> routes = new CopyOnWriteArrayList<>();
+
+  /** Registers an asynchronous handler, such as {@code ("GET", "/v1/matches/{match}", ...)}. */
+  public synchronized void addRoute(
+      String method, String pathTemplate, AccessRole role, RouteHandler handler) {
+    for (Route route : getRoutes()) {
+      if (route.method().equals(method) && route.pathTemplate().equals(pathTemplate)) {
+        throw new IllegalStateException("duplicate route " + method + " " + pathTemplate);
+      }
+    }
+    Route route = new Route(method, pathTemplate, role, handler);
+    routes.add(new CompiledRoute(route, splitPath(pathTemplate)));
+  }
+
+  /** Registers a handler that answers from memory. It must not block. */
+  public void addSyncRoute(
+      String method,
+      String pathTemplate,
+      AccessRole role,
+      Function<ApiRequest, ApiResponse> handler) {
+    addRoute(
+        method,
+        pathTemplate,
+        role,
+        request -> CompletableFuture.completedFuture(handler.apply(request)));
+  }
+
+  public List<Route> getRoutes() {
+    return routes.stream().map(CompiledRoute::route).toList();
+  }
+
+  /** Finds the route for the undecoded {@code rawPath}, or throws 404 or 405. */
+  RouteMatch matchRoute(String method, String rawPath) {
+    List<String> segments = splitPath(rawPath);
+    List<String> allowedMethods = new ArrayList<>();
+    for (CompiledRoute candidate : routes) {
+      Map<String, String> parameters = matchSegments(candidate.segments(), segments);
+      if (parameters == null) {
+        continue;
+      }
+      if (candidate.route().method().equals(method)) {
+        return new RouteMatch(candidate.route(), parameters);
+      }
+      allowedMethods.add(candidate.route().method());
+    }
+    if (allowedMethods.isEmpty()) {
+      throw new ApiException(404, "no route for path " + rawPath);
+    }
+    String allowed = String.join(", ", allowedMethods);
+    String detail = "method " + method + " is not allowed for " + rawPath + "; use " + allowed;
+    throw new ApiException(detail, ApiResponse.ofProblem(405, detail).withHeader("Allow", allowed));
+  }
+
+  private static @Nullable Map<String, String> matchSegments(
+      List<String> template, List<String> segments) {
+    if (template.size() != segments.size()) {
+      return null;
+    }
+    Map<String, String> parameters = new HashMap<>();
+    for (int index = 0; index < template.size(); index++) {
+      String expected = template.get(index);
+      String segment = segments.get(index);
+      if (expected.startsWith("{") && !segment.isEmpty()) {
+        parameters.put(
+            expected.substring(1, expected.length() - 1), new QueryStringDecoder(segment).path());
+      } else if (!expected.equals(segment)) {
+        return null;
+      }
+    }
+    return parameters;
+  }
+
+  private static List<String> splitPath(String path) {
+    return List.of(path.split("/", -1));
+  }
+}

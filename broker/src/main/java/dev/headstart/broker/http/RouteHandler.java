@@ -1,0 +1,16 @@
+package dev.headstart.broker.http;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Handles the requests of one route. It is called on a Netty event loop and must not block; the
+ * future may complete on any thread.
+ *
+ * <p>An {@link ApiException}, thrown or as the future's failure, becomes its problem response, an
+ * {@code InvalidInputException} becomes 400, a {@code TimeoutException} or {@code IOException}
+ * becomes 503, and anything else is logged and becomes 500.
+ */
+@FunctionalInterface
+public interface RouteHandler {
+  CompletableFuture<ApiResponse> handleRequest(ApiRequest request);
+}
