@@ -1,0 +1,27 @@
+package dev.headstart.core.control;
+
+import java.util.List;
+
+/**
+ * The complete committed intent for one agent. Because a command is complete, any later command
+ * replaces a lost one, and a duplicate changes nothing.
+ *
+ * <p>The agent keeps a durable fence of (highest epoch, applied position), and handles a command
+ * from any of its broker connections in these steps:
+ *
+ * <ol>
+ *   <li>Reject it if {@code epoch} is below the fence's epoch, or if {@code position} is before the
+ *       fence's position.
+ *   <li>If {@code epoch} or {@code position} is higher, write both to disk before acting.
+ *   <li>Launch each listed worker whose {@code launchPosition} is after the fence's previous
+ *       position. A listed worker that is absent and has an older {@code launchPosition} has exited
+ *       and is not launched again, so that a worker id is launched at most once.
+ *   <li>Move each listed worker toward its target, and drain and terminate each unlisted worker.
+ *   <li>Send an {@link AgentReport} on the same connection, also after a rejection.
+ * </ol>
+ *
+ * @param epoch the Raft term of the controller that sent the command
+ * @param position the committed control log entry as of which {@code workers} is complete
+ * @param workers every worker that the agent may run
+ */
+public record AgentCommand(long epoch, LogPosition position, List<WorkerIntent> workers) {}

@@ -1,0 +1,28 @@
+package dev.headstart.core.control;
+
+/**
+ * The agents and the reserve.
+ *
+ * @param agents agents that report and have accepted the controller's epoch
+ * @param slots the most workers that those agents can run
+ * @param workerRate the learned mean rate of one worker, in messages per second
+ * @param reserveComplete whether the hot and warm pools have reached their planned sizes, or every
+ *     slot is in use, with no worker still starting
+ * @param ceilingReachable whether a worker in every usable slot would score the ceiling
+ * @param coldStarts launches since the cluster was created
+ * @param resumes resumes since the cluster was created
+ * @param failedWorkers workers that exited, froze or lost their agent since the cluster was created
+ * @param rejectedCommands stale commands that the running agents have rejected
+ */
+public record FleetStatus(
+    int agents,
+    int slots,
+    double workerRate,
+    boolean reserveComplete,
+    boolean ceilingReachable,
+    long coldStarts,
+    long resumes,
+    long failedWorkers,
+    long rejectedCommands) {
+  public static final FleetStatus EMPTY = new FleetStatus(0, 0, 0, false, false, 0, 0, 0, 0);
+}
