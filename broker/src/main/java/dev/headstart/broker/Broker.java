@@ -1,0 +1,67 @@
+package dev.headstart.broker;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.io.DirectoryLock;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.net.Transport;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+
+/** Starts the subsystems of one broker in dependency order, and stops them in reverse. */
+public final class Broker implements AutoCloseable {
+  private final ResourceStack resources = new ResourceStack();
+
+  private Broker() {}
+
+  public static Broker start(HeadstartConfig config, int brokerId) throws IOException {
+    checkBindHost(config);
+    Broker broker = new Broker();
+    try {
+      broker.startSubsystems(config, config.cluster().getBroker(brokerId));
+      return broker;
+    } catch (IOException | RuntimeException e) {
+      broker.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private void startSubsystems(HeadstartConfig config, BrokerAddress address) throws IOException {
+    resources.add(DirectoryLock.acquire(config.node().dataDirectory()));
+    int threadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
+    Transport transport = resources.add(Transport.createForBroker(config.security(), threadCount));
+    PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    BrokerContext context =
+        new BrokerContext(config, address, transport, new MessageHandlers(), meters);
+
+    resources.add(
+        transport.listen(config.node().bindHost(), address.getInternalPort(), context.handlers()));
+  }
+
+  private static void checkBindHost(HeadstartConfig config) {
+    String bindHost = config.node().bindHost();
+    InetSocketAddress address = new InetSocketAddress(bindHost, 0);
+    if (address.isUnresolved()) {
+      throw new InvalidInputException(
+          "node.bind_host '" + bindHost + "' does not resolve to an address");
+    }
+    if (!address.getAddress().isLoopbackAddress()
+        && !config.security().isEnabled()
+        && !config.security().trustedNetwork()) {
+      throw new InvalidInputException(
+          "refusing to listen on "
+              + bindHost
+              + " without TLS and tokens: run 'headstart credentials' and set"
+              + " security.credentials_directory, or set security.trusted_network to true");
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package dev.headstart.broker;
+
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.net.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/**
+ * What every subsystem of one broker shares.
+ *
+ * @param address this broker's own address
+ * @param handlers the handlers of this broker's internal port
+ */
+public record BrokerContext(
+    HeadstartConfig config,
+    BrokerAddress address,
+    Transport transport,
+    MessageHandlers handlers,
+    MeterRegistry meters) {}

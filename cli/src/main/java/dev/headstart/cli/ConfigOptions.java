@@ -1,0 +1,39 @@
+package dev.headstart.cli;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.ConfigLoader;
+import dev.headstart.core.config.HeadstartConfig;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The {@code --config} and {@code --set} options. */
+public final class ConfigOptions {
+  @Option(names = "--config", paramLabel = "FILE", description = "The YAML configuration file.")
+  private @Nullable Path file;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Overrides one setting, such as cluster.shards=6.")
+  Map<String, String> overrides = new LinkedHashMap<>();
+
+  public HeadstartConfig loadConfig() {
+    return loadConfig(HeadstartConfig.DEFAULTS);
+  }
+
+  /** Applies the file, then the overrides, to {@code base}. */
+  public HeadstartConfig loadConfig(HeadstartConfig base) {
+    HeadstartConfig config = file == null ? base : ConfigLoader.loadFile(file, base);
+    for (Map.Entry<String, String> override : overrides.entrySet()) {
+      try {
+        config = config.with(override.getKey(), override.getValue());
+      } catch (InvalidInputException e) {
+        throw new InvalidInputException("--set: " + e.getMessage(), e);
+      }
+    }
+    return config;
+  }
+}

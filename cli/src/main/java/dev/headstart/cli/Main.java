@@ -1,0 +1,85 @@
+package dev.headstart.cli;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.ByteSize;
+import dev.headstart.core.config.Rate;
+import dev.headstart.core.config.Units;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** The {@code headstart} command. Usage and input errors exit with 2, other failures with 1. */
+@Command(
+    name = "headstart",
+    description = "Scores fan messages on a cluster that scales ahead of bursts.",
+    version = "headstart 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      // Whole cluster on one machine.
+
+      // Nodes.
+      BrokerCommand.class,
+
+      // Clients.
+
+      // Traces and simulation.
+
+      // Run-time settings.
+
+      // Membership and recovery.
+
+      // Deployment.
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .registerConverter(Duration.class, createConverter(Units::parseDuration))
+        .registerConverter(Rate.class, createConverter(Units::parseRate))
+        .registerConverter(ByteSize.class, createConverter(Units::parseByteSize))
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (InvalidInputException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed)
+      throws Exception {
+    Throwable cause = failure instanceof UncheckedIOException ? failure.getCause() : failure;
+    if (!(cause instanceof InvalidInputException || cause instanceof IOException)) {
+      throw failure;
+    }
+    // The message of a FileSystemException is only the path; its class names the cause.
+    boolean fileError = cause instanceof FileSystemException;
+    command
+        .getErr()
+        .println(
+            "headstart: "
+                + (fileError || cause.getMessage() == null ? cause : failure.getMessage()));
+    return fileError || cause instanceof InvalidInputException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+}

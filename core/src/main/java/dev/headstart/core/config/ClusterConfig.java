@@ -1,0 +1,58 @@
+package dev.headstart.core.config;
+
+import static dev.headstart.core.config.ConfigChecks.require;
+
+import dev.headstart.core.InvalidInputException;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The {@code cluster} section, identical on every node.
+ *
+ * @param brokers the brokers that form the cluster
+ * @param shards the shard count, fixed when the cluster is created
+ * @param singleMachine lets replicas share a machine, which gives up the two-machine promise; only
+ *     {@code headstart local} should set it
+ */
+public record ClusterConfig(List<BrokerAddress> brokers, int shards, boolean singleMachine) {
+  public static final int DEFAULT_PORT = 7400;
+  public static final int REPLICA_COUNT = 3;
+  private static final int MAX_SHARDS = 64;
+  public static final ClusterConfig DEFAULTS =
+      new ClusterConfig(createLoopbackBrokers(DEFAULT_PORT, REPLICA_COUNT), 3, false);
+
+  public ClusterConfig {
+    brokers = List.copyOf(brokers);
+    require(
+        brokers.size() >= REPLICA_COUNT,
+        "brokers",
+        "must list at least 3 brokers, found " + brokers.size());
+    require(
+        brokers.stream().map(BrokerAddress::id).distinct().count() == brokers.size(),
+        "brokers",
+        "must have distinct ids");
+    require(
+        brokers.stream().map(b -> b.host() + ":" + b.port()).distinct().count() == brokers.size(),
+        "brokers",
+        "must have distinct addresses");
+    require(
+        shards >= 1 && shards <= MAX_SHARDS,
+        "shards",
+        "must be between 1 and " + MAX_SHARDS + ", found " + shards);
+  }
+
+  /** Returns brokers 0 to {@code count - 1} on consecutive loopback ports. */
+  public static List<BrokerAddress> createLoopbackBrokers(int firstPort, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(id -> new BrokerAddress(id, "127.0.0.1", firstPort + id))
+        .toList();
+  }
+
+  public BrokerAddress getBroker(int id) {
+    return brokers.stream()
+        .filter(broker -> broker.id() == id)
+        .findFirst()
+        .orElseThrow(
+            () -> new InvalidInputException("cluster.brokers has no broker with id " + id));
+  }
+}

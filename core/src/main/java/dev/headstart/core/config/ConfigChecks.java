@@ -1,0 +1,26 @@
+package dev.headstart.core.config;
+
+import java.time.Duration;
+
+/** Validation for the constructors of configuration sections. Keys are relative to the section. */
+public final class ConfigChecks {
+  private ConfigChecks() {}
+
+  public static void require(boolean condition, String key, String requirement) {
+    if (!condition) {
+      throw new InvalidSettingException(key, requirement);
+    }
+  }
+
+  public static void requirePositive(double value, String key) {
+    require(value > 0, key, "must be greater than 0");
+  }
+
+  public static void requirePositive(Duration value, String key) {
+    require(value.compareTo(Duration.ZERO) > 0, key, "must be longer than 0s");
+  }
+
+  public static void requireFraction(double value, String key) {
+    require(value >= 0 && value <= 1, key, "must be between 0 and 1, found " + value);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.headstart.core.config;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.io.UserFiles;
+import java.io.ByteArrayInputStream;
+import java.io.Reader;
+import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Path;
+import java.util.List;
+import org.yaml.snakeyaml.DumperOptions.FlowStyle;
+import org.yaml.snakeyaml.DumperOptions.ScalarStyle;
+import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
+import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.nodes.MappingNode;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.nodes.NodeTuple;
+import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.Tag;
+import org.yaml.snakeyaml.reader.UnicodeReader;
+
+/** Reads YAML over a base record. Every method reports errors as {@link InvalidInputException}. */
+public final class ConfigLoader {
+  private ConfigLoader() {}
+
+  public static <T extends Record> T loadFile(Path file, T base) {
+    byte[] content = UserFiles.readBytes(file);
+    try {
+      return bindRoot(composeNodes(new UnicodeReader(new ByteArrayInputStream(content))), base);
+    } catch (InvalidInputException e) {
+      throw new InvalidInputException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  public static <T extends Record> T parseYaml(String yaml, T base) {
+    return bindRoot(composeNodes(new StringReader(yaml)), base);
+  }
+
+  /** Sets one dotted {@code key}. A {@code value} that starts with [ or { is read as YAML. */
+  public static <T extends Record> T applyOverride(T base, String key, String value) {
+    Node node =
+        value.startsWith("[") || value.startsWith("{")
+            ? composeNodes(new StringReader(value))
+            : createScalar(value);
+    String[] names = key.split("\\.", -1);
+    for (int i = names.length - 1; i >= 0; i--) {
+      node =
+          new MappingNode(
+              Tag.MAP, List.of(new NodeTuple(createScalar(names[i]), node)), FlowStyle.BLOCK);
+    }
+    return bindRoot(node, base);
+  }
+
+  @SuppressWarnings("unchecked") // The result is an instance of base.getClass().
+  private static <T extends Record> T bindRoot(Node root, T base) {
+    return (T) RecordBinder.bindRecord(root, base.getClass(), base, "");
+  }
+
+  private static Node createScalar(String value) {
+    return new ScalarNode(
+        value.isEmpty() ? Tag.NULL : Tag.STR, value, null, null, ScalarStyle.PLAIN);
+  }
+
+  private static Node composeNodes(Reader reader) {
+    try {
+      Node root = new Yaml().compose(reader);
+      return root == null ? createScalar("") : root;
+    } catch (MarkedYAMLException e) {
+      throw new InvalidInputException(
+          "line " + (e.getProblemMark().getLine() + 1) + ": invalid YAML: " + e.getProblem(), e);
+    } catch (YAMLException e) {
+      throw new InvalidInputException(
+          e.getCause() instanceof CharacterCodingException
+              ? "the file is not valid UTF-8"
+              : "invalid YAML: " + e.getMessage(),
+          e);
+    }
+  }
+}

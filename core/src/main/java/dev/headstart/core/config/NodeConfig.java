@@ -1,0 +1,16 @@
+package dev.headstart.core.config;
+
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * The {@code node} section: settings of one process.
+ *
+ * @param dataDirectory where the node stores everything durable
+ * @param bindHost the address on which a broker listens
+ * @param machineId the name of the physical machine; by default it is detected
+ */
+public record NodeConfig(Path dataDirectory, String bindHost, Optional<String> machineId) {
+  public static final NodeConfig DEFAULTS =
+      new NodeConfig(Path.of("headstart-data"), "127.0.0.1", Optional.empty());
+}

@@ -1,0 +1,160 @@
+package dev.headstart.core.config;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import dev.headstart.core.InvalidInputException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.error.Mark;
+import org.yaml.snakeyaml.nodes.MappingNode;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.nodes.NodeTuple;
+import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.SequenceNode;
+import org.yaml.snakeyaml.nodes.Tag;
+
+/**
+ * Binds a YAML node tree to a tree of records. An absent key keeps the value of a base record.
+ * Every error names the line of the node that caused it.
+ */
+final class RecordBinder {
+  private RecordBinder() {}
+
+  static Object bindRecord(Node node, Class<?> type, @Nullable Object base, String path) {
+    RecordComponent[] components = type.getRecordComponents();
+    List<String> keys =
+        Arrays.stream(components)
+            .map(c -> SnakeCaseStrategy.INSTANCE.translate(c.getName()))
+            .toList();
+    String prefix = path.isEmpty() ? "" : path + ".";
+    Map<String, NodeTuple> entries = getEntries(node, path);
+    entries.forEach(
+        (key, entry) -> {
+          if (!keys.contains(key)) {
+            throw createError(
+                entry.getKeyNode(), "unknown key '" + prefix + key + "'; expected one of " + keys);
+          }
+        });
+    try {
+      Object[] values = new Object[components.length];
+      for (int i = 0; i < components.length; i++) {
+        Object baseValue = base == null ? null : components[i].getAccessor().invoke(base);
+        NodeTuple entry = entries.get(keys.get(i));
+        if (entry != null) {
+          values[i] =
+              bindValue(
+                  entry.getValueNode(),
+                  components[i].getGenericType(),
+                  baseValue,
+                  prefix + keys.get(i));
+        } else if (baseValue != null) {
+          values[i] = baseValue;
+        } else if (components[i].getType() == Optional.class) {
+          values[i] = Optional.empty();
+        } else {
+          throw createError(node, prefix + keys.get(i) + " is required");
+        }
+      }
+      Class<?>[] types =
+          Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+      return type.getDeclaredConstructor(types).newInstance(values);
+    } catch (InvocationTargetException e) {
+      if (e.getCause() instanceof InvalidSettingException invalid) {
+        throw createError(findNearestNode(node, invalid.getKey()), prefix + invalid.getMessage());
+      }
+      throw new IllegalStateException("cannot construct " + type.getName(), e);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot bind " + type.getName(), e);
+    }
+  }
+
+  private static Object bindValue(Node node, Type type, @Nullable Object base, String path) {
+    if (type instanceof ParameterizedType container) {
+      return bindContainer(node, container, base, path);
+    }
+    Class<?> rawType = (Class<?>) type;
+    if (rawType.isRecord() && rawType != Rate.class && rawType != ByteSize.class) {
+      return bindRecord(node, rawType, base, path);
+    }
+    if (!(node instanceof ScalarNode scalar) || isNull(node)) {
+      throw createError(node, path + " must have a single value");
+    }
+    try {
+      return ScalarParser.parseScalar(scalar.getValue(), rawType);
+    } catch (InvalidInputException e) {
+      throw createError(node, path + ": " + e.getMessage());
+    }
+  }
+
+  private static Object bindContainer(
+      Node node, ParameterizedType type, @Nullable Object base, String path) {
+    Type[] arguments = type.getActualTypeArguments();
+    if (type.getRawType() == Optional.class) {
+      return isNull(node)
+          ? Optional.empty()
+          : Optional.of(bindValue(node, arguments[0], null, path));
+    }
+    if (type.getRawType() == List.class) {
+      if (!(node instanceof SequenceNode sequence)) {
+        throw createError(node, path + " must be a list, such as [a, b]");
+      }
+      return sequence.getValue().stream()
+          .map(element -> bindValue(element, arguments[0], null, path))
+          .toList();
+    }
+    Map<Object, Object> merged = new LinkedHashMap<>(base == null ? Map.of() : (Map<?, ?>) base);
+    getEntries(node, path)
+        .forEach(
+            (key, entry) ->
+                merged.put(
+                    key, bindValue(entry.getValueNode(), arguments[1], null, path + "." + key)));
+    return Collections.unmodifiableMap(merged);
+  }
+
+  private static Map<String, NodeTuple> getEntries(Node node, String path) {
+    Map<String, NodeTuple> entries = new LinkedHashMap<>();
+    if (isNull(node)) {
+      return entries;
+    }
+    String section = path.isEmpty() ? "the file" : path;
+    if (!(node instanceof MappingNode mapping)) {
+      throw createError(node, section + " must consist of 'key: value' pairs");
+    }
+    for (NodeTuple entry : mapping.getValue()) {
+      if (!(entry.getKeyNode() instanceof ScalarNode key)) {
+        throw createError(entry.getKeyNode(), "a key in " + section + " is not a name");
+      }
+      if (entries.put(key.getValue(), entry) != null) {
+        throw createError(key, "duplicate key '" + key.getValue() + "' in " + section);
+      }
+    }
+    return entries;
+  }
+
+  private static Node findNearestNode(Node section, String dottedKey) {
+    String[] parts = dottedKey.split("\\.", 2);
+    NodeTuple entry = section instanceof MappingNode ? getEntries(section, "").get(parts[0]) : null;
+    if (entry == null) {
+      return section;
+    }
+    return parts.length == 1 ? entry.getKeyNode() : findNearestNode(entry.getValueNode(), parts[1]);
+  }
+
+  private static boolean isNull(Node node) {
+    return Tag.NULL.equals(node.getTag());
+  }
+
+  private static InvalidInputException createError(Node node, String message) {
+    Mark mark = node.getStartMark();
+    return new InvalidInputException(
+        mark == null ? message : "line " + (mark.getLine() + 1) + ": " + message);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.headstart.core.config;
+
+import dev.headstart.core.InvalidInputException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses durations, rates and sizes. Units ignore letter case. */
+public final class Units {
+  private static final Pattern QUANTITY =
+      Pattern.compile("((?:[1-9]\\d{0,2}(?:,\\d{3})+|\\d[\\d_]*)(?:\\.\\d+)?) *([a-z/]*)");
+  private static final Pattern DURATION_PART_BOUNDARY = Pattern.compile("(?<=[a-zA-Z]) *(?=\\d)");
+  private static final Map<String, Double> NANOSECONDS =
+      Map.of("us", 1e3, "ms", 1e6, "s", 1e9, "m", 60e9, "min", 60e9, "h", 3600e9, "d", 86400e9);
+  private static final Map<String, Double> PER_SECOND =
+      Map.of("", 1.0, "/s", 1.0, "k", 1e3, "k/s", 1e3, "m/s", 1e6, "/min", 1 / 60.0);
+  private static final Map<String, Double> BYTES =
+      Map.of(
+          "b", 1.0, "kb", 1e3, "mb", 1e6, "gb", 1e9, "tb", 1e12, "kib", 0x1p10, "mib", 0x1p20,
+          "gib", 0x1p30, "tib", 0x1p40);
+
+  private Units() {}
+
+  public static Duration parseDuration(String text) {
+    double nanoseconds =
+        DURATION_PART_BOUNDARY
+            .splitAsStream(text.strip())
+            .mapToDouble(
+                part ->
+                    parseQuantity(part, NANOSECONDS, "a duration such as 250ms, 10s, 5m or 24h"))
+            .sum();
+    return Duration.ofNanos(Math.round(nanoseconds));
+  }
+
+  public static Rate parseRate(String text) {
+    return new Rate(parseQuantity(text, PER_SECOND, "a rate such as 40000/s or 600k/s"));
+  }
+
+  public static ByteSize parseByteSize(String text) {
+    return new ByteSize(
+        Math.round(parseQuantity(text, BYTES, "a size such as 512KiB, 16MiB or 2GB")));
+  }
+
+  private static double parseQuantity(String text, Map<String, Double> factors, String expected) {
+    Matcher matcher = QUANTITY.matcher(text.strip().toLowerCase(Locale.ROOT));
+    Double factor = matcher.matches() ? factors.get(matcher.group(2)) : null;
+    if (factor == null) {
+      throw new InvalidInputException("expected " + expected + ", found '" + text + "'");
+    }
+    return Double.parseDouble(matcher.group(1).replaceAll("[,_]", "")) * factor;
+  }
+}

@@ -1,0 +1,6 @@
+package dev.headstart.core.message;
+
+import org.jspecify.annotations.Nullable;
+
+/** One event of the match feed. Events may be late, missing, duplicated or reversed. */
+public record MatchEvent(String match, MatchEventType event, @Nullable String player) {}

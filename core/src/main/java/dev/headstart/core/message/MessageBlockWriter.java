@@ -1,0 +1,85 @@
+package dev.headstart.core.message;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends messages to a block: the encoding that messages keep from ingress to output.
+ *
+ * <p>A message is its match, player, id and text, then {@code time_ms}. Each string is a varint of
+ * (length + 1), or 0 if absent, followed by UTF-8 bytes. {@code time_ms} is a varint of (zigzag
+ * value + 1), or 0 if absent. A block has no header, so any range of whole messages is a block too.
+ * Blocks are stored, so a change here needs new versions of the formats that hold them. Not
+ * thread-safe.
+ */
+public final class MessageBlockWriter {
+  /** The {@code timeMs} of a message without one. */
+  public static final long NO_TIME = Long.MIN_VALUE;
+
+  private static final int MAX_OVERHEAD_BYTES = 4 * 5 + 10;
+
+  private byte[] bytes = new byte[1024];
+  private int size;
+  private int count;
+
+  public void append(Utf8Slice match, Utf8Slice player, Utf8Slice id, Utf8Slice text, long timeMs) {
+    int required =
+        size
+            + MAX_OVERHEAD_BYTES
+            + match.getLength()
+            + player.getLength()
+            + id.getLength()
+            + text.getLength();
+    if (required > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(required, 2 * bytes.length));
+    }
+    writeField(match);
+    writeField(player);
+    writeField(id);
+    writeField(text);
+    writeVarint(((timeMs << 1) ^ (timeMs >> 63)) + 1);
+    count++;
+  }
+
+  public void append(
+      String match, @Nullable String player, @Nullable String id, String text, long timeMs) {
+    append(Utf8Slice.of(match), Utf8Slice.of(player), Utf8Slice.of(id), Utf8Slice.of(text), timeMs);
+  }
+
+  public int getCount() {
+    return count;
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the internal buffer, whose first {@link #getSize} bytes are the block. */
+  public byte[] getBuffer() {
+    return bytes;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  public void reset() {
+    size = 0;
+    count = 0;
+  }
+
+  private void writeField(Utf8Slice field) {
+    writeVarint(field.isPresent() ? field.getLength() + 1L : 0);
+    System.arraycopy(field.getBytes(), field.getOffset(), bytes, size, field.getLength());
+    size += field.getLength();
+  }
+
+  private void writeVarint(long value) {
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    bytes[size++] = (byte) remaining;
+  }
+}

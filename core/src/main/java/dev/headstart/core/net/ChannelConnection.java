@@ -1,0 +1,231 @@
+package dev.headstart.core.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.headstart.core.io.CorruptDataException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Connection} on one Netty channel. A frame is its length (4 bytes), kind (1), message
+ * type (2), request id (4) and payload.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in exceptionCaught.
+final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
+  private static final Logger LOG = LoggerFactory.getLogger(ChannelConnection.class);
+  private static final int MAX_FRAME_BYTES = 64 << 20;
+  private static final int MAX_QUEUED_BYTES = 64 << 20;
+  private static final int HEADER_BYTES = 7;
+  private static final byte MESSAGE = 0;
+  private static final byte REQUEST = 1;
+  private static final byte RESPONSE = 2;
+  private static final byte FAILURE = 3;
+
+  private final Channel channel;
+  private final MessageHandlers handlers;
+  private final Map<Integer, CompletableFuture<byte[]>> pendingRequests = new ConcurrentHashMap<>();
+  private final AtomicInteger lastRequestId = new AtomicInteger();
+  private @Nullable Boolean peerIsBroker;
+
+  private ChannelConnection(Channel channel, MessageHandlers handlers) {
+    this.channel = channel;
+    this.handlers = handlers;
+  }
+
+  static ChannelConnection attach(Channel channel, MessageHandlers handlers) {
+    ChannelConnection connection = new ChannelConnection(channel, handlers);
+    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(2 << 20, 8 << 20));
+    channel
+        .pipeline()
+        .addLast(
+            new FlushConsolidationHandler(64, true),
+            new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+            connection);
+    connection.onClose(() -> connection.pendingRequests.values().forEach(connection::failAsClosed));
+    return connection;
+  }
+
+  @Override
+  public void send(MessageType type, byte[] payload) {
+    writeFrame(MESSAGE, type.code(), 0, payload);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> request(MessageType type, byte[] payload, Duration timeout) {
+    int requestId = lastRequestId.incrementAndGet();
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    pendingRequests.put(requestId, response);
+    try {
+      Future<?> timer =
+          channel
+              .eventLoop()
+              .schedule(
+                  () ->
+                      response.completeExceptionally(
+                          new TimeoutException(
+                              type.name()
+                                  + " to "
+                                  + this
+                                  + " timed out after "
+                                  + timeout.toMillis()
+                                  + " ms")),
+                  timeout.toNanos(),
+                  TimeUnit.NANOSECONDS);
+      response.whenComplete(
+          (result, failure) -> {
+            pendingRequests.remove(requestId);
+            timer.cancel(false);
+          });
+      writeFrame(REQUEST, type.code(), requestId, payload);
+    } catch (RejectedExecutionException e) {
+      failAsClosed(response);
+    }
+    if (!isOpen()) {
+      failAsClosed(response);
+    }
+    return response;
+  }
+
+  @Override
+  public boolean isOpen() {
+    return channel.isActive();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return channel.isWritable();
+  }
+
+  @Override
+  public void onClose(Runnable action) {
+    channel.closeFuture().addListener(future -> action.run());
+  }
+
+  @Override
+  public void close() {
+    if (channel.isOpen()) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return String.valueOf(channel.remoteAddress());
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    byte kind = frame.readByte();
+    int code = frame.readUnsignedShort();
+    int requestId = frame.readInt();
+    byte[] payload = ByteBufUtil.getBytes(frame);
+    switch (kind) {
+      case MESSAGE -> handleMessage(code, payload);
+      case REQUEST -> handleRequest(code, requestId, payload);
+      case RESPONSE, FAILURE -> handleResponse(kind, requestId, payload);
+      default -> throw new CorruptDataException("unknown frame kind " + kind);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.warn("Closing the connection to {}: {}", this, cause.toString());
+    }
+    close();
+  }
+
+  /** Closes the connection if the message is not handled, so that its sender sees the loss. */
+  private void handleMessage(int code, byte[] payload) {
+    dispatchFrame(code, payload)
+        .whenComplete(
+            (ignored, failure) -> {
+              if (failure != null) {
+                if (handlers.hasHandler(code)) {
+                  LOG.warn(
+                      "Message type {} from {} failed; closing the connection",
+                      code,
+                      this,
+                      failure);
+                }
+                close();
+              }
+            });
+  }
+
+  private void handleRequest(int code, int requestId, byte[] payload) {
+    dispatchFrame(code, payload)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null) {
+                writeFrame(RESPONSE, code, requestId, response);
+              } else {
+                Throwable cause =
+                    failure instanceof CompletionException ? failure.getCause() : failure;
+                writeFrame(FAILURE, code, requestId, String.valueOf(cause).getBytes(UTF_8));
+              }
+            });
+  }
+
+  private void handleResponse(byte kind, int requestId, byte[] payload) {
+    CompletableFuture<byte[]> response = pendingRequests.get(requestId);
+    if (response == null) {
+      return;
+    }
+    if (kind == RESPONSE) {
+      response.complete(payload);
+    } else {
+      response.completeExceptionally(new RemoteException(new String(payload, UTF_8)));
+    }
+  }
+
+  private CompletableFuture<byte[]> dispatchFrame(int code, byte[] payload) {
+    if (peerIsBroker == null) {
+      peerIsBroker = InternalTls.isBrokerPeer(channel);
+    }
+    return handlers.dispatch(this, peerIsBroker, code, payload);
+  }
+
+  private void writeFrame(byte kind, int code, int requestId, byte[] payload) {
+    if (!isOpen()) {
+      return;
+    }
+    if (channel.bytesBeforeWritable() > MAX_QUEUED_BYTES) {
+      LOG.debug("Closing the connection to {}: the peer is not reading", this);
+      close();
+      return;
+    }
+    ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + HEADER_BYTES + payload.length);
+    frame
+        .writeInt(HEADER_BYTES + payload.length)
+        .writeByte(kind)
+        .writeShort(code)
+        .writeInt(requestId)
+        .writeBytes(payload);
+    channel.writeAndFlush(frame, channel.voidPromise());
+  }
+
+  private void failAsClosed(CompletableFuture<byte[]> response) {
+    response.completeExceptionally(new IOException("the connection to " + this + " is closed"));
+  }
+}

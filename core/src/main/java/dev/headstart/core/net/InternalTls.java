@@ -1,0 +1,72 @@
+package dev.headstart.core.net;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.io.UserFiles;
+import dev.headstart.core.security.Credentials;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** Mutual TLS for the internal protocol. */
+final class InternalTls {
+  private InternalTls() {}
+
+  static SslContext createServerContext(Credentials credentials) {
+    return buildContext(
+        credentials,
+        () ->
+            SslContextBuilder.forServer(
+                    openFile(credentials.getBrokerCertificate()),
+                    openFile(credentials.getBrokerKey()))
+                .trustManager(
+                    new SequenceInputStream(
+                        openFile(credentials.getAuthorityCertificate()),
+                        openFile(credentials.getAgentCertificate())))
+                .clientAuth(ClientAuth.REQUIRE));
+  }
+
+  static SslContext createClientContext(Credentials credentials, Path certificate, Path key) {
+    return buildContext(
+        credentials,
+        () ->
+            SslContextBuilder.forClient()
+                .keyManager(openFile(certificate), openFile(key))
+                .trustManager(openFile(credentials.getAuthorityCertificate()))
+                .endpointIdentificationAlgorithm("HTTPS"));
+  }
+
+  /** Returns whether the peer has a broker's rights, as every peer does without TLS. */
+  static boolean isBrokerPeer(Channel channel) {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
+    try {
+      return handler == null
+          || Credentials.BROKER_SUBJECT.equals(
+              handler.engine().getSession().getPeerPrincipal().getName());
+    } catch (SSLPeerUnverifiedException e) {
+      return false;
+    }
+  }
+
+  private static SslContext buildContext(
+      Credentials credentials, Supplier<SslContextBuilder> builder) {
+    try {
+      return builder.get().protocols("TLSv1.3").build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new InvalidInputException(
+          "invalid certificate or key in " + credentials.directory() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static InputStream openFile(Path file) {
+    return new ByteArrayInputStream(UserFiles.readBytes(file));
+  }
+}

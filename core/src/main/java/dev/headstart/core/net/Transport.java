@@ -1,0 +1,176 @@
+package dev.headstart.core.net;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.SecurityConfig;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import jdk.net.ExtendedSocketOptions;
+
+/**
+ * The I/O threads and TLS identity of one node. Thread-safe.
+ *
+ * <p>TCP does not report a frozen or partitioned peer, and after a long partition its
+ * retransmission backs off for many seconds. A protocol that needs a timely verdict sends its own
+ * heartbeats and closes a silent connection.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Listeners receive the outcome of each future.
+public final class Transport implements AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MS = 3000;
+  private static final int KEEP_ALIVE_SECONDS = 15;
+  private static final AttributeKey<Connection> CONNECTION =
+      AttributeKey.valueOf("headstart.connection");
+
+  /** Name resolution blocks, so it stays off the I/O threads. */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+
+  private final EventLoopGroup eventLoops;
+  private final Optional<SslContext> clientTls;
+  private final SecurityConfig security;
+
+  private Transport(int threadCount, SecurityConfig security, Optional<SslContext> clientTls) {
+    this.eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            threadCount, new DefaultThreadFactory("transport", true), NioIoHandler.newFactory());
+    this.security = security;
+    this.clientTls = clientTls;
+  }
+
+  public static Transport createForBroker(SecurityConfig security, int threadCount) {
+    return new Transport(
+        threadCount,
+        security,
+        security
+            .getCredentials()
+            .map(
+                c ->
+                    InternalTls.createClientContext(
+                        c, c.getBrokerCertificate(), c.getBrokerKey())));
+  }
+
+  /** Creates the one-thread transport of an agent or a worker. */
+  public static Transport createForAgent(SecurityConfig security) {
+    return new Transport(
+        1,
+        security,
+        security
+            .getCredentials()
+            .map(
+                c -> InternalTls.createClientContext(c, c.getAgentCertificate(), c.getAgentKey())));
+  }
+
+  /** Returns the I/O threads, which also run short timers. */
+  public EventLoopGroup getEventLoops() {
+    return eventLoops;
+  }
+
+  /** Opens a connection whose incoming messages go to {@code handlers}. */
+  public CompletableFuture<Connection> connect(String host, int port, MessageHandlers handlers) {
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(eventLoops)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .disableResolver()
+            .handler(
+                createInitializer(
+                    handlers,
+                    channel ->
+                        clientTls.ifPresent(
+                            tls ->
+                                channel
+                                    .pipeline()
+                                    .addLast(tls.newHandler(channel.alloc(), host, port)))));
+    return CompletableFuture.supplyAsync(
+            () -> bootstrap.connect(new InetSocketAddress(host, port)), RESOLVER)
+        .thenCompose(Transport::awaitConnection);
+  }
+
+  /** Listens on {@code host}; port 0 picks a free port. */
+  public Listener listen(String host, int port, MessageHandlers handlers) {
+    Optional<SslContext> serverTls =
+        security.getCredentials().map(InternalTls::createServerContext);
+    ChannelGroup channels = new DefaultChannelGroup(eventLoops.next(), true);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                createInitializer(
+                    handlers,
+                    channel -> {
+                      channels.add(channel);
+                      serverTls.ifPresent(
+                          tls -> channel.pipeline().addLast(tls.newHandler(channel.alloc())));
+                    }))
+            .bind(host, port)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new InvalidInputException(
+          "cannot listen on " + host + ":" + port + ": " + bound.cause().getMessage(),
+          bound.cause());
+    }
+    channels.add(bound.channel());
+    return new Listener(((InetSocketAddress) bound.channel().localAddress()).getPort(), channels);
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+
+  private static CompletableFuture<Connection> awaitConnection(ChannelFuture attempt) {
+    CompletableFuture<Connection> result = new CompletableFuture<>();
+    attempt.addListener(
+        future -> {
+          if (future.isSuccess()) {
+            result.complete(attempt.channel().attr(CONNECTION).get());
+          } else {
+            result.completeExceptionally(future.cause());
+          }
+        });
+    return result;
+  }
+
+  private static ChannelInitializer<Channel> createInitializer(
+      MessageHandlers handlers, Consumer<Channel> prepareChannel) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel
+            .config()
+            .setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEP_ALIVE_SECONDS);
+        channel
+            .config()
+            .setOption(
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), KEEP_ALIVE_SECONDS);
+        prepareChannel.accept(channel);
+        channel.attr(CONNECTION).set(ChannelConnection.attach(channel, handlers));
+      }
+    };
+  }
+}
