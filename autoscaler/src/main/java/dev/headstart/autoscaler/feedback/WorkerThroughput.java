@@ -1,0 +1,9 @@
+package dev.headstart.autoscaler.feedback;
+
+/**
+ * One worker's work, over all brokers, since its previous report.
+ *
+ * @param busyMs time spent scoring {@code messageCount} messages, rate cap included, queueing
+ *     excluded
+ */
+public record WorkerThroughput(String workerId, double messageCount, double busyMs) {}

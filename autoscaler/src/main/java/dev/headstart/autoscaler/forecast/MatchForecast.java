@@ -1,0 +1,18 @@
+package dev.headstart.autoscaler.forecast;
+
+import dev.headstart.autoscaler.signal.SignalKind;
+import dev.headstart.autoscaler.signal.SignalReading;
+import java.util.List;
+
+/**
+ * One match's readings and forecast.
+ *
+ * @param forecastRate messages per second that the match needs from the hot pool
+ * @param alertSignals the signals that fired during the open alert; empty without an alert
+ */
+public record MatchForecast(
+    String match,
+    Phase phase,
+    SignalReading signals,
+    double forecastRate,
+    List<SignalKind> alertSignals) {}

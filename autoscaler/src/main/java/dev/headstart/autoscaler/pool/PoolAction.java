@@ -1,0 +1,19 @@
+package dev.headstart.autoscaler.pool;
+
+import java.util.List;
+
+/**
+ * One change to the fleet.
+ *
+ * @param count number of workers affected
+ * @param workerIds the affected workers; empty for a launch, whose ids the caller assigns
+ */
+public record PoolAction(Type type, int count, List<String> workerIds, String reason) {
+  /** The provisioner operation. */
+  public enum Type {
+    LAUNCH,
+    RESUME,
+    SUSPEND,
+    TERMINATE
+  }
+}

@@ -1,0 +1,13 @@
+package dev.headstart.autoscaler.pool;
+
+/** A worker's state as the planner sees it. */
+public enum PoolState {
+  /** Launched and not yet scoring. */
+  STARTING,
+  /** Scoring. */
+  HOT,
+  /** Suspended, and available for a resume. */
+  WARM,
+  /** Resumed and not yet scoring. */
+  RESUMING
+}

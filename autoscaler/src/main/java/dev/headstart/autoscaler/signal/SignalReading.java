@@ -1,0 +1,25 @@
+package dev.headstart.autoscaler.signal;
+
+import java.util.List;
+
+/**
+ * One match's detector outputs. A strength is normalized so that the detector fires at 1.
+ *
+ * @param rate offered messages per second
+ * @param slope change of {@code rate} per second
+ * @param baselineRate the match's recent rate outside bursts
+ * @param sentiment recent mean lexicon score in [-1, 1]
+ * @param sentimentStrength strength of the swing of {@code sentiment} from its baseline
+ * @param keywordStrength strength of the rise in the share of surging tokens
+ * @param keywordShare share of recent messages with a surging token, above the baseline share
+ * @param keywords the tokens that surge most; this is users' text, to be escaped on display
+ */
+public record SignalReading(
+    double rate,
+    double slope,
+    double baselineRate,
+    double sentiment,
+    double sentimentStrength,
+    double keywordStrength,
+    double keywordShare,
+    List<String> keywords) {}
