@@ -1,5 +1,6 @@
 package dev.headstart.cli;
 
+import dev.headstart.cli.credentials.CredentialsCommand;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ByteSize;
 import dev.headstart.core.config.Rate;
@@ -39,6 +40,7 @@ import picocli.CommandLine.TypeConversionException;
       // Membership and recovery.
 
       // Deployment.
+      CredentialsCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -28,12 +28,13 @@ import org.yaml.snakeyaml.nodes.Tag;
 final class RecordBinder {
   private RecordBinder() {}
 
+  static String getKey(RecordComponent component) {
+    return SnakeCaseStrategy.INSTANCE.translate(component.getName());
+  }
+
   static Object bindRecord(Node node, Class<?> type, @Nullable Object base, String path) {
     RecordComponent[] components = type.getRecordComponents();
-    List<String> keys =
-        Arrays.stream(components)
-            .map(c -> SnakeCaseStrategy.INSTANCE.translate(c.getName()))
-            .toList();
+    List<String> keys = Arrays.stream(components).map(RecordBinder::getKey).toList();
     String prefix = path.isEmpty() ? "" : path + ".";
     Map<String, NodeTuple> entries = getEntries(node, path);
     entries.forEach(

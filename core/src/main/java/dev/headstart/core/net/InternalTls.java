@@ -12,6 +12,8 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -44,13 +46,21 @@ final class InternalTls {
                 .endpointIdentificationAlgorithm("HTTPS"));
   }
 
-  /** Returns whether the peer has a broker's rights, as every peer does without TLS. */
+  /**
+   * Returns whether the peer has a broker's rights, as every peer does without TLS. The agent
+   * certificate is a trust anchor too, so the subject proves nothing: the verified chain must be
+   * one certificate that the authority issued.
+   */
   static boolean isBrokerPeer(Channel channel) {
     SslHandler handler = channel.pipeline().get(SslHandler.class);
+    if (handler == null) {
+      return true;
+    }
     try {
-      return handler == null
-          || Credentials.BROKER_SUBJECT.equals(
-              handler.engine().getSession().getPeerPrincipal().getName());
+      Certificate[] chain = handler.engine().getSession().getPeerCertificates();
+      return chain.length == 1
+          && chain[0] instanceof X509Certificate certificate
+          && certificate.getIssuerX500Principal().getName().equals(Credentials.AUTHORITY_SUBJECT);
     } catch (SSLPeerUnverifiedException e) {
       return false;
     }

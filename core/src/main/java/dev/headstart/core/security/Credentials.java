@@ -14,6 +14,9 @@ public record Credentials(Path directory) {
   /** The subject of every broker certificate. */
   public static final String BROKER_SUBJECT = "CN=headstart-broker";
 
+  /** The subject of the certificate authority. */
+  public static final String AUTHORITY_SUBJECT = "CN=headstart-authority";
+
   public Path getAuthorityCertificate() {
     return directory.resolve("ca.pem");
   }

@@ -1,0 +1,63 @@
+package dev.headstart.cli.credentials;
+
+import dev.headstart.cli.ConfigOptions;
+import dev.headstart.core.config.BrokerAddress;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "credentials",
+    description = "Generates the certificates and tokens of a secured cluster.")
+public final class CredentialsCommand implements Callable<Integer> {
+  @Mixin ConfigOptions configOptions = new ConfigOptions();
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      description = "The output directory (default: ${DEFAULT-VALUE}).")
+  Path outputDirectory = Path.of("headstart-credentials");
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      split = ",",
+      description = "A broker host name or address besides those in cluster.brokers.")
+  List<String> extraHosts = new ArrayList<>();
+
+  @Override
+  public Integer call() throws GeneralSecurityException, IOException {
+    List<String> configuredHosts =
+        configOptions.loadConfig().cluster().brokers().stream().map(BrokerAddress::host).toList();
+    List<String> hosts =
+        Stream.of(configuredHosts, extraHosts, List.of("localhost", "127.0.0.1"))
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
+    CredentialsGenerator generator = new CredentialsGenerator(outputDirectory);
+    boolean renewal = generator.hasAuthority();
+    generator.generateCredentials(hosts);
+    System.out.println("Issued a broker certificate for " + String.join(", ", hosts) + ".");
+    if (renewal) {
+      System.out.println("The authority, the agent certificate and the tokens are unchanged.");
+    }
+    System.out.printf(
+        """
+        Directories in %s:
+          broker/                       copy to each broker; set security.credentials_directory
+          agent/                        copy to each agent; set security.credentials_directory
+          produce/, consume/, admin/    give to clients; pass as --credentials DIR
+          authority/                    keep offline; it signs certificates for new brokers
+        """,
+        outputDirectory);
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.headstart.cli.local;
+
+import dev.headstart.core.Json;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.config.ConfigWriter;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.io.DirectoryLock;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The configured brokers and one agent as separate processes on this machine. Each node has a data
+ * directory and a log file under {@code node.data_directory}.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+  private final HeadstartConfig config;
+  private final DirectoryLock lock;
+  private final List<NodeProcess> brokers = new ArrayList<>();
+  private final NodeProcess agent;
+  private boolean closed;
+
+  /** Writes the nodes' configuration file, without starting them. */
+  public LocalCluster(HeadstartConfig config) throws IOException {
+    this.config = config;
+    Path directory = config.node().dataDirectory().toAbsolutePath();
+    lock = DirectoryLock.acquire(directory);
+    Path configFile =
+        Files.writeString(directory.resolve("generated.yaml"), ConfigWriter.toYaml(config));
+    String configOption = "--config=" + configFile;
+    for (BrokerAddress broker : config.cluster().brokers()) {
+      brokers.add(
+          new NodeProcess(
+              "broker-" + broker.id(),
+              directory,
+              List.of("broker", configOption, "--id=" + broker.id())));
+    }
+    agent = new NodeProcess("agent", directory, List.of("agent", configOption));
+  }
+
+  /** Returns {@code config} with {@code brokerCount} brokers on consecutive loopback ports. */
+  public static HeadstartConfig configureLoopback(
+      HeadstartConfig config, int firstPort, int brokerCount) {
+    String brokers =
+        Json.MAPPER
+            .valueToTree(ClusterConfig.createLoopbackBrokers(firstPort, brokerCount))
+            .toString();
+    return config.with("cluster.brokers", brokers).with("cluster.single_machine", "true");
+  }
+
+  /** Starts every node that is not running, unless the cluster is closed. */
+  public synchronized void startStoppedNodes() throws IOException {
+    for (NodeProcess node : getNodes()) {
+      if (!closed && !node.isAlive()) {
+        node.start();
+      }
+    }
+  }
+
+  public HeadstartConfig getConfig() {
+    return config;
+  }
+
+  public List<URI> getUrls() {
+    return config.cluster().brokers().stream()
+        .map(broker -> URI.create(broker.getUrl(config.security())))
+        .toList();
+  }
+
+  /** Returns the brokers in the order of {@code cluster.brokers}. */
+  public List<NodeProcess> getBrokers() {
+    return List.copyOf(brokers);
+  }
+
+  public NodeProcess getAgent() {
+    return agent;
+  }
+
+  public List<NodeProcess> getNodes() {
+    return Stream.concat(brokers.stream(), Stream.of(agent)).toList();
+  }
+
+  public synchronized boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    NodeProcess.stopAll(getNodes(), STOP_TIMEOUT);
+    lock.close();
+  }
+}

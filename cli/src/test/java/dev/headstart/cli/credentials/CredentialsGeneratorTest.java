@@ -1,0 +1,104 @@
+package dev.headstart.cli.credentials;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.core.config.SecurityConfig;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.net.MessageType;
+import dev.headstart.core.net.Transport;
+import dev.headstart.core.security.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialsGeneratorTest {
+  private static final String HOST = "127.0.0.1";
+  private static final MessageType BROKER_ONLY = MessageType.fromBroker(1, "append");
+  private static final MessageType ANY_NODE = MessageType.fromAnyNode(2, "report");
+
+  @TempDir Path directory;
+  @AutoClose final ResourceStack resources = new ResourceStack();
+  private CredentialsGenerator generator;
+  private int port;
+
+  @BeforeEach
+  void startServer() throws Exception {
+    generator = new CredentialsGenerator(directory);
+    generator.generateCredentials(List.of(HOST));
+    MessageHandlers handlers = new MessageHandlers();
+    for (MessageType type : List.of(BROKER_ONLY, ANY_NODE)) {
+      handlers.onRequest(type, (peer, payload) -> CompletableFuture.completedFuture(payload));
+    }
+    port =
+        resources
+            .add(Transport.createForBroker(getSecurity("broker"), 1))
+            .listen(HOST, 0, handlers)
+            .getPort();
+  }
+
+  @Test
+  void limitsAgentToAgentMessages() {
+    assertThat(sendRequest(Transport.createForAgent(getSecurity("agent")), ANY_NODE))
+        .containsExactly(7);
+    assertThatThrownBy(
+            () -> sendRequest(Transport.createForAgent(getSecurity("agent")), BROKER_ONLY))
+        .hasMessageContaining("requires a broker certificate");
+  }
+
+  @Test
+  void rejectsNodeWithoutCredentials() {
+    assertThatThrownBy(
+            () -> sendRequest(Transport.createForAgent(SecurityConfig.DEFAULTS), ANY_NODE))
+        .hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void rejectsBrokerCertificateSignedByAgentKey() throws Exception {
+    Credentials agent = generator.getCredentials("agent");
+    Identity identity =
+        Identity.readFiles(agent.getAgentCertificate(), agent.getAgentKey())
+            .issueIdentity(Credentials.BROKER_SUBJECT, List.of(HOST));
+    Files.writeString(agent.getAgentCertificate(), identity.encodeCertificate());
+    Files.writeString(agent.getAgentKey(), identity.encodeKey());
+    assertThatThrownBy(
+            () -> sendRequest(Transport.createForAgent(getSecurity("agent")), BROKER_ONLY))
+        .hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void reissuesBrokerCertificateThatRunningBrokersAccept() throws Exception {
+    Credentials broker = generator.getCredentials("broker");
+    String adminToken = broker.readToken("admin");
+    generator.generateCredentials(List.of(HOST, "broker-3.example"));
+    assertThat(sendRequest(Transport.createForBroker(getSecurity("broker"), 1), BROKER_ONLY))
+        .containsExactly(7);
+    assertThat(broker.readToken("admin"))
+        .isEqualTo(adminToken)
+        .isNotEqualTo(broker.readToken("produce"));
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(broker.getBrokerKey())))
+        .isEqualTo("rw-------");
+  }
+
+  private SecurityConfig getSecurity(String role) {
+    return new SecurityConfig(Optional.of(directory.resolve(role)), false);
+  }
+
+  private byte[] sendRequest(Transport transport, MessageType type) {
+    return resources
+        .add(transport)
+        .connect(HOST, port, new MessageHandlers())
+        .thenCompose(connection -> connection.request(type, new byte[] {7}, Duration.ofMinutes(1)))
+        .join();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.headstart.core.config;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.core.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConfigLoaderTest {
+  @TempDir Path directory;
+
+  @Test
+  void readsByteOrderMarkCrlfAndBlankLines() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("a.yaml"),
+            "\uFEFFcluster:\r\n\r\n  shards: 6\r\nsecurity:\r\n  trusted_network: TRUE\r\nnode:\r\n");
+    assertThat(ConfigLoader.loadFile(file, HeadstartConfig.DEFAULTS))
+        .isEqualTo(
+            HeadstartConfig.DEFAULTS
+                .with("cluster.shards", "6")
+                .with("security.trusted_network", "true"))
+        .isNotEqualTo(HeadstartConfig.DEFAULTS);
+  }
+
+  @Test
+  void namesInvalidEncoding() throws IOException {
+    Path file = Files.writeString(directory.resolve("a.yaml"), "# caf\u00e9 cluster\n", ISO_8859_1);
+    assertThatThrownBy(() -> ConfigLoader.loadFile(file, HeadstartConfig.DEFAULTS))
+        .hasMessage(file + ": the file is not valid UTF-8");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      cluster:~  shard: 3 | line 2: unknown key 'cluster.shard'
+      node:~cluster:~  shards: 0 | line 3: cluster.shards must be between 1 and 64, found 0
+      cluster:~  shards: many | line 2: cluster.shards: expected a whole number, found 'many'
+      cluster:~  shards: 2~  shards: 3 | line 3: duplicate key 'shards'
+      cluster:~  brokers:~  - {id: 0, host: a} | line 3: cluster.brokers.port is required
+      cluster:~\tshards: 2 | line 2: invalid YAML
+      """)
+  void namesLineOfError(String yaml, String expectedMessage) {
+    assertThatThrownBy(
+            () -> ConfigLoader.parseYaml(yaml.replace('~', '\n'), HeadstartConfig.DEFAULTS))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageStartingWith(expectedMessage);
+  }
+
+  @Test
+  void readsBackWrittenConfiguration() {
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS
+            .with("node.machine_id", "null")
+            .with("node.data_directory", "/a: #b");
+    assertThat(ConfigLoader.parseYaml(ConfigWriter.toYaml(config), HeadstartConfig.DEFAULTS))
+        .isEqualTo(config);
+  }
+
+  @Test
+  void parsesUnits() {
+    assertThat(Units.parseDuration("1h 30m")).isEqualTo(Duration.ofMinutes(90));
+    assertThat(Units.parseDuration("0.25 S")).isEqualTo(Duration.ofMillis(250));
+    assertThat(Units.parseRate("600,000/s"))
+        .isEqualTo(Units.parseRate("600k/s"))
+        .isEqualTo(new Rate(600_000));
+    assertThat(Units.parseByteSize("1.5GiB").bytes()).isEqualTo(3L << 29);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10", "-1s", "1,5s", "soon", " "})
+  void rejectsAmbiguousDuration(String text) {
+    assertThatThrownBy(() -> Units.parseDuration(text)).hasMessageContaining("expected a duration");
+  }
+}
