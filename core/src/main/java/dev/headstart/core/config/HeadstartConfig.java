@@ -1,7 +1,8 @@
 package dev.headstart.core.config;
 
 /** The whole configuration file: one component for each section. */
-public record HeadstartConfig(ClusterConfig cluster, NodeConfig node, SecurityConfig security) {
+public record HeadstartConfig(
+    ClusterConfig cluster, NodeConfig node, StorageConfig storage, SecurityConfig security) {
   public static final HeadstartConfig DEFAULTS = SectionDefaults.collect(HeadstartConfig.class);
 
   /** Returns a copy in which the dotted {@code key} has {@code value}. */

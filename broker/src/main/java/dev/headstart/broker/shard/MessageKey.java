@@ -1,0 +1,100 @@
+package dev.headstart.broker.shard;
+
+import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.message.Utf8Slice;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A (match, player) key in the encoding that starts a message.
+ *
+ * <p>To look up a key for each message without allocating, {@link #pointAt} one probe instance at
+ * the message, and store only a {@link #copy}. Keys are comparable, so hash tables stay logarithmic
+ * under chosen collisions.
+ */
+public final class MessageKey implements Comparable<MessageKey> {
+  /** The id, text and time of a message, all absent, encode as this many zero bytes. */
+  private static final int ABSENT_FIELD_BYTES = 3;
+
+  private byte[] bytes = {};
+  private int start;
+  private int end;
+  private int hash;
+
+  /** Reverses {@link #toByteArray}. */
+  public static MessageKey wrap(byte[] encoded) {
+    return new MessageKey().setRange(encoded, 0, encoded.length);
+  }
+
+  /** Returns the distinct keys in the first {@code length} bytes of {@code block}. */
+  static Set<MessageKey> collectKeys(byte[] block, int length) {
+    Set<MessageKey> keys = new HashSet<>();
+    MessageKey probe = new MessageKey();
+    MessageCursor cursor = new MessageCursor(block, 0, length);
+    while (cursor.next()) {
+      if (!keys.contains(probe.pointAt(block, cursor))) {
+        keys.add(probe.copy());
+      }
+    }
+    return keys;
+  }
+
+  /** Makes this instance a view of the key of the cursor's current message in {@code block}. */
+  public MessageKey pointAt(byte[] block, MessageCursor cursor) {
+    return setRange(block, cursor.getMessageStart(), cursor.getKeyEnd());
+  }
+
+  public MessageKey copy() {
+    return wrap(toByteArray());
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOfRange(bytes, start, end);
+  }
+
+  public String getMatch() {
+    return decodeFields().getMatch().toString();
+  }
+
+  public @Nullable String getPlayer() {
+    Utf8Slice player = decodeFields().getPlayer();
+    return player.isPresent() ? player.toString() : null;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof MessageKey key
+        && Arrays.equals(bytes, start, end, key.bytes, key.start, key.end);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public int compareTo(MessageKey other) {
+    return Arrays.compare(bytes, start, end, other.bytes, other.start, other.end);
+  }
+
+  private MessageKey setRange(byte[] bytes, int start, int end) {
+    this.bytes = bytes;
+    this.start = start;
+    this.end = end;
+    int rangeHash = 0;
+    for (int i = start; i < end; i++) {
+      rangeHash = 31 * rangeHash + bytes[i];
+    }
+    hash = rangeHash;
+    return this;
+  }
+
+  private MessageCursor decodeFields() {
+    MessageCursor cursor =
+        new MessageCursor(Arrays.copyOf(toByteArray(), end - start + ABSENT_FIELD_BYTES));
+    cursor.next();
+    return cursor;
+  }
+}

@@ -1,0 +1,25 @@
+package dev.headstart.broker.shard;
+
+/**
+ * The result of {@link ShardService#register}.
+ *
+ * @param latestSequence the producer's latest sequence after the call, or -1 if it has none
+ */
+public record Registration(Outcome outcome, long latestSequence) {
+  /** How a batch relates to its producer's record. */
+  public enum Outcome {
+    /** The batch is now the producer's latest. */
+    NEW,
+    /** The batch was already the producer's latest. Some of its blocks may be unsaved. */
+    RETRY,
+    /** The sequence is below the latest, or was registered with another body. */
+    CONFLICT,
+    /** The producer is unknown, and its home shard holds {@code max_producers_per_shard}. */
+    PRODUCER_LIMIT
+  }
+
+  /** Returns whether the batch's blocks must now be appended. */
+  public boolean isAccepted() {
+    return outcome == Outcome.NEW || outcome == Outcome.RETRY;
+  }
+}

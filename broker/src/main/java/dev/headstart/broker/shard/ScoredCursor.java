@@ -1,0 +1,28 @@
+package dev.headstart.broker.shard;
+
+import dev.headstart.core.message.MessageCursor;
+import org.jspecify.annotations.Nullable;
+
+/** Reads scored records without an object for each. Not thread-safe. */
+public interface ScoredCursor {
+  /** Advances to the next record, or returns false after the last. */
+  boolean next();
+
+  long getOffset();
+
+  /** Returns the current message. Call this for each record, and do not advance the result. */
+  MessageCursor getMessage();
+
+  /** Returns why the message has no score, or null if it has one. */
+  @Nullable String getError();
+
+  /** Returns the score. It is defined only if {@link #getError} is null. */
+  float getScore();
+
+  long getKeySequence();
+
+  /** Returns false while every message of the key so far has had an error. */
+  boolean hasKeyScore();
+
+  double getKeyScore();
+}

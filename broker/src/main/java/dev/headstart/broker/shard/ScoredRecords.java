@@ -1,0 +1,17 @@
+package dev.headstart.broker.shard;
+
+/** Consecutive scored records of one shard, still compressed. Immutable. */
+public interface ScoredRecords {
+  /** Returns the offset that was requested. */
+  long getFirstOffset();
+
+  /** Returns the offset after the last record, from which to read next. */
+  long getNextOffset();
+
+  default boolean isEmpty() {
+    return getNextOffset() == getFirstOffset();
+  }
+
+  /** Returns a cursor before the first record. It decompresses on the thread that advances it. */
+  ScoredCursor openCursor();
+}

@@ -1,0 +1,68 @@
+package dev.headstart.broker.shard;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Access to every shard from any broker, whether or not it holds a replica.
+ *
+ * <p>Methods are thread-safe and never block. An operation is forwarded to the shard's leader and
+ * retried through elections and leadership transfers. After {@code storage.operation_timeout} its
+ * future fails with {@link ShardUnavailableException}, and its outcome is unknown. Futures complete
+ * on I/O and apply threads, so their callbacks must be short and must not block.
+ *
+ * <p>A batch is saved in three steps: {@link #checkLimits}, {@link #register}, then {@link #append}
+ * for each of its blocks, in parallel. Each step is idempotent.
+ */
+public interface ShardService {
+  int getShardCount();
+
+  /**
+   * Returns the producer's latest batch according to this broker's replica of its home shard. The
+   * result may be stale, and is empty on a broker without that replica.
+   */
+  Optional<BatchId> findLatestBatchLocally(String producer);
+
+  /** Returns the producer's latest batch according to the leader of its home shard. */
+  CompletableFuture<Optional<BatchId>> findLatestBatch(String producer);
+
+  /** Returns the limit that saving {@code blocks} would exceed, if any. Saves nothing. */
+  CompletableFuture<Optional<StateLimit>> checkLimits(List<ShardBlock> blocks);
+
+  /** Commits {@code batch} as its producer's latest, unless it conflicts. Saves no message. */
+  CompletableFuture<Registration> register(BatchId batch);
+
+  /**
+   * Completes once {@code block} is on the disks of two replicas, through this call or an earlier
+   * one. Call it only after a registration of {@code batch} that {@link Registration#isAccepted}.
+   */
+  CompletableFuture<Void> append(BatchId batch, ShardBlock block);
+
+  /**
+   * Returns scored records from {@code offset}, up to about {@code maxBytes} of stored data, as
+   * soon as one exists. The result is empty only if none was scored within {@code maxWait} and the
+   * shard's leader confirms that. Fails with {@link OffsetExpiredException} if retention has
+   * removed {@code offset}.
+   */
+  CompletableFuture<ScoredRecords> read(int shard, long offset, int maxBytes, Duration maxWait);
+
+  /** Returns a range that includes every retained record scored before this call. */
+  CompletableFuture<OffsetRange> getOffsets(int shard);
+
+  /** Returns the keys of {@code match} on all shards, sorted by player; empty if it is unknown. */
+  CompletableFuture<List<PlayerSummary>> getMatchSummary(String match);
+
+  /** Returns whether a reachable broker has less free space than {@code storage.min_free_disk}. */
+  boolean isDiskFull();
+
+  /**
+   * Returns the latest statistics from each shard's leader, which are refreshed every 100 ms. A
+   * shard whose leader has never answered is omitted.
+   */
+  List<ShardStatistics> getStatistics();
+
+  /** Commits {@code retention} on every shard. Empty restores {@code storage.retention}. */
+  CompletableFuture<Void> setRetention(Optional<Duration> retention);
+}

@@ -1,0 +1,42 @@
+package dev.headstart.broker.shard;
+
+/**
+ * One shard as its leader reported it.
+ *
+ * @param ageMs the time since the report; a large value means that the figures are unknown
+ * @param admittedCount the messages committed since the shard was created
+ * @param scoredCount the scores committed since the shard was created
+ * @param oldestUnscoredAgeMs the time since the oldest unscored message was admitted, or 0
+ * @param latencyP50Ms the median time from admission to committed score, over the last 1 to 2 s; 0
+ *     if nothing was scored
+ * @param latencyP99Ms the 99th percentile of the same
+ * @param retentionMs the retention in force
+ */
+public record ShardStatistics(
+    int shard,
+    int leaderId,
+    long ageMs,
+    long admittedCount,
+    long scoredCount,
+    long oldestUnscoredAgeMs,
+    long latencyP50Ms,
+    long latencyP99Ms,
+    long retentionMs) {
+  /** Returns the number of committed messages without a committed score. */
+  public long getBacklog() {
+    return admittedCount - scoredCount;
+  }
+
+  public ShardStatistics withAgeMs(long newAgeMs) {
+    return new ShardStatistics(
+        shard,
+        leaderId,
+        newAgeMs,
+        admittedCount,
+        scoredCount,
+        oldestUnscoredAgeMs,
+        latencyP50Ms,
+        latencyP99Ms,
+        retentionMs);
+  }
+}

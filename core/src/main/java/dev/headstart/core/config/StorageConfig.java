@@ -1,0 +1,70 @@
+package dev.headstart.core.config;
+
+import static dev.headstart.core.config.ConfigChecks.require;
+
+import java.time.Duration;
+
+/**
+ * The {@code storage} section: what shards keep, and their limits.
+ *
+ * @param retention how long scored output stays readable; unscored messages are always kept
+ * @param minStateRetention idle producers and keys are kept for {@code retention}, but at least
+ *     this long, so that a short retention cannot turn a delayed retry into a duplicate
+ * @param minFreeDisk ingress refuses batches while a broker has less free disk space than this
+ * @param segmentSize the size at which a segment file is closed and the next one begins
+ * @param cacheSize the memory in which a broker keeps the latest messages and scores of all shards
+ * @param entryInterval the shortest time between two log entries of a shard; a longer one saves CPU
+ *     and adds latency
+ * @param operationTimeout how long a broker retries an operation on a shard before it answers 503
+ * @param maxProducersPerShard the most producer ids that one shard registers
+ * @param maxKeysPerShard the most (match, player) keys that one shard holds
+ * @param maxMatchesPerShard the most matches that have keys on one shard
+ */
+public record StorageConfig(
+    Duration retention,
+    Duration minStateRetention,
+    ByteSize minFreeDisk,
+    ByteSize segmentSize,
+    ByteSize cacheSize,
+    Duration entryInterval,
+    Duration operationTimeout,
+    int maxProducersPerShard,
+    int maxKeysPerShard,
+    int maxMatchesPerShard) {
+  public static final Duration MIN_RETENTION = Duration.ofSeconds(1);
+  public static final StorageConfig DEFAULTS =
+      new StorageConfig(
+          Duration.ofDays(1),
+          Duration.ofMinutes(10),
+          ByteSize.ofGibibytes(1),
+          ByteSize.ofMebibytes(64),
+          ByteSize.ofMebibytes(192),
+          Duration.ofMillis(10),
+          Duration.ofSeconds(3),
+          100_000,
+          100_000,
+          1_000);
+
+  public StorageConfig {
+    require(retention.compareTo(MIN_RETENTION) >= 0, "retention", "must be at least 1s");
+    require(!minStateRetention.isNegative(), "min_state_retention", "must not be negative");
+    require(minFreeDisk.bytes() >= 0, "min_free_disk", "must not be negative");
+    require(
+        segmentSize.bytes() >= 1 << 10 && segmentSize.bytes() <= 1 << 30,
+        "segment_size",
+        "must be between 1KiB and 1GiB, found " + segmentSize);
+    require(
+        cacheSize.bytes() >= 1 << 10, "cache_size", "must be at least 1KiB, found " + cacheSize);
+    require(
+        !entryInterval.isNegative() && entryInterval.toMillis() <= 200,
+        "entry_interval",
+        "must be between 0ms and 200ms");
+    require(
+        operationTimeout.toMillis() >= 100 && operationTimeout.toMillis() <= 60_000,
+        "operation_timeout",
+        "must be between 100ms and 60s");
+    require(maxProducersPerShard > 0, "max_producers_per_shard", "must be positive");
+    require(maxKeysPerShard > 0, "max_keys_per_shard", "must be positive");
+    require(maxMatchesPerShard > 0, "max_matches_per_shard", "must be positive");
+  }
+}
