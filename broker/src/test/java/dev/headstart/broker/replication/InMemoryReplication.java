@@ -1,0 +1,78 @@
+package dev.headstart.broker.replication;
+
+import dev.headstart.core.config.BrokerAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/** A cluster of one broker that leads every group, with the logs in memory. */
+public final class InMemoryReplication implements Replication, AutoCloseable {
+  private final BrokerAddress self;
+  private final int shardCount;
+  private final Path directory;
+  private final Map<GroupId, InMemoryGroup> groups = new ConcurrentHashMap<>();
+
+  public InMemoryReplication(BrokerAddress self, int shardCount, Path directory) {
+    this.self = self;
+    this.shardCount = shardCount;
+    this.directory = directory;
+  }
+
+  public InMemoryGroup getGroup(GroupId id) {
+    return groups.get(id);
+  }
+
+  /** Unlike the real implementation, returns only once the replicas lead. */
+  @Override
+  public void register(GroupId.Kind kind, StateMachineFactory factory) {
+    int groupCount = kind == GroupId.Kind.SHARD ? shardCount : 1;
+    for (int index = 0; index < groupCount; index++) {
+      GroupId id = new GroupId(kind, index);
+      InMemoryGroup group = new InMemoryGroup(id, directory.resolve(id.toString()), factory);
+      groups.put(id, group);
+      group.restart();
+    }
+  }
+
+  @Override
+  public Optional<Integer> getLeaderId(GroupId group) {
+    return Optional.ofNullable(groups.get(group))
+        .filter(InMemoryGroup::isLeader)
+        .map(leader -> self.id());
+  }
+
+  @Override
+  public List<Integer> getReplicaIds(GroupId group) {
+    return List.of(self.id());
+  }
+
+  @Override
+  public List<BrokerAddress> getBrokers() {
+    return List.of(self);
+  }
+
+  @Override
+  public boolean isReachable(int brokerId) {
+    return brokerId == self.id();
+  }
+
+  @Override
+  public boolean isReady() {
+    return groups.values().stream().allMatch(InMemoryGroup::isCaughtUp);
+  }
+
+  @Override
+  public void setBurstSignal(BooleanSupplier burstExpected) {}
+
+  @Override
+  public void setHighestEpochSource(LongSupplier highestEpoch) {}
+
+  @Override
+  public void close() {
+    groups.values().forEach(InMemoryGroup::close);
+  }
+}
