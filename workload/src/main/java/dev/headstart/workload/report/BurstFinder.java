@@ -1,0 +1,70 @@
+package dev.headstart.workload.report;
+
+import dev.headstart.workload.trace.GroundTruth;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Finds bursts in a trace that has no ground truth, for signal statistics only: the contract of
+ * such a trace is judged by minutes. A burst is at least 10 consecutive seconds at twice the
+ * match's median rate of the previous five minutes.
+ */
+final class BurstFinder {
+  private static final int BASELINE_S = 300;
+  private static final int MIN_HISTORY_S = 15;
+  private static final int MIN_DURATION_S = 10;
+  private static final double BURST_RATIO = 2;
+  private static final double ONSET_RATIO = 1.25;
+
+  private BurstFinder() {}
+
+  static List<GroundTruth.Burst> findBursts(TrafficCounts traffic) {
+    List<GroundTruth.Burst> bursts = new ArrayList<>();
+    long[] totalRates = traffic.sumMatches().offered;
+    for (String match : traffic.getMatches()) {
+      long[] rates = traffic.getSeries(match).offered;
+      int startS = MIN_HISTORY_S;
+      while (startS < rates.length) {
+        long baseline = rates[startS] == 0 ? 0 : computeBaseline(rates, startS);
+        int endS = startS;
+        int peakS = startS;
+        int limitS = Math.min(rates.length, startS + BASELINE_S);
+        while (baseline > 0 && endS < limitS && rates[endS] >= BURST_RATIO * baseline) {
+          peakS = rates[endS] > rates[peakS] ? endS : peakS;
+          endS++;
+        }
+        if (endS - startS >= MIN_DURATION_S) {
+          long onsetMs = findOnsetS(rates, startS, baseline) * 1000L;
+          bursts.add(
+              new GroundTruth.Burst(
+                  match,
+                  "unknown",
+                  onsetMs,
+                  onsetMs,
+                  peakS * 1000L,
+                  (double) totalRates[peakS],
+                  0));
+        }
+        startS = endS + 1;
+      }
+    }
+    bursts.sort(Comparator.comparingLong(GroundTruth.Burst::onsetMs));
+    return bursts;
+  }
+
+  private static long computeBaseline(long[] rates, int second) {
+    long[] history = Arrays.copyOfRange(rates, Math.max(0, second - BASELINE_S), second);
+    Arrays.sort(history);
+    return history[history.length / 2];
+  }
+
+  private static int findOnsetS(long[] rates, int startS, long baseline) {
+    int onsetS = startS;
+    while (onsetS > 0 && rates[onsetS - 1] > ONSET_RATIO * baseline) {
+      onsetS--;
+    }
+    return onsetS;
+  }
+}

@@ -1,0 +1,81 @@
+package dev.headstart.workload.report;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.headstart.workload.trace.EventLine;
+import dev.headstart.workload.trace.GroundTruth;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The report of a replay or a simulation. {@link ReportFiles} writes it with snake_case names.
+ *
+ * @param mode {@code live} or {@code simulated}
+ * @param parameters what a reader needs to interpret the figures: trace, scale, prices, delays
+ * @param audit present in live reports only
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Report(
+    String mode,
+    String policy,
+    boolean contractHeld,
+    Cost cost,
+    @Nullable Audit audit,
+    Totals totals,
+    Contract contract,
+    Map<String, Object> parameters,
+    List<ContractWindow> windows,
+    List<SignalStatistics> signals,
+    List<GroundTruth.Burst> bursts,
+    List<GroundTruth.Decoy> decoys,
+    List<EventLine> events,
+    List<Decision> decisions,
+    List<TimelineRow> timeline) {
+
+  /** Billed core-seconds. The parts are already priced and add up to {@code coreSeconds}. */
+  public record Cost(double coreSeconds, double hot, double starting, double warm, double broker) {
+    public static Cost sumParts(double hot, double starting, double warm, double broker) {
+      return new Cost(hot + starting + warm + broker, hot, starting, warm, broker);
+    }
+  }
+
+  /**
+   * The comparison of acknowledged messages with the scored output.
+   *
+   * @param keyStateErrors records whose key_sequence or key_score does not recompute
+   * @param unexpected records that were refused, or that differ from the message sent
+   */
+  public record Audit(
+      long acknowledged,
+      long lost,
+      long duplicated,
+      long reordered,
+      long keyStateErrors,
+      long unexpected) {
+    public long countViolations() {
+      return lost + duplicated + reordered + keyStateErrors + unexpected;
+    }
+  }
+
+  /**
+   * Sums over the whole run.
+   *
+   * @param late offered messages that were not on time, refused ones included
+   * @param worstBurstP99Ms the highest p99 of scored messages in any burst; 0 without bursts
+   */
+  public record Totals(
+      long offered,
+      long refused,
+      long onTime,
+      long late,
+      long p99Ms,
+      long worstBurstP99Ms,
+      long coldStarts) {}
+
+  /** One scaling decision: what was done, and why. */
+  public record Decision(long timeMs, String action, String reason) {}
+
+  public List<ContractWindow> listFailedWindows() {
+    return windows.stream().filter(window -> !window.held()).toList();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.headstart.workload.report;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.headstart.workload.trace.OutputFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Writes a report as JSON, and as a self-contained HTML page of the same name beside it. */
+public final class ReportFiles {
+  private static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  private ReportFiles() {}
+
+  /** Writes both files and returns the path of the HTML page. */
+  public static Path writeReport(Report report, Path jsonFile) throws IOException {
+    return writeDocument(report, "report.js", jsonFile);
+  }
+
+  private static Path writeDocument(Object document, String scriptName, Path jsonFile)
+      throws IOException {
+    OutputFiles.prepareOutput(jsonFile);
+    byte[] json = MAPPER.writeValueAsBytes(document);
+    Files.write(jsonFile, json);
+    // The data is substituted last, and escaping "<" keeps it from closing its script element.
+    String page =
+        readResource("page.html")
+            .replace(
+                "/*STYLE*/",
+                readResource(UPLOT_DIRECTORY + "uPlot.min.css") + readResource("page.css"))
+            .replace(
+                "/*SCRIPT*/",
+                readResource(UPLOT_DIRECTORY + "uPlot.iife.min.js")
+                    + readResource("page.js")
+                    + readResource(scriptName))
+            .replace("/*DATA*/", new String(json, StandardCharsets.UTF_8).replace("<", "\\u003c"));
+    String stem = String.valueOf(jsonFile.getFileName()).replaceFirst("(?i)\\.json$", "");
+    return Files.writeString(jsonFile.resolveSibling(stem + ".html"), page);
+  }
+
+  private static String readResource(String name) throws IOException {
+    try (InputStream input = requireNonNull(ReportFiles.class.getResourceAsStream(name), name)) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}

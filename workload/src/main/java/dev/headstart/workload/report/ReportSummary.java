@@ -1,0 +1,74 @@
+package dev.headstart.workload.report;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** The few lines that {@code replay} and {@code simulate} print about a report. */
+public final class ReportSummary {
+  private static final int MAX_LISTED_WINDOWS = 5;
+
+  private ReportSummary() {}
+
+  public static String formatSummary(Report report) {
+    Report.Totals totals = report.totals();
+    Report.Cost cost = report.cost();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Messages: %,d offered, %,d late (%,d of them refused); p99 %,d ms, worst burst p99 %,d ms",
+            totals.offered(),
+            totals.late(),
+            totals.refused(),
+            totals.p99Ms(),
+            totals.worstBurstP99Ms()));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Cost: %,.0f core-seconds (hot %,.0f, starting %,.0f, warm %,.0f, broker %,.0f); %,d cold starts",
+            cost.coreSeconds(),
+            cost.hot(),
+            cost.starting(),
+            cost.warm(),
+            cost.broker(),
+            totals.coldStarts()));
+    Report.Audit audit = report.audit();
+    if (audit != null) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "Audit: %,d acknowledged, %,d lost, %,d duplicated, %,d reordered, %,d key state errors, %,d unexpected",
+              audit.acknowledged(),
+              audit.lost(),
+              audit.duplicated(),
+              audit.reordered(),
+              audit.keyStateErrors(),
+              audit.unexpected()));
+    }
+    List<ContractWindow> failed = report.listFailedWindows();
+    failed.stream().limit(MAX_LISTED_WINDOWS).map(ReportSummary::formatWindow).forEach(lines::add);
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "Contract %s: %d of %d windows held (%s, policy %s)",
+            report.contractHeld() ? "held" : "MISSED",
+            report.windows().size() - failed.size(),
+            report.windows().size(),
+            report.mode(),
+            report.policy()));
+    return String.join("\n", lines);
+  }
+
+  private static String formatWindow(ContractWindow window) {
+    return String.format(
+        Locale.ROOT,
+        "Failed window: %s, match %s, %d s to %d s: %.2f%% on time, %,d refused",
+        window.kind(),
+        window.match().replaceAll("\\p{Cc}", "?"),
+        window.startS(),
+        window.endS(),
+        100 * window.computeOnTimeShare(),
+        window.refused());
+  }
+}

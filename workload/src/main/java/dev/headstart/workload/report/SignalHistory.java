@@ -1,0 +1,102 @@
+package dev.headstart.workload.report;
+
+import dev.headstart.workload.trace.GroundTruth;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Signal levels by second, and the firings derived from them. Not thread-safe. */
+final class SignalHistory {
+  private static final int MIN_GAP_BETWEEN_FIRINGS_S = 10;
+  private static final long MAX_LEAD_MS = 120_000;
+  private static final long DECAY_MS = 60_000;
+
+  private final Map<Integer, Map<String, Double>> levelsBySecond = new HashMap<>();
+  private final Map<String, Map<String, BitSet>> firingSecondsBySignal = new TreeMap<>();
+
+  void recordLevel(int second, String match, String signal, double level) {
+    levelsBySecond
+        .computeIfAbsent(second, key -> new TreeMap<>())
+        .merge(signal, Math.round(level * 100) / 100.0, Math::max);
+    BitSet firingSeconds =
+        firingSecondsBySignal
+            .computeIfAbsent(signal, key -> new TreeMap<>())
+            .computeIfAbsent(match, key -> new BitSet());
+    if (level >= 1) {
+      firingSeconds.set(second);
+    }
+  }
+
+  Map<String, Double> getLevels(int second) {
+    return levelsBySecond.getOrDefault(second, Map.of());
+  }
+
+  List<SignalStatistics> computeStatistics(List<GroundTruth.Burst> bursts) {
+    return firingSecondsBySignal.entrySet().stream()
+        .map(entry -> evaluateSignal(entry.getKey(), entry.getValue(), bursts))
+        .toList();
+  }
+
+  private static SignalStatistics evaluateSignal(
+      String signal, Map<String, BitSet> firingSecondsByMatch, List<GroundTruth.Burst> bursts) {
+    int firingCount = 0;
+    int hitCount = 0;
+    Map<GroundTruth.Burst, Long> firstHitsMs = new HashMap<>();
+    for (Map.Entry<String, BitSet> entry : firingSecondsByMatch.entrySet()) {
+      for (long firingMs : listFiringTimesMs(entry.getValue())) {
+        Optional<GroundTruth.Burst> next =
+            findPeak(bursts, entry.getKey(), firingMs, firingMs + MAX_LEAD_MS);
+        if (next.isPresent()) {
+          hitCount++;
+          firingCount++;
+          firstHitsMs.putIfAbsent(next.get(), firingMs);
+        } else if (findPeak(bursts, entry.getKey(), firingMs - DECAY_MS, firingMs).isEmpty()) {
+          firingCount++;
+        }
+      }
+    }
+    return new SignalStatistics(
+        signal,
+        firingCount,
+        hitCount,
+        firingCount == 0 ? null : (double) hitCount / firingCount,
+        firstHitsMs.size(),
+        computeMedianLeadS(firstHitsMs, GroundTruth.Burst::onsetMs),
+        computeMedianLeadS(firstHitsMs, GroundTruth.Burst::peakMs));
+  }
+
+  private static List<Long> listFiringTimesMs(BitSet seconds) {
+    return seconds.stream()
+        .filter(
+            second ->
+                seconds.get(Math.max(0, second - MIN_GAP_BETWEEN_FIRINGS_S), second).isEmpty())
+        .mapToObj(second -> second * 1000L)
+        .toList();
+  }
+
+  private static Optional<GroundTruth.Burst> findPeak(
+      List<GroundTruth.Burst> bursts, String match, long fromMs, long toMs) {
+    return bursts.stream()
+        .filter(
+            burst ->
+                burst.match().equals(match) && burst.peakMs() >= fromMs && burst.peakMs() <= toMs)
+        .findFirst();
+  }
+
+  private static @Nullable Double computeMedianLeadS(
+      Map<GroundTruth.Burst, Long> firstHitsMs, ToLongFunction<GroundTruth.Burst> referenceMs) {
+    long[] leadsMs =
+        firstHitsMs.entrySet().stream()
+            .mapToLong(hit -> referenceMs.applyAsLong(hit.getKey()) - hit.getValue())
+            .sorted()
+            .toArray();
+    return leadsMs.length == 0
+        ? null
+        : (leadsMs[(leadsMs.length - 1) / 2] + leadsMs[leadsMs.length / 2]) / 2000.0;
+  }
+}

@@ -1,0 +1,22 @@
+package dev.headstart.workload.report;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How well one signal predicted bursts.
+ *
+ * @param firings the times the signal began to fire, outside the minute after a burst's peak
+ * @param hits firings that the same match's burst peak followed within 120 s
+ * @param burstsWarned bursts that had at least one hit
+ * @param medianLeadToOnsetS from a burst's first hit to its onset; negative if the signal was later
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record SignalStatistics(
+    String signal,
+    int firings,
+    int hits,
+    @Nullable Double hitRate,
+    int burstsWarned,
+    @Nullable Double medianLeadToOnsetS,
+    @Nullable Double medianLeadToPeakS) {}

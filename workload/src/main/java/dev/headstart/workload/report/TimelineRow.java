@@ -1,0 +1,25 @@
+package dev.headstart.workload.report;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One second of a run.
+ *
+ * @param capacity messages per second that the hot workers can score
+ * @param p99Ms over the scored messages scheduled in this second; absent if there are none
+ * @param signals each signal's highest level over all matches; 1 is its firing threshold
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record TimelineRow(
+    int timeS,
+    int hot,
+    int starting,
+    int warm,
+    int coldStarts,
+    long capacity,
+    @Nullable Long p50Ms,
+    @Nullable Long p99Ms,
+    Map<String, MatchCounts> matches,
+    Map<String, Double> signals) {}

@@ -1,0 +1,93 @@
+package dev.headstart.workload.trace;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.headstart.core.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The bursts and decoys that the generator injected into a trace. It is stored beside the trace
+ * ({@code night.truth.json} for {@code night.jsonl.gz}) and only reports read it.
+ */
+public record GroundTruth(
+    int headstartTruthVersion,
+    String scenario,
+    long seed,
+    String vocabulary,
+    List<Burst> bursts,
+    List<Decoy> decoys) {
+  public static final int VERSION = 1;
+
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  /**
+   * One injected burst.
+   *
+   * @param warning {@code text}, {@code event}, {@code text_and_event} or {@code none}
+   * @param warningMs the start of the warning; equal to {@code onsetMs} if there is none
+   * @param peakRate messages per second over all matches at the peak
+   * @param hotKeyShare the share of the burst's messages that name one player
+   */
+  public record Burst(
+      String match,
+      String warning,
+      long warningMs,
+      long onsetMs,
+      long peakMs,
+      double peakRate,
+      double hotKeyShare) {
+    public boolean hasWarning() {
+      return !warning.equals("none");
+    }
+  }
+
+  /** One injected signal that no burst follows. */
+  public record Decoy(String match, String kind, long timeMs) {}
+
+  /** Returns the path of the ground truth that belongs to {@code trace}. */
+  public static Path getPathBeside(Path trace) {
+    String stem = String.valueOf(trace.getFileName()).replaceFirst("(?i)(\\.jsonl)?(\\.gz)?$", "");
+    return trace.resolveSibling(stem + ".truth.json");
+  }
+
+  /** Reads the ground truth beside {@code trace}, if that file exists. */
+  public static Optional<GroundTruth> readBeside(Path trace) {
+    Path file = getPathBeside(trace);
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    try {
+      JsonNode tree = MAPPER.readTree(file.toFile());
+      if (!tree.has("headstart_truth_version")) {
+        // Another tool's file: the report states that it was evaluated without ground truth.
+        return Optional.empty();
+      }
+      GroundTruth truth =
+          MAPPER
+              .readerFor(GroundTruth.class)
+              .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+              .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+              .readValue(tree);
+      if (truth.headstartTruthVersion != VERSION) {
+        throw new InvalidInputException(
+            "%s has headstart_truth_version %d, expected %d"
+                .formatted(file, truth.headstartTruthVersion, VERSION));
+      }
+      return Optional.of(truth);
+    } catch (IOException e) {
+      throw new InvalidInputException(
+          "cannot read ground truth " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  public void writeBeside(Path trace) throws IOException {
+    MAPPER.writerWithDefaultPrettyPrinter().writeValue(getPathBeside(trace).toFile(), this);
+  }
+}

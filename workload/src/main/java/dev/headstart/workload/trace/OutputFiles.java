@@ -1,0 +1,29 @@
+package dev.headstart.workload.trace;
+
+import dev.headstart.core.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Checks output paths, so that a command can fail before it does any long work. */
+public final class OutputFiles {
+  private OutputFiles() {}
+
+  /** Creates the parent directories of {@code file} and checks that it can be written. */
+  public static void prepareOutput(Path file) {
+    Path directory = file.toAbsolutePath().getParent();
+    if (directory == null || Files.isDirectory(file)) {
+      throw new InvalidInputException("cannot write " + file + ": it is a directory");
+    }
+    try {
+      if (!Files.isDirectory(directory)) {
+        Files.createDirectories(directory);
+      }
+    } catch (IOException e) {
+      throw new InvalidInputException("cannot create directory " + directory + ": " + e, e);
+    }
+    if (!Files.isWritable(Files.exists(file) ? file : directory)) {
+      throw new InvalidInputException("cannot write " + file + ": permission denied");
+    }
+  }
+}

@@ -1,0 +1,161 @@
+const rows = data.timeline;
+const MAX_LABELED_MARKERS = 14;
+const MAX_PLOTTED_SIGNAL_LEVEL = 5;
+
+function formatTime(seconds) {
+  if (seconds == null) return "–";
+  return `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
+}
+
+function sumMatches(row, field) {
+  return Object.values(row.matches).reduce((sum, counts) => sum + counts[field], 0);
+}
+
+/** Shades each burst from onset to peak, and draws a line at each warning, event and decoy. */
+function drawMarkers(plot, withLabels) {
+  const { ctx, bbox } = plot;
+  const toX = (timeMs) => plot.valToPos(timeMs / 1000, "x", true);
+  ctx.save();
+  ctx.beginPath();
+  ctx.rect(bbox.left, bbox.top, bbox.width, bbox.height);
+  ctx.clip();
+  ctx.fillStyle = `${COLORS.amber}22`;
+  for (const burst of data.bursts) {
+    ctx.fillRect(toX(burst.onset_ms), bbox.top, toX(burst.peak_ms) - toX(burst.onset_ms), bbox.height);
+  }
+  const markers = [
+    ...data.bursts.filter((burst) => burst.warning === "text").map((burst) => [burst.warning_ms, "text warning"]),
+    ...data.events.map((event) => [event.time_ms, `${event.event} ${event.match}`]),
+    ...data.decoys.map((decoy) => [decoy.time_ms, `decoy ${decoy.match}`]),
+  ].map(([timeMs, label]) => [toX(timeMs), label])
+    .filter(([x]) => x >= bbox.left && x <= bbox.left + bbox.width)
+    .sort(([left], [right]) => left - right);
+  if (markers.length <= MAX_LABELED_MARKERS) {
+    ctx.fillStyle = COLORS.gray;
+    ctx.textAlign = "left";
+    ctx.font = `${12 * devicePixelRatio}px system-ui, sans-serif`;
+    markers.forEach(([x, label], index) => {
+      ctx.fillRect(x, bbox.top, 1, bbox.height);
+      if (withLabels) ctx.fillText(label, x + 4, bbox.top + (12 + 14 * (index % 3)) * devicePixelRatio);
+    });
+  }
+  ctx.restore();
+}
+
+/** Each series has uPlot's options plus `getValue`, a function of a timeline row. */
+function appendTimeline(title, description, series, { height = 170, withLabels = false } = {}) {
+  appendPlot(appendSection(title, description), {
+    height,
+    cursor: { sync: { key: "timeline" }, y: false },
+    scales: { x: { time: false }, y: { range: (plot, min, max) => [0, (max || 1) * 1.08] } },
+    axes: [
+      {
+        incrs: [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 1200, 3600, 14400],
+        values: (plot, ticks) => ticks.map(formatTime),
+        size: 30,
+      },
+      { values: (plot, ticks) => ticks.map(formatCompact) },
+    ],
+    series: [
+      { label: "Time", value: (plot, value) => formatTime(value) },
+      ...series.map((options) => ({
+        width: 1.5, points: { show: false }, value: (plot, value) => formatNumber(value, 2), ...options,
+      })),
+    ],
+    hooks: { drawAxes: [(plot) => drawMarkers(plot, withLabels)] },
+  }, [rows.map((row) => row.time_s), ...series.map(({ getValue }) => rows.map((row) => getValue(row) ?? null))]);
+}
+
+function appendSummary() {
+  const { totals, cost, audit, windows } = data;
+  appendElement(main, "h1", `Headstart: ${data.mode} run, policy ${data.policy}`);
+  appendElement(main, "p", `${formatNumber(totals.offered)} messages offered in ${formatNumber(rows.length)} s.`);
+  const tiles = appendElement(main, "div", "", "tiles");
+  const appendTile = (label, value, detail, className) => {
+    const tile = appendElement(tiles, "div", label, "tile");
+    appendElement(tile, "strong", value, className);
+    appendElement(tile, "span", detail);
+  };
+  appendTile("Contract", data.contract_held ? "Held" : "Missed",
+    `${windows.filter((entry) => entry.held).length} of ${windows.length} windows held`,
+    data.contract_held ? "passed" : "failed");
+  appendTile("Cost in core-seconds", formatNumber(cost.core_seconds),
+    ["hot", "starting", "warm", "broker"].map((part) => `${part} ${formatCompact(cost[part])}`).join(", "));
+  appendTile("Late messages", formatNumber(totals.late), `${formatNumber(totals.refused)} of them refused`);
+  appendTile("p99 latency", `${formatNumber(totals.p99_ms)} ms`,
+    data.bursts.length ? `worst burst ${formatNumber(totals.worst_burst_p99_ms)} ms` : "no burst");
+  appendTile("Cold starts", formatNumber(totals.cold_starts), "after the initial fleet");
+  if (audit) {
+    const { acknowledged, ...violations } = audit;
+    const found = Object.entries(violations).filter(([, count]) => count > 0);
+    appendTile("Audit", found.length ? "Failed" : "Clean",
+      [["acknowledged", acknowledged], ...found].map(([name, count]) => `${formatNumber(count)} ${name}`).join(", "),
+      found.length ? "failed" : "passed");
+  }
+}
+
+function appendTimelines() {
+  const threshold = { stroke: COLORS.red, dash: [6, 4], width: 1 };
+  appendTimeline("Load and capacity",
+    "Messages per second. Shaded: a burst's onset to its peak. Drag to zoom, double-click to reset.", [
+      { label: "Offered", stroke: COLORS.blue, fill: `${COLORS.blue}22`, getValue: (row) => sumMatches(row, "offered") },
+      { label: "Hot capacity", stroke: COLORS.green, width: 2, getValue: (row) => row.capacity },
+      { label: "Refused", stroke: COLORS.red, getValue: (row) => sumMatches(row, "refused") },
+    ], { height: 280, withLabels: true });
+  const signalColors = [COLORS.purple, COLORS.teal, COLORS.amber, COLORS.blue, COLORS.pink, COLORS.olive];
+  appendTimeline("Signals",
+    `Highest level over all matches, as a multiple of the firing threshold, clipped at ${MAX_PLOTTED_SIGNAL_LEVEL}.`, [
+      ...data.signals.map(({ signal }, index) => ({
+        label: signal,
+        stroke: signalColors[index % signalColors.length],
+        getValue: (row) => Math.min(row.signals[signal] ?? 0, MAX_PLOTTED_SIGNAL_LEVEL),
+      })),
+      { label: "Threshold", ...threshold, getValue: () => 1 },
+    ]);
+  appendTimeline("Worker pools", "Starting includes resuming workers.", [
+    { label: "Hot", stroke: COLORS.green, width: 2, getValue: (row) => row.hot },
+    { label: "Starting", stroke: COLORS.amber, getValue: (row) => row.starting },
+    { label: "Warm", stroke: COLORS.teal, getValue: (row) => row.warm },
+    { label: "Cold starts", stroke: COLORS.red, getValue: (row) => row.cold_starts },
+  ]);
+  appendTimeline("Latency", "Milliseconds from the scheduled send time to the consumer, for scored messages.", [
+    { label: "p50", stroke: COLORS.gray, getValue: (row) => row.p50_ms },
+    { label: "p99", stroke: COLORS.purple, getValue: (row) => row.p99_ms },
+    { label: "Deadline", ...threshold, getValue: () => data.contract.deadline_ms },
+  ]);
+}
+
+function appendTables() {
+  const burstSource = data.parameters.ground_truth ? "the ground truth" : "the offered rate";
+  appendTable(appendSection("Signal hit rate and lead time",
+    `A hit is a firing at most 120 s before a burst's peak in the same match. Bursts come from ${burstSource}.`),
+  data.signals, {
+    Signal: (entry) => entry.signal,
+    Firings: (entry) => entry.firings,
+    "Hit rate": (entry) => formatPercent(entry.hit_rate),
+    "Bursts warned": (entry) => `${entry.bursts_warned} of ${data.bursts.length}`,
+    "Median lead to onset (s)": (entry) => formatNumber(entry.median_lead_to_onset_s, 1),
+    "Median lead to peak (s)": (entry) => formatNumber(entry.median_lead_to_peak_s, 1),
+  });
+  const getShare = (entry) => (entry.required ? entry.on_time / entry.required : 1);
+  appendTable(appendSection("Contract windows", "Worst first. One failed window fails the run."),
+    [...data.windows].sort((left, right) => left.held - right.held || getShare(left) - getShare(right)), {
+      Window: (entry) => `${formatTime(entry.start_s)} to ${formatTime(entry.end_s)}`,
+      Kind: (entry) => entry.kind,
+      Match: (entry) => entry.match,
+      Offered: (entry) => formatNumber(entry.offered),
+      Refused: (entry) => formatNumber(entry.refused),
+      "On time": (entry) => formatPercent(getShare(entry), 3),
+      Verdict: (entry) => (entry.held ? "held" : "failed"),
+    }, (entry) => (entry.held ? "" : "failed"));
+  appendTable(appendSection("Scaling decisions"), data.decisions, {
+    Time: (decision) => formatTime(decision.time_ms / 1000),
+    Action: (decision) => decision.action,
+    Reason: (decision) => decision.reason,
+  });
+}
+
+appendSummary();
+appendTimelines();
+appendTables();
+appendParameters(data.parameters);
