@@ -2,7 +2,12 @@ package dev.headstart.core.config;
 
 /** The whole configuration file: one component for each section. */
 public record HeadstartConfig(
-    ClusterConfig cluster, NodeConfig node, StorageConfig storage, SecurityConfig security) {
+    ClusterConfig cluster,
+    NodeConfig node,
+    AgentConfig agent,
+    WorkerConfig worker,
+    StorageConfig storage,
+    SecurityConfig security) {
   public static final HeadstartConfig DEFAULTS = SectionDefaults.collect(HeadstartConfig.class);
 
   /** Returns a copy in which the dotted {@code key} has {@code value}. */

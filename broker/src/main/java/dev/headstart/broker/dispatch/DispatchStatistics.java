@@ -1,0 +1,25 @@
+package dev.headstart.broker.dispatch;
+
+import java.util.List;
+
+/**
+ * One dispatcher's view of the fleet. Every hot worker is connected to every broker, so the
+ * capacities that different brokers report must not be added.
+ *
+ * @param workers the connected workers that accept tasks
+ * @param queuedMessages messages that no worker has received yet
+ * @param reissuedTasks the count of tasks sent to another worker since the broker started
+ * @param failedMessages the count of messages reported as errors since the broker started
+ */
+public record DispatchStatistics(
+    List<WorkerStatistics> workers, long queuedMessages, long reissuedTasks, long failedMessages) {
+  public static final DispatchStatistics EMPTY = new DispatchStatistics(List.of(), 0, 0, 0);
+
+  /** Returns the messages per second that the healthy connected workers can score together. */
+  public double getCapacityPerSecond() {
+    return workers.stream()
+        .filter(worker -> !worker.needsReplacement())
+        .mapToDouble(WorkerStatistics::ratePerSecond)
+        .sum();
+  }
+}

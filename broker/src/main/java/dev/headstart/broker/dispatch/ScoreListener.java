@@ -1,0 +1,13 @@
+package dev.headstart.broker.dispatch;
+
+/** Receives the scores of one {@link Feed} on the dispatcher's thread, and must not block. */
+@FunctionalInterface
+public interface ScoreListener {
+  /**
+   * Receives each offset once, in order and without gaps.
+   *
+   * @param scores values in [-1, 1], or NaN for a message that cannot be scored; the listener may
+   *     keep the array
+   */
+  void onScores(long firstOffset, float[] scores);
+}

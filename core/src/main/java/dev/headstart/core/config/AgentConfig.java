@@ -1,0 +1,61 @@
+package dev.headstart.core.config;
+
+import static dev.headstart.core.config.ConfigChecks.require;
+
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * The {@code agent} section.
+ *
+ * @param id the agent's name, unique in the cluster; by default one is generated and kept in the
+ *     data directory
+ * @param slots the most workers, in any state, that the agent runs; by default one per core
+ * @param coldStartDelay the least time from a launch until the worker takes tasks. It reproduces a
+ *     cloud machine's boot time, so set it only in tests and demonstrations
+ *     (journal/process-supervision.md).
+ * @param resumeDelay the least time from a resume until the worker takes tasks; like {@code
+ *     coldStartDelay}, it is for tests and demonstrations
+ * @param assignmentTimeout a worker that takes no tasks this long after its launch or resume is
+ *     terminated; the default and maximum leave 5 s of the two minutes for the termination
+ */
+public record AgentConfig(
+    Optional<String> id,
+    Optional<Integer> slots,
+    Duration coldStartDelay,
+    Duration resumeDelay,
+    Duration assignmentTimeout) {
+  private static final Duration MAX_ASSIGNMENT_TIMEOUT = Duration.ofSeconds(115);
+  private static final int MAX_SLOTS = 4096;
+  public static final AgentConfig DEFAULTS =
+      new AgentConfig(
+          Optional.empty(), Optional.empty(), Duration.ZERO, Duration.ZERO, MAX_ASSIGNMENT_TIMEOUT);
+
+  public AgentConfig {
+    require(
+        id.map(name -> name.matches("[\\w.-]{1,64}")).orElse(true),
+        "id",
+        "must be 1 to 64 letters, digits, '.', '_' or '-'");
+    require(
+        slots.map(count -> count >= 1 && count <= MAX_SLOTS).orElse(true),
+        "slots",
+        "must be between 1 and " + MAX_SLOTS);
+    ConfigChecks.requirePositive(assignmentTimeout, "assignment_timeout");
+    require(
+        assignmentTimeout.compareTo(MAX_ASSIGNMENT_TIMEOUT) <= 0,
+        "assignment_timeout",
+        "must be at most 115s");
+    require(
+        coldStartDelay.compareTo(assignmentTimeout) < 0,
+        "cold_start_delay",
+        "must be shorter than assignment_timeout");
+    require(
+        resumeDelay.compareTo(assignmentTimeout) < 0,
+        "resume_delay",
+        "must be shorter than assignment_timeout");
+  }
+
+  public int getSlotCount() {
+    return slots.orElseGet(Runtime.getRuntime()::availableProcessors);
+  }
+}
