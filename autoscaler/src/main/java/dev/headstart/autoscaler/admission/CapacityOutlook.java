@@ -6,9 +6,10 @@ import java.util.List;
  * The controller's advice to the admission gates. Gates work without it.
  *
  * @param workerRate learned mean messages per second of one hot worker
+ * @param hotWorkerCount hot workers that the controller knows of
  * @param arrivals capacity that is starting or resuming, in ascending order of delay
  */
-public record CapacityOutlook(double workerRate, List<Arrival> arrivals) {
+public record CapacityOutlook(double workerRate, int hotWorkerCount, List<Arrival> arrivals) {
   /** {@code capacity} messages per second are expected to become hot in {@code delayMs}. */
   public record Arrival(long delayMs, double capacity) {}
 }

@@ -4,6 +4,9 @@ package dev.headstart.core.config;
 public record HeadstartConfig(
     ClusterConfig cluster,
     NodeConfig node,
+    AutoscalerConfig autoscaler,
+    AdmissionConfig admission,
+    PricesConfig prices,
     AgentConfig agent,
     WorkerConfig worker,
     StorageConfig storage,

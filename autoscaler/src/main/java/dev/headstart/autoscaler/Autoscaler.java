@@ -1,0 +1,158 @@
+package dev.headstart.autoscaler;
+
+import dev.headstart.autoscaler.feedback.DelayEstimator;
+import dev.headstart.autoscaler.feedback.LearnedValues;
+import dev.headstart.autoscaler.feedback.RampEstimator;
+import dev.headstart.autoscaler.feedback.SignalStatistics;
+import dev.headstart.autoscaler.feedback.WorkerRateEstimator;
+import dev.headstart.autoscaler.forecast.ClusterForecast;
+import dev.headstart.autoscaler.forecast.Forecaster;
+import dev.headstart.autoscaler.pool.Fleet;
+import dev.headstart.autoscaler.pool.PoolPlan;
+import dev.headstart.autoscaler.pool.PoolPlanner;
+import dev.headstart.autoscaler.pool.PoolState;
+import dev.headstart.autoscaler.pool.PoolTarget;
+import dev.headstart.autoscaler.pool.ReserveHolds;
+import dev.headstart.core.config.AdmissionConfig;
+import dev.headstart.core.config.AutoscalerConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The scaling policy that both the live controller and the simulator run.
+ *
+ * <p>Decisions are a deterministic function of the initial state and the sequence of observations
+ * and times. The class does no I/O and reads no clock. Not thread-safe.
+ */
+public final class Autoscaler {
+  private static final long REACTION_MS = 1000;
+  private static final long ALERT_SAVE_INTERVAL_MS = 2000;
+  private static final long QUIET_SAVE_INTERVAL_MS = 30_000;
+
+  private final AdmissionConfig admission;
+  private final AutoscalerState initialState;
+  private final SignalStatistics statistics;
+  private final RampEstimator ramp;
+  private final WorkerRateEstimator workerRates;
+  private final DelayEstimator delays;
+  private final Forecaster forecaster;
+  private final ReserveHolds holds;
+  private final CapacityPolicy policy;
+  private final PoolPlanner planner;
+  private boolean started;
+  private long firstDecisionMs;
+  private long lastDecisionMs;
+  private long lastSaveMs;
+  private int savedSignalCount;
+
+  /** Continues from {@code state}, which is {@link AutoscalerState#INITIAL} in a new cluster. */
+  public Autoscaler(AutoscalerConfig config, AdmissionConfig admission, AutoscalerState state) {
+    LearnedValues learned =
+        Objects.requireNonNullElse(state.learned(), LearnedValues.fromConfig(config));
+    this.admission = admission;
+    initialState = state;
+    statistics = new SignalStatistics(state.signalOutcomes());
+    ramp = new RampEstimator(config.minRamp().toMillis(), learned.rampMs());
+    workerRates = new WorkerRateEstimator(learned.workerRate());
+    delays = new DelayEstimator(learned);
+    forecaster = new Forecaster(config, statistics, ramp);
+    holds = new ReserveHolds(config.idleTimeout().toMillis(), state.idleMs(), state.coverHoldMs());
+    policy = new CapacityPolicy(config, admission, holds);
+    planner = new PoolPlanner(config);
+  }
+
+  /**
+   * Makes one decision. Call it at least every {@link TrafficDigest#INTERVAL_MS}.
+   *
+   * @param nowMs a monotonic clock
+   */
+  public Decision decide(Observation observation, long nowMs) {
+    if (!started) {
+      started = true;
+      firstDecisionMs = nowMs;
+      lastDecisionMs = nowMs;
+      lastSaveMs = nowMs;
+      forecaster.restoreWarnings(initialState.warnings(), nowMs);
+    }
+    workerRates.addReports(observation.throughput(), observation.workers());
+    delays.observeWorkers(observation.workers(), firstDecisionMs);
+    double ceiling = observation.settings().resolveCeiling(admission);
+    forecaster.addInputs(observation.digests(), observation.events(), ceiling, nowMs);
+    LearnedValues learned = getLearnedValues();
+    ClusterForecast forecast =
+        forecaster.updateForecast(ceiling, learned.resumeMs() + REACTION_MS, nowMs);
+
+    Fleet fleet =
+        new Fleet(observation.workers(), observation.coldSlotCount(), workerRates::getRate);
+    PendingCapacity pending = PendingCapacity.estimate(fleet, learned, nowMs);
+    PoolTarget target =
+        policy.chooseTarget(observation, forecast, learned, fleet, nowMs - lastDecisionMs, nowMs);
+    PoolPlan plan = planner.plan(pending.compensateOverdue(target), fleet, nowMs);
+    lastDecisionMs = nowMs;
+
+    List<String> limits = new ArrayList<>(plan.limits());
+    if (forecast.forecastRate() >= ceiling) {
+      limits.add("ceiling");
+    }
+    if (!target.shrinkAllowed()) {
+      limits.add("shrink_hold");
+    }
+    DecisionInputs inputs =
+        new DecisionInputs(
+            forecast.matches().stream().mapToDouble(match -> match.signals().rate()).sum(),
+            forecast.forecastRate(),
+            observation.backlog().messageCount(),
+            fleet.getCapacity(PoolState.HOT),
+            fleet.getCapacity(PoolState.STARTING) + fleet.getCapacity(PoolState.RESUMING),
+            fleet.getCapacity(PoolState.WARM),
+            target.hotCapacity(),
+            target.totalCapacity(),
+            ceiling,
+            learned.workerRate(),
+            learned.coldStartMs(),
+            learned.resumeMs());
+    return new Decision(
+        plan.actions(),
+        forecast.phase(),
+        target.reason(),
+        inputs,
+        limits,
+        forecast.matches(),
+        pending.outlook(),
+        pollSaveDue(forecast, nowMs));
+  }
+
+  /** Returns the state from which another instance can continue. */
+  public AutoscalerState getState(long nowMs) {
+    return !started
+        ? initialState
+        : new AutoscalerState(
+            forecaster.saveWarnings(nowMs),
+            holds.getIdleMs(),
+            holds.getCoverHoldMs(),
+            getLearnedValues(),
+            statistics.getOutcomes());
+  }
+
+  private LearnedValues getLearnedValues() {
+    return new LearnedValues(
+        workerRates.getMeanRate(),
+        delays.getColdStartMs(),
+        delays.getResumeMs(),
+        delays.getResumeFailureShare(),
+        ramp.getRampMs());
+  }
+
+  private boolean pollSaveDue(ClusterForecast forecast, long nowMs) {
+    int signalCount =
+        forecast.matches().stream().mapToInt(match -> match.alertSignals().size()).sum();
+    long intervalMs = signalCount > 0 ? ALERT_SAVE_INTERVAL_MS : QUIET_SAVE_INTERVAL_MS;
+    if (signalCount == savedSignalCount && nowMs - lastSaveMs < intervalMs) {
+      return false;
+    }
+    savedSignalCount = signalCount;
+    lastSaveMs = nowMs;
+    return true;
+  }
+}

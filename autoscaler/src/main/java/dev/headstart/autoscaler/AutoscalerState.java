@@ -1,0 +1,29 @@
+package dev.headstart.autoscaler;
+
+import dev.headstart.autoscaler.feedback.LearnedValues;
+import dev.headstart.autoscaler.feedback.SignalOutcome;
+import dev.headstart.autoscaler.forecast.Warning;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a new controller needs to continue its predecessor's alerts, holds and learning.
+ *
+ * <p>Times are relative to the moment of saving, so the controllers' clocks need not agree.
+ * Detector baselines are not saved; they are relearned within seconds.
+ *
+ * @param warnings the open warnings by match
+ * @param idleMs time since a match was last live
+ * @param coverHoldMs how much longer workers that do not fit in the warm pool stay hot
+ * @param learned the measured values, or null to start from the configuration
+ */
+public record AutoscalerState(
+    Map<String, List<Warning>> warnings,
+    long idleMs,
+    long coverHoldMs,
+    @Nullable LearnedValues learned,
+    List<SignalOutcome> signalOutcomes) {
+  public static final AutoscalerState INITIAL =
+      new AutoscalerState(Map.of(), 0, 0, null, List.of());
+}

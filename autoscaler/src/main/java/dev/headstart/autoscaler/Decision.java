@@ -1,0 +1,26 @@
+package dev.headstart.autoscaler;
+
+import dev.headstart.autoscaler.admission.CapacityOutlook;
+import dev.headstart.autoscaler.forecast.MatchForecast;
+import dev.headstart.autoscaler.forecast.Phase;
+import dev.headstart.autoscaler.pool.PoolAction;
+import java.util.List;
+
+/**
+ * The result of one control interval.
+ *
+ * @param actions changes to the fleet; usually empty
+ * @param reason what determines the hot capacity
+ * @param limits names of the limits that constrained the decision
+ * @param outlook advice for every broker's admission gate
+ * @param stateChanged whether the caller should replicate {@link Autoscaler#getState}
+ */
+public record Decision(
+    List<PoolAction> actions,
+    Phase phase,
+    String reason,
+    DecisionInputs inputs,
+    List<String> limits,
+    List<MatchForecast> matches,
+    CapacityOutlook outlook,
+    boolean stateChanged) {}

@@ -1,0 +1,30 @@
+package dev.headstart.autoscaler;
+
+import dev.headstart.autoscaler.feedback.BacklogReading;
+import dev.headstart.autoscaler.feedback.WorkerThroughput;
+import dev.headstart.autoscaler.pool.PoolWorker;
+import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.core.message.MatchEvent;
+import java.util.List;
+
+/**
+ * Everything that the autoscaler reads for one decision.
+ *
+ * @param digests digests received since the previous decision
+ * @param events match events received since the previous decision
+ * @param workers the usable workers, after every action already issued
+ * @param coldSlotCount how many more workers can be launched
+ * @param throughput worker reports received since the previous decision
+ * @param capacityRefusedCount messages refused for {@code capacity} since the previous decision
+ * @param wallClockMs Unix time, used only for the times in {@code settings}
+ */
+public record Observation(
+    List<TrafficDigest> digests,
+    List<MatchEvent> events,
+    List<PoolWorker> workers,
+    int coldSlotCount,
+    List<WorkerThroughput> throughput,
+    BacklogReading backlog,
+    double capacityRefusedCount,
+    RuntimeSettings settings,
+    long wallClockMs) {}

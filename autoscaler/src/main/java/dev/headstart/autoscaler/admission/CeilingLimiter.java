@@ -1,0 +1,99 @@
+package dev.headstart.autoscaler.admission;
+
+import dev.headstart.core.config.AdmissionConfig;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * One broker's replica of the cluster-wide token bucket. Not thread-safe.
+ *
+ * <p>Every replica refills at the whole ceiling, and is debited with its own admissions at once and
+ * with its peers' as they report them. So no batch is refused below the ceiling, however producers
+ * spread or move, and a dead broker holds no quota. While the bucket is empty, a second bucket
+ * paces the broker at its allocation; without it the brokers would overshoot together between
+ * reports.
+ */
+final class CeilingLimiter {
+  // Pacing slightly below the allocation repays the debt of the shared bucket.
+  private static final double PACING_SHARE = 0.98;
+  private static final double PACING_DEPTH_SECONDS = 0.25;
+  private static final double RECOVERED_SECONDS = 0.5;
+
+  private final double allowanceSeconds;
+  private double ceiling;
+  private double tokenCount;
+  private double pacingTokenCount;
+  private boolean limiting;
+  private long refilledMs;
+  private ClusterDemand.Allocation allocation;
+
+  CeilingLimiter(AdmissionConfig config, long nowMs) {
+    allowanceSeconds = config.burstAllowance().toMillis() / 1000.0;
+    ceiling = config.ceiling().perSecond();
+    tokenCount = ceiling * allowanceSeconds;
+    refilledMs = nowMs;
+    allocation = new ClusterDemand.Allocation(Set.of(), ceiling);
+  }
+
+  double getCeiling() {
+    return ceiling;
+  }
+
+  void setCeiling(double newCeiling) {
+    tokenCount *= newCeiling / ceiling;
+    ceiling = newCeiling;
+  }
+
+  /** Begins a report interval. */
+  void updateAllocation(ClusterDemand demand, long nowMs) {
+    refillTokens(nowMs);
+    allocation = demand.allocateLimit(ceiling);
+    if (tokenCount > ceiling * Math.min(RECOVERED_SECONDS, allowanceSeconds / 2)
+        || (tokenCount > 0 && demand.getOfferedRate() < ceiling)) {
+      limiting = false;
+    }
+  }
+
+  /** Returns 0 if the batch is within the ceiling, otherwise the time until a retry may be. */
+  long getDelayMs(Map<String, ? extends Number> countsByMatch, long nowMs) {
+    refillTokens(nowMs);
+    if (!limiting && tokenCount <= 0) {
+      limiting = true;
+      pacingTokenCount = 0;
+    }
+    if (!limiting) {
+      return 0;
+    }
+    double excessDebt = -tokenCount - ceiling * allowanceSeconds;
+    if (allocation.sparesBatch(countsByMatch)) {
+      excessDebt -= ceiling * allowanceSeconds;
+    } else if (excessDebt <= 0 && pacingTokenCount <= 0) {
+      return 1
+          + (long) (-1000 * pacingTokenCount / Math.max(allocation.localRate(), ceiling / 100));
+    }
+    return excessDebt <= 0 ? 0 : 1 + (long) (1000 * excessDebt / ceiling);
+  }
+
+  void debitLocalBatch(Map<String, ? extends Number> countsByMatch, double messageCount) {
+    tokenCount -= messageCount;
+    if (limiting && !allocation.sparesBatch(countsByMatch)) {
+      pacingTokenCount -= messageCount;
+    }
+  }
+
+  void debitPeerReport(AdmissionReport report, long nowMs) {
+    refillTokens(nowMs);
+    // The reports that queued up during a pause or a partition must not become a lasting debt.
+    double minTokenCount = Math.min(tokenCount, -ceiling * RECOVERED_SECONDS);
+    tokenCount = Math.max(minTokenCount, tokenCount - report.admittedCount());
+  }
+
+  private void refillTokens(long nowMs) {
+    double seconds = Math.max(0, nowMs - refilledMs) / 1000.0;
+    refilledMs = Math.max(refilledMs, nowMs);
+    tokenCount = Math.min(ceiling * allowanceSeconds, tokenCount + ceiling * seconds);
+    double pacingRate = allocation.localRate() * (tokenCount < 0 ? PACING_SHARE : 1);
+    pacingTokenCount =
+        Math.min(pacingRate * PACING_DEPTH_SECONDS, pacingTokenCount + pacingRate * seconds);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.headstart.autoscaler.admission;
+
+import dev.headstart.autoscaler.signal.MovingAverage;
+import dev.headstart.autoscaler.signal.TrafficSampler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The offered rate of each match over all brokers, from their admission reports. Not thread-safe.
+ *
+ * <p>When a limit applies, matches that are not bursting are admitted in full, and the brokers
+ * split the remainder in proportion to their bursting traffic.
+ */
+final class ClusterDemand {
+  private static final long STALE_AFTER_MS = 750;
+  private static final double BASELINE_WINDOW_MS = 120_000;
+  private static final double RATE_WINDOW_MS = 750;
+  private static final double BURST_RATIO = 2;
+  private static final double MAX_SPARED_SHARE = 0.9;
+  private static final double MIN_TRACKED_RATE = 0.01;
+  private static final int MAX_MATCH_COUNT = 4 * TrafficSampler.MAX_MATCH_COUNT;
+
+  /**
+   * One broker's part of a cluster-wide limit.
+   *
+   * @param sparedMatches matches that are admitted in full
+   * @param localRate messages per second that this broker admits of all other matches
+   */
+  record Allocation(Set<String> sparedMatches, double localRate) {
+    /** A batch is atomic, so it is spared when most of its messages are. */
+    boolean sparesBatch(Map<String, ? extends Number> countsByMatch) {
+      double balance = 0;
+      for (Map.Entry<String, ? extends Number> entry : countsByMatch.entrySet()) {
+        balance +=
+            (sparedMatches.contains(entry.getKey()) ? 1 : -1) * entry.getValue().doubleValue();
+      }
+      return balance > 0;
+    }
+  }
+
+  private record ReceivedReport(AdmissionReport report, long receivedMs) {}
+
+  private static final class MatchDemand {
+    final MovingAverage rate = new MovingAverage(RATE_WINDOW_MS);
+    final MovingAverage localRate = new MovingAverage(RATE_WINDOW_MS);
+    final MovingAverage baselineRate = new MovingAverage(BASELINE_WINDOW_MS);
+  }
+
+  private final Map<String, ReceivedReport> peerReports = new TreeMap<>();
+  private final Map<String, MatchDemand> matches = new TreeMap<>();
+  private double offeredRate;
+
+  void addPeerReport(AdmissionReport report, long nowMs) {
+    peerReports.put(report.brokerId(), new ReceivedReport(report, nowMs));
+  }
+
+  /** Ends one interval: combines this broker's {@code report} with the peers' latest. */
+  void addLocalReport(AdmissionReport report, long nowMs) {
+    peerReports.values().removeIf(peer -> nowMs - peer.receivedMs() > STALE_AFTER_MS);
+    Map<String, Double> localRates = new HashMap<>();
+    addRates(report, localRates);
+    Map<String, Double> rates = new HashMap<>(localRates);
+    peerReports.values().forEach(peer -> addRates(peer.report(), rates));
+    for (String match : rates.keySet()) {
+      if (matches.size() < MAX_MATCH_COUNT) {
+        matches.computeIfAbsent(match, unused -> new MatchDemand());
+      }
+    }
+    double durationMs = (double) report.durationMs();
+    matches.forEach(
+        (match, demand) -> {
+          demand.rate.addValue(rates.getOrDefault(match, 0.0), durationMs);
+          demand.baselineRate.addValue(rates.getOrDefault(match, 0.0), durationMs);
+          demand.localRate.addValue(localRates.getOrDefault(match, 0.0), durationMs);
+        });
+    matches.values().removeIf(demand -> demand.rate.getMean() < MIN_TRACKED_RATE);
+    offeredRate = rates.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  /** Returns the messages per second offered to all brokers in the latest interval. */
+  double getOfferedRate() {
+    return offeredRate;
+  }
+
+  double getPeerBacklogCount() {
+    return peerReports.values().stream().mapToDouble(peer -> peer.report().backlogCount()).sum();
+  }
+
+  double getPeerAdmittedRate() {
+    return peerReports.values().stream()
+        .mapToDouble(peer -> peer.report().admittedCount() * 1000 / peer.report().durationMs())
+        .sum();
+  }
+
+  /** Divides {@code limit} messages per second among the matches, smallest first. */
+  Allocation allocateLimit(double limit) {
+    List<Map.Entry<String, MatchDemand>> ascending = new ArrayList<>(matches.entrySet());
+    ascending.sort(Comparator.comparingDouble(entry -> entry.getValue().rate.getMean()));
+    Set<String> spared = new HashSet<>();
+    double sparedRate = 0;
+    double limitedRate = 0;
+    double localLimitedRate = 0;
+    for (Map.Entry<String, MatchDemand> entry : ascending) {
+      MatchDemand demand = entry.getValue();
+      double rate = demand.rate.getMean();
+      int remainingCount = ascending.size() - spared.size();
+      boolean withinFairShare = rate <= (limit - sparedRate) / remainingCount;
+      boolean bursting = rate > BURST_RATIO * demand.baselineRate.getMean();
+      // At least one match stays limited, or the limit would have no effect.
+      if (remainingCount > 1
+          && (withinFairShare || !bursting)
+          && sparedRate + rate <= MAX_SPARED_SHARE * limit) {
+        spared.add(entry.getKey());
+        sparedRate += rate;
+      } else {
+        limitedRate += rate;
+        localLimitedRate += demand.localRate.getMean();
+      }
+    }
+    double localShare =
+        limitedRate > 0 ? localLimitedRate / limitedRate : 1.0 / (peerReports.size() + 1);
+    return new Allocation(spared, (limit - sparedRate) * localShare);
+  }
+
+  private static void addRates(AdmissionReport report, Map<String, Double> rates) {
+    report
+        .offeredCounts()
+        .forEach(
+            (match, count) -> rates.merge(match, count * 1000 / report.durationMs(), Double::sum));
+  }
+}

@@ -1,0 +1,126 @@
+package dev.headstart.autoscaler.forecast;
+
+import dev.headstart.autoscaler.signal.RateDetector;
+
+/**
+ * Follows one match's rate through onset, peak and decay, and extrapolates it. Not thread-safe.
+ *
+ * <p>Thresholds are fractions of the ceiling or multiples of the measured noise, so they hold at
+ * any scale.
+ */
+final class BurstTracker {
+  /** The interval over which the steepness of a ramp is measured. */
+  static final int RISE_SECONDS = 5;
+
+  private static final double MIN_RISE_OF_CEILING = 0.015;
+  private static final double MIN_BURST_OF_CEILING = 0.1;
+  private static final double ALERT_ONSET_SIGNIFICANCE = 3.5;
+  private static final double QUIET_ONSET_SIGNIFICANCE = 6;
+  private static final double SLOPE_MULTIPLIER = 1.5;
+  private static final long PEAK_AFTER_MS = 1500;
+  private static final long MIN_BURST_DURATION_MS = 9000;
+  private static final long MAX_DECAY_MS = 180_000;
+
+  private final RateDetector rates = new RateDetector();
+  private Phase phase = Phase.QUIET;
+  private long onsetMs;
+  private long lastRiseMs;
+  private double onsetRate;
+  private double peakRate;
+  private double steepestRise;
+  private boolean confirmed;
+
+  /**
+   * Adds one interval's rate.
+   *
+   * @return true once per burst, when it is too large for noise and too long for a bot spike
+   */
+  boolean addRate(double rate, boolean alerted, double ceiling, long nowMs) {
+    double precedingRate = rates.getRate(4);
+    rates.addRate(
+        rate, phase == Phase.QUIET || (phase == Phase.DECAY && !isLarge(peakRate, ceiling)));
+    double significance = rates.getRiseSignificance(MIN_RISE_OF_CEILING * ceiling);
+    if (significance
+        >= (alerted || phase == Phase.BURST
+            ? ALERT_ONSET_SIGNIFICANCE
+            : QUIET_ONSET_SIGNIFICANCE)) {
+      if (phase != Phase.BURST) {
+        beginBurst(precedingRate, nowMs);
+      }
+      lastRiseMs = nowMs;
+    }
+    if (phase == Phase.QUIET) {
+      return false;
+    }
+    double currentRate = rates.getRate(1);
+    if (phase == Phase.BURST && currentRate > peakRate) {
+      lastRiseMs = nowMs;
+    }
+    peakRate = Math.max(peakRate, currentRate);
+    steepestRise = Math.max(steepestRise, rates.getRise(RISE_SECONDS));
+    if (phase == Phase.BURST && nowMs - lastRiseMs > PEAK_AFTER_MS) {
+      phase = Phase.DECAY;
+    } else if (phase == Phase.DECAY
+        && (rates.getRate(4) < 1.3 * rates.getBaselineRate()
+            || nowMs - lastRiseMs > MAX_DECAY_MS)) {
+      phase = Phase.QUIET;
+    }
+    if (!confirmed && nowMs - onsetMs >= MIN_BURST_DURATION_MS && isLarge(currentRate, ceiling)) {
+      confirmed = true;
+      return true;
+    }
+    return false;
+  }
+
+  /**
+   * Returns the highest rate expected within {@code horizonMs}.
+   *
+   * <p>The first seconds of a ramp do not reveal its peak: an accelerating ramp to the ceiling
+   * starts more slowly than a small linear one. So an onset during an alert forecasts the ceiling.
+   */
+  double forecastRate(boolean alerted, double ceiling, long horizonMs) {
+    if (phase != Phase.BURST) {
+      return getLoad();
+    }
+    if (alerted && !confirmed) {
+      return ceiling;
+    }
+    return Math.min(
+        ceiling, getLoad() + SLOPE_MULTIPLIER * Math.max(0, rates.getSlope()) * horizonMs / 1000);
+  }
+
+  /** Returns the current rate, averaged over a longer window when it is stable. */
+  double getLoad() {
+    return rates.getRate(phase == Phase.QUIET ? 6 : phase == Phase.DECAY ? 2 : 1);
+  }
+
+  RateDetector getRates() {
+    return rates;
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  long getOnsetMs() {
+    return onsetMs;
+  }
+
+  /** Returns the largest rise within {@link #RISE_SECONDS} of the latest burst. */
+  double getSteepestRise() {
+    return steepestRise;
+  }
+
+  private boolean isLarge(double rate, double ceiling) {
+    return rate - onsetRate >= MIN_BURST_OF_CEILING * ceiling;
+  }
+
+  private void beginBurst(double precedingRate, long nowMs) {
+    phase = Phase.BURST;
+    onsetMs = nowMs;
+    onsetRate = precedingRate;
+    peakRate = 0;
+    steepestRise = 0;
+    confirmed = false;
+  }
+}

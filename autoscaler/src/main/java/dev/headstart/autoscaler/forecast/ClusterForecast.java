@@ -1,0 +1,48 @@
+package dev.headstart.autoscaler.forecast;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+
+/**
+ * The forecast over all matches. Rates are in messages per second.
+ *
+ * @param phase the most urgent phase of any match
+ * @param load the smoothed offered rate
+ * @param forecastRate the highest rate expected within one resume delay, without the hedge
+ * @param driftDeviation standard deviation of the load's change over 10 s, without bursts
+ * @param alertAgeMs age of the oldest open warning; empty without an alert
+ * @param complete whether every broker's traffic is known
+ */
+public record ClusterForecast(
+    Phase phase,
+    double load,
+    double forecastRate,
+    double driftDeviation,
+    OptionalLong alertAgeMs,
+    boolean complete,
+    List<MatchForecast> matches) {
+  private static final int MAX_DESCRIBED_MATCH_COUNT = 3;
+
+  /** Describes the phase and its causes, as in {@code alert on m1 (keyword, event)}. */
+  public String describePhase() {
+    String name = phase.name().toLowerCase(Locale.ROOT);
+    if (phase == Phase.QUIET) {
+      return name;
+    }
+    return matches.stream()
+        .filter(match -> match.phase() == phase)
+        .limit(MAX_DESCRIBED_MATCH_COUNT)
+        .map(ClusterForecast::describeMatch)
+        .collect(Collectors.joining(", ", name + " on ", ""));
+  }
+
+  private static String describeMatch(MatchForecast match) {
+    return match.alertSignals().isEmpty()
+        ? match.match()
+        : match.alertSignals().stream()
+            .map(signal -> signal.name().toLowerCase(Locale.ROOT))
+            .collect(Collectors.joining(", ", match.match() + " (", ")"));
+  }
+}

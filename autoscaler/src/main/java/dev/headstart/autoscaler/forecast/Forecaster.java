@@ -1,0 +1,136 @@
+package dev.headstart.autoscaler.forecast;
+
+import dev.headstart.autoscaler.feedback.RampEstimator;
+import dev.headstart.autoscaler.feedback.SignalStatistics;
+import dev.headstart.autoscaler.signal.DigestMerger;
+import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.autoscaler.signal.TrafficSampler;
+import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.message.MatchEvent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/** Turns digests and match events into one forecast over all matches. Not thread-safe. */
+public final class Forecaster {
+  private static final int MAX_MATCH_COUNT = 2 * TrafficSampler.MAX_MATCH_COUNT;
+  private static final long MATCH_IDLE_TIMEOUT_MS = 120_000;
+  private static final int MAX_PENDING_DIGEST_COUNT = 256;
+
+  private final AutoscalerConfig config;
+  private final SignalStatistics statistics;
+  private final RampEstimator ramp;
+  private final DigestMerger merger = new DigestMerger();
+  private final Map<String, MatchForecaster> matches = new TreeMap<>();
+  private final List<TrafficDigest> pendingDigests = new ArrayList<>();
+  private long nextIntervalMs = Long.MIN_VALUE;
+
+  public Forecaster(AutoscalerConfig config, SignalStatistics statistics, RampEstimator ramp) {
+    this.config = config;
+    this.statistics = statistics;
+    this.ramp = ramp;
+  }
+
+  /**
+   * Adds new digests and events. The detectors advance at most once per digest interval on average.
+   */
+  public void addInputs(
+      List<TrafficDigest> digests, List<MatchEvent> events, double ceiling, long nowMs) {
+    events.forEach(event -> getMatch(event.match(), nowMs).addEvent(event, nowMs));
+    pendingDigests.addAll(digests);
+    if (nowMs < nextIntervalMs && pendingDigests.size() < MAX_PENDING_DIGEST_COUNT) {
+      return;
+    }
+    nextIntervalMs =
+        Math.max(
+            Math.min(nextIntervalMs, nowMs) + TrafficDigest.INTERVAL_MS,
+            nowMs + TrafficDigest.INTERVAL_MS / 2);
+    Map<MatchForecaster, DigestMerger.MatchTraffic> trafficByMatch = new HashMap<>();
+    merger
+        .mergeDigests(pendingDigests, nowMs)
+        .forEach(
+            (match, traffic) ->
+                trafficByMatch.merge(
+                    getMatch(match, nowMs),
+                    traffic,
+                    (first, second) ->
+                        new DigestMerger.MatchTraffic(
+                            first.rate() + second.rate(), first.samples())));
+    pendingDigests.clear();
+    if (merger.hasFreshDigest(nowMs)) {
+      for (MatchForecaster match : matches.values()) {
+        match.addTraffic(
+            trafficByMatch.getOrDefault(match, DigestMerger.MatchTraffic.NONE), ceiling, nowMs);
+      }
+      matches
+          .values()
+          .removeIf(
+              match ->
+                  nowMs - match.getLastActivityMs() > MATCH_IDLE_TIMEOUT_MS
+                      && match.getAlert().getWarnings().isEmpty());
+    }
+  }
+
+  /** Opens and closes alerts, and returns the forecast for the next {@code horizonMs}. */
+  public ClusterForecast updateForecast(double ceiling, long horizonMs, long nowMs) {
+    List<MatchForecast> forecasts = new ArrayList<>();
+    Phase phase = Phase.QUIET;
+    double load = 0;
+    double forecastRate = 0;
+    double driftDeviation = 0;
+    long alertAgeMs = -1;
+    for (Map.Entry<String, MatchForecaster> entry : matches.entrySet()) {
+      MatchForecaster match = entry.getValue();
+      MatchForecast forecast = match.updateForecast(entry.getKey(), ceiling, horizonMs, nowMs);
+      forecasts.add(forecast);
+      phase = forecast.phase().compareTo(phase) > 0 ? forecast.phase() : phase;
+      load += match.getBurst().getLoad();
+      forecastRate += forecast.forecastRate();
+      driftDeviation = Math.hypot(driftDeviation, match.getBurst().getRates().getDriftDeviation());
+      for (Warning warning : match.getAlert().getWarnings()) {
+        alertAgeMs = Math.max(alertAgeMs, nowMs - warning.startMs());
+      }
+    }
+    return new ClusterForecast(
+        phase,
+        load,
+        Math.min(ceiling, forecastRate),
+        driftDeviation,
+        alertAgeMs < 0 ? OptionalLong.empty() : OptionalLong.of(alertAgeMs),
+        merger.isComplete(nowMs),
+        forecasts);
+  }
+
+  /** Returns the open warnings by match, with times relative to {@code nowMs}. */
+  public Map<String, List<Warning>> saveWarnings(long nowMs) {
+    Map<String, List<Warning>> saved = new TreeMap<>();
+    matches.forEach(
+        (name, match) ->
+            saved.put(
+                name,
+                match.getAlert().getWarnings().stream()
+                    .map(warning -> warning.shiftTimes(-nowMs))
+                    .toList()));
+    saved.values().removeIf(List::isEmpty);
+    return saved;
+  }
+
+  /** Reopens the warnings that {@link #saveWarnings} returned. */
+  public void restoreWarnings(Map<String, List<Warning>> saved, long nowMs) {
+    saved.forEach(
+        (match, warnings) ->
+            warnings.forEach(
+                warning ->
+                    getMatch(match, nowMs).getAlert().addWarning(warning.shiftTimes(nowMs))));
+  }
+
+  private MatchForecaster getMatch(String match, long nowMs) {
+    boolean tracked = matches.size() < MAX_MATCH_COUNT || matches.containsKey(match);
+    return matches.computeIfAbsent(
+        tracked ? match : TrafficSampler.OVERFLOW_MATCH,
+        unused -> new MatchForecaster(config, statistics, ramp, nowMs));
+  }
+}

@@ -1,0 +1,91 @@
+package dev.headstart.autoscaler.forecast;
+
+import dev.headstart.autoscaler.feedback.RampEstimator;
+import dev.headstart.autoscaler.feedback.SignalStatistics;
+import dev.headstart.autoscaler.signal.DigestMerger;
+import dev.headstart.autoscaler.signal.SignalKind;
+import dev.headstart.autoscaler.signal.SignalReading;
+import dev.headstart.autoscaler.signal.TextSignals;
+import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.message.MatchEvent;
+import java.util.List;
+
+/** Runs the detectors of one match and keeps its alert and burst state. Not thread-safe. */
+final class MatchForecaster {
+  private final AutoscalerConfig config;
+  private final TextSignals textSignals;
+  private final BurstTracker burst = new BurstTracker();
+  private final MatchAlert alert;
+  private final RampEstimator ramp;
+  private long lastActivityMs;
+
+  MatchForecaster(
+      AutoscalerConfig config, SignalStatistics statistics, RampEstimator ramp, long nowMs) {
+    this.config = config;
+    this.textSignals = new TextSignals(config.signals());
+    this.alert = new MatchAlert(config, statistics);
+    this.ramp = ramp;
+    this.lastActivityMs = nowMs;
+  }
+
+  void addEvent(MatchEvent event, long nowMs) {
+    lastActivityMs = nowMs;
+    if (usesSignals() && config.signals().events()) {
+      alert.addEvent(event, nowMs);
+    }
+  }
+
+  /** Adds one digest interval of traffic. */
+  void addTraffic(DigestMerger.MatchTraffic traffic, double ceiling, long nowMs) {
+    if (traffic.rate() > 0) {
+      lastActivityMs = nowMs;
+    }
+    if (burst.addRate(traffic.rate(), isHedged(), ceiling, nowMs)) {
+      alert.resolveBurst(burst.getOnsetMs());
+      textSignals.markBurstText();
+      ramp.recordRise(burst.getSteepestRise() / ceiling, BurstTracker.RISE_SECONDS * 1000L);
+    }
+    if (usesSignals()) {
+      textSignals.addSamples(traffic.samples());
+    }
+  }
+
+  MatchForecast updateForecast(String match, double ceiling, long horizonMs, long nowMs) {
+    SignalReading reading = textSignals.createReading(burst.getRates());
+    if (config.signals().keywordVelocity()) {
+      alert.addStrength(SignalKind.KEYWORD, reading.keywordStrength(), nowMs);
+    }
+    if (config.signals().sentiment()) {
+      alert.addStrength(SignalKind.SENTIMENT, reading.sentimentStrength(), nowMs);
+    }
+    if (burst.getPhase() != Phase.BURST) {
+      alert.expireWarnings(nowMs);
+    }
+    List<SignalKind> signals =
+        alert.getWarnings().stream().map(Warning::signal).distinct().toList();
+    Phase phase =
+        signals.isEmpty() || burst.getPhase() == Phase.BURST ? burst.getPhase() : Phase.ALERT;
+    return new MatchForecast(
+        match, phase, reading, burst.forecastRate(isHedged(), ceiling, horizonMs), signals);
+  }
+
+  BurstTracker getBurst() {
+    return burst;
+  }
+
+  MatchAlert getAlert() {
+    return alert;
+  }
+
+  long getLastActivityMs() {
+    return lastActivityMs;
+  }
+
+  private boolean isHedged() {
+    return !alert.getWarnings().isEmpty() || config.standingHedge() > 0;
+  }
+
+  private boolean usesSignals() {
+    return config.policy() == AutoscalerConfig.Policy.SIGNAL;
+  }
+}

@@ -1,0 +1,152 @@
+package dev.headstart.autoscaler.signal;
+
+import dev.headstart.core.config.SignalsConfig;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Detects a rise in the share of messages that contain any surging token. Not thread-safe.
+ *
+ * <p>A token surges when its recent share is significantly above its baseline share, so no word
+ * list is needed. Testing tokens one by one misses a warning spread over many words and fires on
+ * one trending word; the share of messages with any surging token does neither.
+ */
+final class KeywordDetector {
+  // The tokenizer never produces a token with a space.
+  private static final String ANY_KEYWORD = "configured keywords";
+  private static final double MIN_BASELINE_OBSERVATIONS = 30;
+  private static final int REPORTED_KEYWORD_COUNT = 5;
+
+  private record CountedSample(List<TokenTable.Counts> tokens, double weight) {}
+
+  private record Interval(
+      List<CountedSample> samples,
+      double observationCount,
+      double surgingCount,
+      double newlySurgingCount,
+      boolean tested) {}
+
+  private final Set<String> keywords = new HashSet<>();
+  private final TokenTable table = new TokenTable();
+  private final Deque<Interval> unlearnedIntervals = new ArrayDeque<>();
+  private final Map<String, TokenTable.Counts> surgingTokens = new HashMap<>();
+  private final MovingAverage surgingShare = new MovingAverage(150);
+  private final ShareCusum surge;
+  private final ShareCusum newSurge;
+
+  KeywordDetector(SignalsConfig config) {
+    config.keywords().forEach(keyword -> keywords.addAll(Tokenizer.splitTokens(keyword)));
+    surge = new ShareCusum(config.minKeywordShare());
+    newSurge = new ShareCusum(config.minKeywordShare());
+  }
+
+  /** Adds one interval's normalized samples. The baseline changes only while {@code learning}. */
+  void addSamples(List<TextSample> samples, boolean learning) {
+    double observationCount = 0;
+    for (TextSample sample : samples) {
+      observationCount += sample.weight();
+    }
+    table.advanceWindow(TokenTable.Window.RECENT, observationCount);
+    surgingTokens.values().removeIf(counts -> !table.isSurging(counts, TokenTable.Window.BASELINE));
+    Interval interval = countTokens(samples, observationCount);
+    if (interval.tested() && observationCount > 0) {
+      surge.addObservations(interval.surgingCount(), observationCount);
+      newSurge.addObservations(interval.newlySurgingCount(), observationCount);
+      surgingShare.addValue(
+          interval.surgingCount() / observationCount, Math.max(10, Math.min(observationCount, 40)));
+    }
+    unlearnedIntervals.add(interval);
+    if (unlearnedIntervals.size() > TextSignals.LEARNING_LAG_INTERVALS) {
+      learnInterval(unlearnedIntervals.remove(), learning);
+    }
+  }
+
+  /** Returns the strength of the surge against the baseline. */
+  double getStrength() {
+    return surge.getStrength();
+  }
+
+  /** Returns the strength of the surge against both the baseline and the preceding seconds. */
+  double getNewSurgeStrength() {
+    return newSurge.getStrength();
+  }
+
+  double getExcessShare() {
+    return surge.getExcessShare(surgingShare.getMean());
+  }
+
+  List<String> getTopKeywords() {
+    return surgingTokens.entrySet().stream()
+        .filter(entry -> !entry.getKey().equals(ANY_KEYWORD))
+        .sorted(
+            Comparator.comparingDouble(
+                entry -> -table.getCount(entry.getValue(), TokenTable.Window.RECENT)))
+        .limit(REPORTED_KEYWORD_COUNT)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Interval countTokens(List<TextSample> samples, double observationCount) {
+    List<CountedSample> counted = new ArrayList<>(samples.size());
+    double surgingCount = 0;
+    double newlySurgingCount = 0;
+    for (TextSample sample : samples) {
+      List<TokenTable.Counts> tokenCounts = new ArrayList<>(sample.tokens().size() + 1);
+      boolean surging = false;
+      boolean newlySurging = false;
+      for (String token : appendKeywordToken(sample.tokens())) {
+        TokenTable.Counts counts = table.getCounts(token);
+        table.addCount(counts, TokenTable.Window.RECENT, sample.weight());
+        tokenCounts.add(counts);
+        if (table.isSurging(counts, TokenTable.Window.BASELINE)) {
+          surging = true;
+          newlySurging = newlySurging || table.isSurging(counts, TokenTable.Window.PRECEDING);
+          surgingTokens.put(token, counts);
+        }
+      }
+      counted.add(new CountedSample(tokenCounts, sample.weight()));
+      surgingCount += surging ? sample.weight() : 0;
+      newlySurgingCount += newlySurging ? sample.weight() : 0;
+    }
+    boolean tested =
+        table.getObservationCount(TokenTable.Window.BASELINE) >= MIN_BASELINE_OBSERVATIONS;
+    return new Interval(counted, observationCount, surgingCount, newlySurgingCount, tested);
+  }
+
+  private List<String> appendKeywordToken(List<String> tokens) {
+    if (Collections.disjoint(keywords, tokens)) {
+      return tokens;
+    }
+    List<String> extended = new ArrayList<>(tokens);
+    extended.add(ANY_KEYWORD);
+    return extended;
+  }
+
+  private void learnInterval(Interval interval, boolean learning) {
+    addToWindow(interval, TokenTable.Window.PRECEDING);
+    if (learning) {
+      addToWindow(interval, TokenTable.Window.BASELINE);
+      if (interval.tested()) {
+        surge.learnBaseline(interval.surgingCount(), interval.observationCount());
+        newSurge.learnBaseline(interval.newlySurgingCount(), interval.observationCount());
+      }
+    }
+  }
+
+  private void addToWindow(Interval interval, TokenTable.Window window) {
+    table.advanceWindow(window, interval.observationCount());
+    for (CountedSample sample : interval.samples()) {
+      for (TokenTable.Counts counts : sample.tokens()) {
+        table.addCount(counts, window, sample.weight());
+      }
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.headstart.core.config;
+
+import java.time.Duration;
+
+/**
+ * The {@code autoscaler} section. The defaults are the reference parameters.
+ *
+ * @param policy "signal", or "feedback" to ignore every leading signal
+ * @param workerRate expected rate of one worker, used until real rates are measured
+ * @param minWorkers hot workers that remain without any traffic
+ * @param maxWorkers upper bound of all pools together
+ * @param maxWarmWorkers upper bound of the warm pool; 0 disables it
+ * @param coldStart expected time from launch to scoring, used until it is measured
+ * @param resume expected time from resume to scoring, used until it is measured
+ * @param headroom hot capacity above the load outside alerts, as a fraction of the load
+ * @param reserveHeadroom hot plus warm capacity above the ceiling, as a fraction of the ceiling
+ * @param alertHedge multiplier of the hedge that is held during an alert
+ * @param standingHedge multiplier of the hedge that is held whenever a match is live. At 1, a burst
+ *     without a warning is scored on time without refusals. It is 0 by default because it about
+ *     doubles the cost of a night; set it when such a burst must not be refused. See
+ *     journal/hedge.md.
+ * @param minRamp shortest expected time from a burst's onset to the ceiling
+ * @param minLead shortest expected time from a warning to its burst's peak
+ * @param maxLead longest expected time from a warning to its burst's peak
+ * @param idleTimeout time without traffic, events or fixtures after which the reserve is released
+ * @param signals the detectors
+ */
+public record AutoscalerConfig(
+    Policy policy,
+    Rate workerRate,
+    int minWorkers,
+    int maxWorkers,
+    int maxWarmWorkers,
+    Duration coldStart,
+    Duration resume,
+    double headroom,
+    double reserveHeadroom,
+    double alertHedge,
+    double standingHedge,
+    Duration minRamp,
+    Duration minLead,
+    Duration maxLead,
+    Duration idleTimeout,
+    SignalsConfig signals) {
+  public static final AutoscalerConfig DEFAULTS =
+      new AutoscalerConfig(
+          Policy.SIGNAL,
+          new Rate(1000),
+          2,
+          1000,
+          1000,
+          Duration.ofSeconds(60),
+          Duration.ofSeconds(10),
+          0.1,
+          0.05,
+          1,
+          0,
+          Duration.ofSeconds(10),
+          Duration.ofSeconds(30),
+          Duration.ofSeconds(90),
+          Duration.ofMinutes(20),
+          SignalsConfig.DEFAULTS);
+
+  /** The inputs from which capacity is planned. */
+  public enum Policy {
+    /** Leading signals, the offered rate and the backlog. */
+    SIGNAL,
+    /** The offered rate and the backlog only. */
+    FEEDBACK
+  }
+
+  public AutoscalerConfig {
+    ConfigChecks.requirePositive(workerRate.perSecond(), "worker_rate");
+    ConfigChecks.requirePositive(minWorkers, "min_workers");
+    ConfigChecks.require(
+        maxWorkers >= minWorkers,
+        "max_workers",
+        "must be at least min_workers (" + minWorkers + ")");
+    ConfigChecks.require(maxWarmWorkers >= 0, "max_warm_workers", "must not be negative");
+    ConfigChecks.require(headroom >= 0 && headroom <= 100, "headroom", "must be between 0 and 100");
+    ConfigChecks.requireFraction(reserveHeadroom, "reserve_headroom");
+    ConfigChecks.require(
+        alertHedge >= 0 && alertHedge <= 2, "alert_hedge", "must be between 0 and 2");
+    ConfigChecks.require(
+        standingHedge >= 0 && standingHedge <= 2, "standing_hedge", "must be between 0 and 2");
+    ConfigChecks.require(!coldStart.isNegative(), "cold_start", "must not be negative");
+    ConfigChecks.require(!resume.isNegative(), "resume", "must not be negative");
+    ConfigChecks.requirePositive(minRamp, "min_ramp");
+    ConfigChecks.requirePositive(minLead, "min_lead");
+    ConfigChecks.require(
+        maxLead.compareTo(minLead) >= 0 && maxLead.compareTo(minRamp) > 0,
+        "max_lead",
+        "must be at least min_lead and longer than min_ramp");
+    ConfigChecks.requirePositive(idleTimeout, "idle_timeout");
+  }
+}
