@@ -9,7 +9,7 @@ import java.util.Objects;
  * thread-safe. Loads no ONNX class, and allocates nothing per token.
  *
  * <p>A phrase of up to three words replaces the valences of its words. A modifier ("not", "very")
- * scales the first sentiment term among the next three tokens.
+ * scales the first sentiment term among the next three tokens. Punctuation ends both.
  */
 public final class Lexicon {
   private static final int MODIFIER_RANGE_TOKENS = 3;
@@ -54,9 +54,15 @@ public final class Lexicon {
     float multiplier = 1;
     int modifiedTokensLeft = 0;
     while (scanner.readToken()) {
+      if (scanner.isClauseStart()) {
+        lastWordHash = 0;
+        lastPairHash = 0;
+        modifiedTokensLeft = 0;
+      }
       long wordHash = scanner.getCollapsedHash();
       long pairHash = TermScanner.combineHashes(lastWordHash, wordHash);
       Term term = table.get(TermScanner.combineHashes(lastPairHash, wordHash));
+      int phraseLength = term != null ? 3 : 2;
       if (term != null) {
         secondLastValence = 0;
       } else {
@@ -64,6 +70,9 @@ public final class Lexicon {
       }
       if (term != null) {
         lastValence = 0;
+        if (MODIFIER_RANGE_TOKENS - modifiedTokensLeft < phraseLength - 1) {
+          multiplier = 1; // The modifier is part of the phrase, as in "no goal".
+        }
       } else {
         term = table.get(scanner.getHash());
         if (modifiedTokensLeft <= 0 || lastValence != 0) {

@@ -18,6 +18,7 @@ final class TermScanner {
   private int position;
   private long hash;
   private long collapsedHash;
+  private boolean clauseStart;
 
   TermScanner(byte[] utf8, int offset, int length, TermTable table) {
     this.utf8 = utf8;
@@ -49,8 +50,14 @@ final class TermScanner {
     return collapsedHash;
   }
 
+  /** Returns whether one of {@code .,;!?} lies between the previous token and this one. */
+  boolean isClauseStart() {
+    return clauseStart;
+  }
+
   /** Moves to the next token, and returns false at the end of the text. */
   boolean readToken() {
+    clauseStart = false;
     while (position < end) {
       int current = getByte(position);
       if (current > ' ' && (position == start || getByte(position - 1) <= ' ') && readEmoticon()) {
@@ -71,6 +78,7 @@ final class TermScanner {
         readSymbol(current >= 0xF0 ? 4 : 3);
         return true;
       } else {
+        clauseStart |= current != ' ' && ".,;!?".indexOf(current) >= 0;
         position++;
       }
     }
@@ -124,6 +132,9 @@ final class TermScanner {
         position += 3; // U+2019, the typographic apostrophe.
       } else {
         break;
+      }
+      if ((current == '\'' || current == 0xE2) && toLowerCase(getByte(position)) == 'l') {
+        break; // "he'll" must not match "hell".
       }
     }
     if (elongated) {

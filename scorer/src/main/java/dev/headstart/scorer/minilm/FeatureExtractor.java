@@ -1,0 +1,66 @@
+package dev.headstart.scorer.minilm;
+
+import dev.headstart.scorer.Lexicon;
+import dev.headstart.scorer.Valence;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Computes the head's input, for training and scoring alike: the embedding, then the lexicon's net,
+ * positive and negative sentiment. Not thread-safe.
+ *
+ * <p>A text with no token in the vocabulary (empty, or only emoji or links) has a zero embedding.
+ * The token limit applies to the embedding; the lexicon reads the whole text.
+ */
+public final class FeatureExtractor implements AutoCloseable {
+  public static final int DEFAULT_MAX_TOKENS = 64;
+  public static final int EMBEDDING_FEATURE_COUNT = Embedder.DIMENSIONS;
+  public static final int FEATURE_COUNT = EMBEDDING_FEATURE_COUNT + 3;
+
+  private static final Pattern LINK_OR_MENTION = Pattern.compile("https?://\\S*|@\\w+");
+
+  private final WordPieceTokenizer tokenizer;
+  private final Lexicon lexicon = Lexicon.getDefault();
+  private final Embedder embedder;
+
+  public FeatureExtractor(int maxTokens) {
+    tokenizer = new WordPieceTokenizer(maxTokens);
+    embedder = new Embedder();
+  }
+
+  /** Returns one row of {@link #FEATURE_COUNT} features for each of {@code texts}. */
+  public float[][] extractFeatures(List<String> texts) {
+    List<int[]> sequences =
+        texts.stream()
+            .map(text -> tokenizer.tokenizeText(LINK_OR_MENTION.matcher(text).replaceAll(" ")))
+            .toList();
+    int[] embeddedRows =
+        IntStream.range(0, texts.size()).filter(row -> hasKnownToken(sequences.get(row))).toArray();
+    float[][] embeddings =
+        embedder.embedSequences(Arrays.stream(embeddedRows).mapToObj(sequences::get).toList());
+    float[][] features = new float[texts.size()][FEATURE_COUNT];
+    for (int index = 0; index < embeddings.length; index++) {
+      System.arraycopy(
+          embeddings[index], 0, features[embeddedRows[index]], 0, EMBEDDING_FEATURE_COUNT);
+    }
+    for (int row = 0; row < features.length; row++) {
+      Valence valence = lexicon.measureValence(texts.get(row));
+      features[row][EMBEDDING_FEATURE_COUNT] = valence.getScore();
+      features[row][EMBEDDING_FEATURE_COUNT + 1] = Valence.normalizeSum(valence.positive());
+      features[row][EMBEDDING_FEATURE_COUNT + 2] = Valence.normalizeSum(valence.negative());
+    }
+    return features;
+  }
+
+  private static boolean hasKnownToken(int[] sequence) {
+    return Arrays.stream(sequence, 1, sequence.length - 1)
+        .anyMatch(id -> id != WordPieceTokenizer.UNKNOWN_ID);
+  }
+
+  @Override
+  public void close() {
+    embedder.close();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.headstart.scorer.minilm;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.headstart.scorer.ClassPathResources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** BERT's uncased WordPiece tokenizer over the model's vocabulary. Immutable and thread-safe. */
+final class WordPieceTokenizer {
+  static final int UNKNOWN_ID = 100;
+  static final int START_ID = 101;
+  static final int END_ID = 102;
+
+  private static final String RESOURCE_NAME = "/all-minilm-l6-v2-q-tokenizer.json";
+  private static final int MAX_WORD_CHARS = 100;
+  private static final Pattern CONTROLS_AND_ACCENTS =
+      Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Co}\\p{Mn}\\x{FFFD}&&[^\\t\\n\\r]]");
+
+  /** Punctuation and CJK ideographs, each of which is a word by itself. */
+  private static final String ISOLATED =
+      "\\p{Punct}\\p{P}\\x{3400}-\\x{4DBF}\\x{4E00}-\\x{9FFF}\\x{F900}-\\x{FAFF}\\x{20000}-\\x{2FA1F}";
+
+  private static final Pattern WORD =
+      Pattern.compile("[" + ISOLATED + "]|[^\\s\\p{Z}" + ISOLATED + "]+");
+
+  private final Map<String, Integer> vocabulary = new HashMap<>();
+  private final int maxTokens;
+
+  /** {@code maxTokens} includes the start and end markers. */
+  WordPieceTokenizer(int maxTokens) {
+    this.maxTokens = maxTokens;
+    try {
+      new ObjectMapper()
+          .readTree(ClassPathResources.readBytes(RESOURCE_NAME))
+          .requiredAt("/model/vocab")
+          .properties()
+          .forEach(entry -> vocabulary.put(entry.getKey(), entry.getValue().intValue()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot parse resource " + RESOURCE_NAME, e);
+    }
+  }
+
+  /** Returns the token ids of {@code text} between the markers, truncated to the token limit. */
+  int[] tokenizeText(String text) {
+    String decomposed = Normalizer.normalize(text, Normalizer.Form.NFD);
+    Matcher words =
+        WORD.matcher(
+            CONTROLS_AND_ACCENTS.matcher(decomposed).replaceAll("").toLowerCase(Locale.ROOT));
+    List<Integer> ids = new ArrayList<>();
+    ids.add(START_ID);
+    while (ids.size() < maxTokens - 1 && words.find()) {
+      List<Integer> pieces = splitWord(words.group());
+      ids.addAll(pieces.subList(0, Math.min(pieces.size(), maxTokens - 1 - ids.size())));
+    }
+    ids.add(END_ID);
+    return ids.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  private List<Integer> splitWord(String word) {
+    if (word.length() > MAX_WORD_CHARS) {
+      return List.of(UNKNOWN_ID);
+    }
+    List<Integer> pieces = new ArrayList<>();
+    int start = 0;
+    int end = word.length();
+    while (start < end) {
+      Integer id = vocabulary.get((start == 0 ? "" : "##") + word.substring(start, end));
+      if (id == null) {
+        end--;
+      } else {
+        pieces.add(id);
+        start = end;
+        end = word.length();
+      }
+    }
+    return start == word.length() ? pieces : List.of(UNKNOWN_ID);
+  }
+}

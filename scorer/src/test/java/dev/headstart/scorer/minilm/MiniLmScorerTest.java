@@ -1,0 +1,94 @@
+package dev.headstart.scorer.minilm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.headstart.scorer.Scorer;
+import dev.headstart.scorer.Scorers;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No text here is in the training set. */
+class MiniLmScorerTest {
+  private static final Scorer SCORER = Scorers.load(Scorers.DEFAULT_NAME, Map.of());
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "what a goal by Silva",
+        "GOOOOOAAAL",
+        "That is a worldie",
+        "Kane 🔥🔥",
+        "🥳",
+        "I love this team"
+      })
+  void scoresPositiveFootballText(String text) {
+    assertThat(scoreText(text)).isGreaterThan(0.25f);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "another own goal",
+        "we got robbed by VAR",
+        "Kane 🤬",
+        "🤮",
+        "he is not good",
+        "terrible defending"
+      })
+  void scoresNegativeFootballText(String text) {
+    assertThat(scoreText(text)).isLessThan(-0.15f);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"United take a free kick", "The match starts at 3pm"})
+  void scoresFactualTextNearZero(String text) {
+    assertThat(scoreText(text)).isBetween(-0.2f, 0.2f);
+  }
+
+  @Test
+  void scoresEmptyTextAsZero() {
+    assertThat(SCORER.score(List.of())).isEmpty();
+    assertThat(SCORER.score(List.of("", " \n", "@user https://example.com")))
+        .containsExactly(0, 0, 0);
+  }
+
+  @Test
+  void preservesOrderAcrossBatches() {
+    List<String> phrases = List.of("awful miss ", "", "what a lovely finish ", "corner ", "😍");
+    List<String> texts =
+        IntStream.range(0, 120)
+            .mapToObj(index -> phrases.get(index % 5).repeat(1 + index % 3))
+            .toList();
+    float[] scores = SCORER.score(texts);
+    for (int index = 0; index < texts.size(); index++) {
+      assertThat(scores[index]).isCloseTo(scoreText(texts.get(index)), within(0.08f));
+    }
+  }
+
+  @Test
+  void appliesLexiconBeyondTokenLimit() {
+    String prefix = "the ball ".repeat(5000);
+    assertThat(scoreText(prefix + "superb")).isGreaterThan(scoreText(prefix + "awful") + 0.3f);
+  }
+
+  @Property(seed = "3", tries = 40)
+  void returnsScoresInRange(@ForAll @Size(max = 8) List<String> texts) {
+    float[] scores = SCORER.score(texts);
+    assertThat(scores).hasSize(texts.size());
+    for (float score : scores) {
+      assertThat(score).isBetween(-1f, 1f);
+    }
+  }
+
+  private static float scoreText(String text) {
+    return SCORER.score(List.of(text))[0];
+  }
+}

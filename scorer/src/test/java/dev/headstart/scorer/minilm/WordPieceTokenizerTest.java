@@ -1,0 +1,44 @@
+package dev.headstart.scorer.minilm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WordPieceTokenizerTest {
+  private static final WordPieceTokenizer TOKENIZER = new WordPieceTokenizer(16);
+
+  @Test
+  void producesBertTokenIds() {
+    assertThat(TOKENIZER.tokenizeText("Hello, world!"))
+        .containsExactly(101, 7592, 1010, 2088, 999, 102);
+    assertThat(TOKENIZER.tokenizeText("embeddings"))
+        .containsExactly(101, 7861, 8270, 4667, 2015, 102);
+    assertThat(TOKENIZER.tokenizeText("")).containsExactly(101, 102);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AGÜERO,aguero", "中国,中 国", "a\tb,a b"})
+  void normalizesText(String text, String equivalent) {
+    assertThat(TOKENIZER.tokenizeText(text)).isEqualTo(TOKENIZER.tokenizeText(equivalent));
+  }
+
+  @Test
+  void mapsEmojiAndOverlongWordsToUnknown() {
+    assertThat(TOKENIZER.tokenizeText("🔥 " + "a🔥".repeat(50_000)))
+        .containsExactly(101, 100, 100, 102);
+  }
+
+  @Test
+  void truncatesInsideWord() {
+    assertThat(TOKENIZER.tokenizeText("embeddings ".repeat(9))).hasSize(16).endsWith(8270, 102);
+  }
+
+  @Property(seed = "2", tries = 300)
+  void respectsTokenLimit(@ForAll String text) {
+    assertThat(TOKENIZER.tokenizeText(text)).hasSizeBetween(2, 16).startsWith(101).endsWith(102);
+  }
+}
