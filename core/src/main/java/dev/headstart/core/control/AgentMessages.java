@@ -1,0 +1,13 @@
+package dev.headstart.core.control;
+
+import dev.headstart.core.net.MessageType;
+/** The one-way JSON messages between agents and brokers. */
+public final class AgentMessages {
+  /** Carries an {@link AgentReport}. */
+  public static final MessageType AGENT_REPORT = MessageType.fromAnyNode(400, "agent_report");
+
+  /** Carries an {@link AgentCommand}. */
+  public static final MessageType AGENT_COMMAND = MessageType.fromBroker(401, "agent_command");
+
+  private AgentMessages() {}
+}
