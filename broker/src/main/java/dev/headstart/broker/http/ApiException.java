@@ -1,5 +1,8 @@
 package dev.headstart.broker.http;
 
+import java.time.Duration;
+import java.util.Map;
+
 /** Ends a request with an {@code application/problem+json} response. It has no stack trace. */
 public final class ApiException extends RuntimeException {
   private static final long serialVersionUID = 1L;
@@ -14,6 +17,19 @@ public final class ApiException extends RuntimeException {
   public ApiException(String detail, ApiResponse response) {
     super(detail, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
     this.response = response;
+  }
+
+  /** Returns a 503 with {@code Retry-After}. */
+  public static ApiException ofUnavailable(String detail) {
+    return new ApiException(detail, ApiResponse.ofUnavailable(detail));
+  }
+
+  /** Returns a 429: this attempt saved nothing. */
+  public static ApiException ofRefusal(String reason, long retryAfterMs, String detail) {
+    return new ApiException(
+        detail,
+        ApiResponse.ofProblem(429, detail, Map.of("reason", reason, "retry_after_ms", retryAfterMs))
+            .withRetryAfter(Duration.ofMillis(retryAfterMs)));
   }
 
   public ApiResponse getResponse() {

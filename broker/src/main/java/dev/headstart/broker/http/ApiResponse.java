@@ -1,5 +1,6 @@
 package dev.headstart.broker.http;
 
+import dev.headstart.core.Json;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.Arrays;
@@ -52,6 +53,11 @@ public final class ApiResponse {
     return ofBytes(status, "application/problem+json", encodeJsonLine(problem));
   }
 
+  /** Returns 503 with {@code Retry-After}. */
+  public static ApiResponse ofUnavailable(String detail) {
+    return ofProblem(503, detail).withRetryAfter(Duration.ofSeconds(1));
+  }
+
   /** Returns 200 with a chunked body that {@code stream} writes. */
   public static ApiResponse ofStream(String contentType, BodyStream stream) {
     return new ApiResponse(200, Map.of(CONTENT_TYPE, contentType), new byte[0], stream);
@@ -85,7 +91,7 @@ public final class ApiResponse {
   }
 
   private static byte[] encodeJsonLine(Object value) {
-    byte[] json = JsonBodies.encode(value);
+    byte[] json = Json.encode(value);
     byte[] line = Arrays.copyOf(json, json.length + 1);
     line[json.length] = '\n';
     return line;

@@ -8,6 +8,6 @@ public interface BodyStream {
   /** Called when {@link BodySink#isWritable} becomes true again. */
   void onWritable();
 
-  /** Called once after {@link #onOpen}, when the body has ended or the connection has closed. */
+  /** Called exactly once, when the body ends or the connection closes, even if it never opened. */
   void onClose();
 }

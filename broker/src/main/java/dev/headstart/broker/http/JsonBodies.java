@@ -5,30 +5,18 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import dev.headstart.core.Json;
 import java.io.IOException;
 
 /** Binds JSON request bodies, and turns binding failures into 400 responses that name the field. */
 final class JsonBodies {
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
-
   private JsonBodies() {}
-
-  static byte[] encode(Object value) {
-    try {
-      return MAPPER.writeValueAsBytes(value);
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(e);
-    }
-  }
 
   static <T> T parseBody(byte[] body, Class<T> type) {
     try {
       T value =
-          MAPPER
+          Json.MAPPER
               .readerFor(type)
               .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
               .readValue(body);

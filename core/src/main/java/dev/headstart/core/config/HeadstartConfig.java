@@ -3,6 +3,7 @@ package dev.headstart.core.config;
 /** The whole configuration file: one component for each section. */
 public record HeadstartConfig(
     ClusterConfig cluster,
+    LimitsConfig limits,
     NodeConfig node,
     AutoscalerConfig autoscaler,
     AdmissionConfig admission,

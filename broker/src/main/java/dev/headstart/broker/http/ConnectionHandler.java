@@ -1,0 +1,257 @@
+package dev.headstart.broker.http;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the requests of one HTTP/1.1 connection, one at a time. Confined to its event loop.
+ *
+ * <p>A request that is refused early is answered at once, and the rest of its body is read and
+ * discarded: closing instead would reset the connection before a client that is still writing reads
+ * the answer. Pipelined requests wait in a queue that holds at most one socket read.
+ */
+final class ConnectionHandler extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
+
+  /**
+   * What is common to connections.
+   *
+   * @param keepAlive false to close the connection after its first response
+   * @param statusListener receives the status of each response
+   */
+  record Settings(
+      Function<HttpRequest, Exchange> exchangeFactory,
+      Duration requestTimeout,
+      Duration idleTimeout,
+      boolean keepAlive,
+      IntConsumer statusListener) {}
+
+  private final Channel channel;
+  private final Settings settings;
+  private final Queue<HttpObject> pipelined = new ArrayDeque<>();
+  private @Nullable Future<?> timeout;
+
+  // The request being served; null between requests.
+  private @Nullable HttpRequest request;
+  // Non-null while the body is being collected.
+  private @Nullable Exchange exchange;
+  // Non-null once the response has begun.
+  private @Nullable ResponseWriter writer;
+  private boolean requestReceived;
+  private boolean responseWritten;
+  private boolean keepAlive;
+
+  ConnectionHandler(Channel channel, Settings settings) {
+    this.channel = channel;
+    this.settings = settings;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    scheduleTimeout(settings.idleTimeout());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (requestReceived || !pipelined.isEmpty()) {
+      pipelined.add((HttpObject) message);
+      channel.config().setAutoRead(false);
+    } else {
+      processMessage((HttpObject) message);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (writer != null && channel.isWritable()) {
+      // Deferred, because Netty fires this event from inside a write.
+      channel.eventLoop().execute(writer::onWritable);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    cancelTimeout();
+    discardExchange();
+    if (writer != null) {
+      writer.closeStream();
+    }
+    pipelined.forEach(ReferenceCountUtil::release);
+    pipelined.clear();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+    closeChannel();
+  }
+
+  private void processMessage(HttpObject message) {
+    try {
+      if (message instanceof HttpRequest head) {
+        request = head;
+        keepAlive = settings.keepAlive() && HttpUtil.isKeepAlive(head);
+        scheduleTimeout(settings.requestTimeout());
+      }
+      if (message.decoderResult().isFailure()) {
+        abortRequest(
+            400,
+            "malformed HTTP request: "
+                + FailureResponses.describeFailure(message.decoderResult().cause()));
+      } else if (message instanceof HttpRequest head) {
+        beginRequest(head);
+      } else {
+        receiveContent((HttpContent) message);
+      }
+    } catch (RuntimeException e) {
+      discardExchange();
+      sendResponse(FailureResponses.toResponse(e));
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private void beginRequest(HttpRequest head) {
+    boolean continueExpected = HttpUtil.is100ContinueExpected(head);
+    try {
+      exchange = settings.exchangeFactory().apply(head);
+    } catch (ApiException e) {
+      // After a refusal such a client may or may not send the body, so framing is ambiguous.
+      keepAlive &= !continueExpected;
+      throw e;
+    }
+    if (continueExpected) {
+      channel
+          .writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+  }
+
+  private void receiveContent(HttpContent content) {
+    requestReceived = content instanceof LastHttpContent;
+    Exchange current = exchange;
+    if (current == null) {
+      finishRequestIfDone();
+      return;
+    }
+    current.body().appendContent(content.content());
+    if (requestReceived) {
+      cancelTimeout();
+      var unused =
+          current
+              .callHandler()
+              .exceptionally(FailureResponses::toResponse)
+              .thenAcceptAsync(
+                  response -> {
+                    current.body().releaseBudget();
+                    sendResponse(response);
+                  },
+                  channel.eventLoop());
+      exchange = null;
+    }
+  }
+
+  /** Answers a request whose end will never be found, and closes the connection. */
+  private void abortRequest(int status, String detail) {
+    discardExchange();
+    keepAlive = false;
+    requestReceived = true;
+    if (request != null && writer == null) {
+      sendResponse(ApiResponse.ofProblem(status, detail));
+    } else {
+      closeChannel();
+    }
+  }
+
+  private void sendResponse(ApiResponse response) {
+    settings.statusListener().accept(response.getStatus());
+    writer =
+        new ResponseWriter(
+            channel,
+            requireNonNull(request),
+            keepAlive,
+            () -> {
+              responseWritten = true;
+              finishRequestIfDone();
+            });
+    writer.writeResponse(response);
+  }
+
+  private void finishRequestIfDone() {
+    if (!requestReceived || !responseWritten) {
+      return;
+    }
+    if (!keepAlive || !channel.isActive()) {
+      closeChannel();
+      return;
+    }
+    request = null;
+    writer = null;
+    requestReceived = false;
+    responseWritten = false;
+    scheduleTimeout(settings.idleTimeout());
+    if (!pipelined.isEmpty()) {
+      channel.eventLoop().execute(this::processPipelinedMessages);
+    }
+  }
+
+  private void processPipelinedMessages() {
+    while (!requestReceived && !pipelined.isEmpty()) {
+      processMessage(pipelined.remove());
+    }
+    channel.config().setAutoRead(pipelined.isEmpty());
+  }
+
+  private void discardExchange() {
+    if (exchange != null) {
+      exchange.body().releaseBudget();
+      exchange = null;
+    }
+  }
+
+  private void scheduleTimeout(Duration delay) {
+    cancelTimeout();
+    timeout =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> abortRequest(408, "the body did not arrive within limits.request_timeout"),
+                delay.toMillis(),
+                MILLISECONDS);
+  }
+
+  private void cancelTimeout() {
+    if (timeout != null) {
+      timeout.cancel(false);
+      timeout = null;
+    }
+  }
+
+  private void closeChannel() {
+    channel.close().addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+  }
+}

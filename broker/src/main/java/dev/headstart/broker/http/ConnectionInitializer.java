@@ -1,0 +1,101 @@
+package dev.headstart.broker.http;
+
+import dev.headstart.broker.http.ConnectionHandler.Settings;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.LimitsConfig;
+import dev.headstart.core.security.Credentials;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import javax.net.ssl.SSLException;
+
+/**
+ * Builds the pipeline of each accepted connection, and enforces {@code limits.max_connections}: a
+ * few connections above the limit get a 503 that names it, and any others are closed at once.
+ */
+final class ConnectionInitializer extends ChannelInitializer<Channel> {
+  private static final int MAX_EXCESS_CONNECTIONS = 64;
+  private static final Duration EXCESS_CONNECTION_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_CONTENT_CHUNK_BYTES = 64 << 10;
+
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final int maxConnections;
+  private final Optional<SslContext> tls;
+  private final Settings normalSettings;
+  private final Settings excessSettings;
+
+  ConnectionInitializer(HeadstartConfig config, HttpRouter router, MeterRegistry meters) {
+    LimitsConfig limits = config.limits();
+    InFlightBudget budget = new InFlightBudget(limits.maxInFlightSize().bytes());
+    ExchangeFactory exchanges =
+        new ExchangeFactory(
+            router,
+            new AccessControl(config.security()),
+            budget,
+            (int) limits.maxBodySize().bytes());
+    IntConsumer statusCounter =
+        status ->
+            meters
+                .counter("headstart.http.responses", "status", Integer.toString(status))
+                .increment();
+    maxConnections = limits.maxConnections();
+    tls = config.security().getCredentials().map(ConnectionInitializer::createTlsContext);
+    normalSettings =
+        new Settings(
+            exchanges::createExchange,
+            limits.requestTimeout(),
+            limits.idleTimeout(),
+            true,
+            statusCounter);
+    excessSettings =
+        new Settings(
+            request -> {
+              throw ApiException.ofUnavailable(
+                  "this broker has reached limits.max_connections of " + maxConnections);
+            },
+            EXCESS_CONNECTION_TIMEOUT,
+            EXCESS_CONNECTION_TIMEOUT,
+            false,
+            statusCounter);
+    Gauge.builder("headstart.http.connections", connectionCount::get).register(meters);
+    Gauge.builder("headstart.http.in.flight.bytes", budget::getReservedBytes).register(meters);
+  }
+
+  @Override
+  protected void initChannel(Channel channel) {
+    int excessCount = connectionCount.incrementAndGet() - maxConnections;
+    channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
+    if (excessCount > MAX_EXCESS_CONNECTIONS) {
+      channel.close().addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+      return;
+    }
+    tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CONTENT_CHUNK_BYTES)),
+            new ConnectionHandler(channel, excessCount > 0 ? excessSettings : normalSettings));
+  }
+
+  private static SslContext createTlsContext(Credentials credentials) {
+    try {
+      return SslContextBuilder.forServer(
+              credentials.getBrokerCertificate().toFile(), credentials.getBrokerKey().toFile())
+          .protocols("TLSv1.3", "TLSv1.2")
+          .build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new InvalidInputException("cannot set up HTTPS: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.headstart.broker.http;
+
+import dev.headstart.broker.http.HttpRouter.RouteMatch;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A routed and authorized request whose body is being received or handled. */
+record Exchange(
+    RouteMatch match,
+    Map<String, List<String>> queryParameters,
+    HttpHeaders headers,
+    RequestBody body) {
+
+  CompletableFuture<ApiResponse> callHandler() {
+    ApiRequest request =
+        new ApiRequest(match.pathParameters(), queryParameters, headers, body.takeBytes());
+    return match.route().handler().handleRequest(request);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.headstart.broker.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.headstart.broker.http.HttpRouter.RouteMatch;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+
+/** Makes every check that needs only the headers, so that a refused body is never buffered. */
+record ExchangeFactory(
+    HttpRouter router, AccessControl accessControl, InFlightBudget budget, int maxBodyBytes) {
+
+  /** Routes and authorizes {@code request}, or throws an {@link ApiException}. */
+  Exchange createExchange(HttpRequest request) {
+    String method = request.method().equals(HttpMethod.HEAD) ? "GET" : request.method().name();
+    RouteMatch match;
+    Map<String, List<String>> queryParameters;
+    try {
+      // Netty maps each byte of the request target to one char; clients send unescaped UTF-8.
+      QueryStringDecoder uri =
+          new QueryStringDecoder(new String(request.uri().getBytes(ISO_8859_1), UTF_8));
+      match = router.matchRoute(method, uri.rawPath());
+      queryParameters = uri.parameters();
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(400, "invalid URL: " + e.getMessage());
+    }
+    if (!method.equals("GET") && isCrossOrigin(request)) {
+      throw new ApiException(403, "a browser page of another origin may not send " + method);
+    }
+    accessControl.checkAccess(
+        match.route().role(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    return new Exchange(
+        match, queryParameters, request.headers(), new RequestBody(request, budget, maxBodyBytes));
+  }
+
+  /** Without tokens, this is all that keeps a web page from writing to a loopback listener. */
+  private static boolean isCrossOrigin(HttpRequest request) {
+    String site = request.headers().get("Sec-Fetch-Site", "none");
+    return !site.equals("none") && !site.equals("same-origin");
+  }
+}

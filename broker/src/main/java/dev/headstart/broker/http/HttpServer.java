@@ -1,0 +1,78 @@
+package dev.headstart.broker.http;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.HeadstartConfig;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The broker's HTTP/1.1 listener. It has its own event loops, so that parsing and encoding never
+ * delay the heartbeats of the internal transport.
+ */
+public final class HttpServer implements AutoCloseable {
+  private static final int MAX_THREAD_COUNT = 4;
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(128 << 10, 256 << 10);
+
+  private final EventLoopGroup eventLoops;
+  private final int port;
+
+  private HttpServer(EventLoopGroup eventLoops, int port) {
+    this.eventLoops = eventLoops;
+    this.port = port;
+  }
+
+  /** Serves {@code router} on {@code node.bind_host}; port 0 picks a free port. */
+  public static HttpServer start(
+      HeadstartConfig config, int port, HttpRouter router, MeterRegistry meters) {
+    ConnectionInitializer initializer = new ConnectionInitializer(config, router, meters);
+    EventLoopGroup eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
+            new DefaultThreadFactory("http", true),
+            NioIoHandler.newFactory());
+    String host = config.node().bindHost();
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+            .childHandler(initializer)
+            .bind(host, port)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      shutDownEventLoops(eventLoops);
+      throw new InvalidInputException(
+          "cannot serve HTTP on " + host + ":" + port + ": " + bound.cause().getMessage(),
+          bound.cause());
+    }
+    return new HttpServer(
+        eventLoops, ((InetSocketAddress) bound.channel().localAddress()).getPort());
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  /** Closes the listener and every connection; clients retry on another broker. */
+  @Override
+  public void close() {
+    shutDownEventLoops(eventLoops);
+  }
+
+  private static void shutDownEventLoops(EventLoopGroup eventLoops) {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.headstart.broker.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+
+/**
+ * Collects and decompresses one request body. Memory is reserved in the {@link InFlightBudget}
+ * before it is allocated, and stays reserved until {@link #releaseBudget}, because the handler
+ * holds the parsed messages until it answers. Confined to the connection's event loop.
+ */
+final class RequestBody {
+  /** Bodies up to this size bypass the budget, so message load never refuses a match event. */
+  private static final int UNMETERED_BYTES = 4096;
+
+  private static final int BUDGET_RETRY_AFTER_MS = 250;
+  private static final int INFLATER_BUFFER_BYTES = 16 << 10;
+  private static final byte[] EMPTY = new byte[0];
+
+  private final InFlightBudget budget;
+  private final int maxBytes;
+  private final boolean gzipEncoded;
+  private byte[] bytes = EMPTY;
+  private int length;
+  private long reservedBytes;
+
+  /** Throws 400, 413 or 429 if the headers already show that the body cannot be accepted. */
+  RequestBody(HttpRequest request, InFlightBudget budget, int maxBytes) {
+    this.budget = budget;
+    this.maxBytes = maxBytes;
+    this.gzipEncoded = isGzipEncoded(request);
+    ensureCapacity(HttpUtil.getContentLength(request, 0L));
+  }
+
+  void appendContent(ByteBuf content) {
+    int byteCount = content.readableBytes();
+    ensureCapacity((long) length + byteCount);
+    content.readBytes(bytes, length, byteCount);
+    length += byteCount;
+  }
+
+  /** Returns the decompressed body and drops the reference to it. */
+  byte[] takeBytes() {
+    if (gzipEncoded) {
+      inflateBytes();
+    }
+    byte[] body = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+    bytes = EMPTY;
+    return body;
+  }
+
+  void releaseBudget() {
+    budget.releaseBytes(reservedBytes);
+    reservedBytes = 0;
+  }
+
+  private void inflateBytes() {
+    InputStream compressed = new ByteArrayInputStream(bytes, 0, length);
+    long initialCapacity = Math.min(maxBytes, 4L * length);
+    bytes = EMPTY;
+    length = 0;
+    ensureCapacity(initialCapacity);
+    try (InputStream input = new GZIPInputStream(compressed, INFLATER_BUFFER_BYTES)) {
+      for (int next = input.read(); next >= 0; next = input.read()) {
+        ensureCapacity(length + 1L);
+        bytes[length++] = (byte) next;
+        length += input.readNBytes(bytes, length, bytes.length - length);
+      }
+    } catch (IOException e) {
+      throw new ApiException(
+          400, "Content-Encoding is gzip, but the body is truncated or is not gzip data");
+    }
+  }
+
+  private void ensureCapacity(long requiredBytes) {
+    if (requiredBytes <= bytes.length) {
+      return;
+    }
+    if (requiredBytes > maxBytes) {
+      throw new ApiException(
+          413,
+          "the body exceeds limits.max_body_size of "
+              + maxBytes
+              + " bytes (after decompression); send smaller batches");
+    }
+    int capacity = (int) Math.min(maxBytes, Math.max(requiredBytes, 2L * bytes.length));
+    long addedBytes = countMeteredBytes(capacity) - countMeteredBytes(bytes.length);
+    if (!budget.tryReserveBytes(addedBytes)) {
+      String detail = "the request bodies in flight on this broker reach limits.max_in_flight_size";
+      throw ApiException.ofRefusal("capacity", BUDGET_RETRY_AFTER_MS, detail);
+    }
+    reservedBytes += addedBytes;
+    bytes = Arrays.copyOf(bytes, capacity);
+  }
+
+  private static long countMeteredBytes(int capacity) {
+    return capacity > UNMETERED_BYTES ? capacity : 0;
+  }
+
+  private static boolean isGzipEncoded(HttpRequest request) {
+    String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "");
+    return switch (encoding.toLowerCase(Locale.ROOT)) {
+      case "", "identity" -> false;
+      case "gzip", "x-gzip" -> true;
+      default ->
+          throw new ApiException(
+              400, "Content-Encoding \"" + encoding + "\" is not supported; use gzip or none");
+    };
+  }
+}

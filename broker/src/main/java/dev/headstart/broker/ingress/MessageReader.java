@@ -1,0 +1,225 @@
+package dev.headstart.broker.ingress;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.headstart.broker.http.ApiException;
+import dev.headstart.core.config.LimitsConfig;
+import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.Utf8Slice;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetEncoder;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Parses and validates the JSON Lines of one batch, a message at a time. Not thread-safe. */
+final class MessageReader implements Closeable {
+  private static final List<String> FIELD_NAMES =
+      List.of("match", "player", "text", "id", "time_ms");
+  private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0+$");
+  private static final double MAX_EXACT_DOUBLE = 0x1p53;
+  private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+
+  // The factory keeps up to 12,000 field names across parsers, so their length is bounded.
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .streamReadConstraints(StreamReadConstraints.builder().maxNameLength(256).build())
+          .build();
+
+  private final CharsetEncoder encoder = UTF_8.newEncoder();
+  private final LineReader lines;
+  private final JsonParser parser;
+  private final long maxIdentifierBytes;
+  private ByteBuffer fieldBytes = ByteBuffer.allocate(2048);
+  private int lineNumber;
+
+  MessageReader(byte[] body, LimitsConfig limits) throws IOException {
+    lines = new LineReader(body, limits.maxLineSize().bytes());
+    parser = FACTORY.createParser(lines);
+    maxIdentifierBytes = limits.maxIdentifierSize().bytes();
+  }
+
+  /**
+   * Reads the next message into {@code fields}, or returns false at the end of the body.
+   *
+   * @throws ApiException with status 400 or 413 and a detail that names the line
+   */
+  boolean readMessage(MessageFields fields) throws IOException {
+    int previousLineNumber = lineNumber;
+    try {
+      JsonToken first = parser.nextToken();
+      lineNumber = lines.getLineNumber();
+      if (first == null) {
+        return false;
+      }
+      if (lineNumber == previousLineNumber) {
+        throw createError(
+            "more than one JSON value; end each message with LF or CRLF (with curl, use"
+                + " --data-binary, because --data removes line ends)");
+      }
+      if (first != JsonToken.START_OBJECT) {
+        throw createError("expected one JSON object per line, found " + describeToken(first));
+      }
+      readFields(fields);
+      return true;
+    } catch (JsonProcessingException e) {
+      if (lineNumber == previousLineNumber) {
+        lineNumber = lines.getLineNumber();
+      }
+      requireSameLine();
+      throw createError("invalid JSON: " + e.getOriginalMessage());
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    parser.close();
+  }
+
+  private void readFields(MessageFields fields) throws IOException {
+    fields.clear();
+    fieldBytes.clear();
+    int seenMask = 0;
+    int wrongCaseMask = 0;
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      JsonToken value = parser.nextToken();
+      requireSameLine();
+      int fieldBit = getFieldBit(name);
+      if ((seenMask & fieldBit) != 0) {
+        throw createFieldError(name, "occurs twice");
+      }
+      seenMask |= fieldBit;
+      if (value == JsonToken.VALUE_NULL) {
+        continue;
+      }
+      switch (name) {
+        case "match" -> readIdentifier(name, fields.match);
+        case "player" -> readIdentifier(name, fields.player);
+        case "id" -> readIdentifier(name, fields.id);
+        case "text" -> readText(fields.text);
+        case "time_ms" -> fields.timeMs = readTime();
+        default -> {
+          wrongCaseMask |= getFieldBit(name.strip().toLowerCase(Locale.ROOT));
+          parser.skipChildren();
+        }
+      }
+    }
+    requireSameLine();
+    checkRequiredFields(fields, wrongCaseMask & ~seenMask);
+  }
+
+  /** Unknown fields are ignored, but ignoring "Player" would silently change the key. */
+  private void checkRequiredFields(MessageFields fields, int misspelledMask) {
+    if (misspelledMask != 0) {
+      throw createFieldError(
+          FIELD_NAMES.get(Integer.numberOfTrailingZeros(misspelledMask)),
+          "must be spelled in lower case and without spaces");
+    }
+    if (fields.match.getLength() == 0) {
+      throw createFieldError("match", "is required and must not be empty");
+    }
+    if (!fields.text.isPresent()) {
+      throw createFieldError("text", "is required");
+    }
+  }
+
+  private void readIdentifier(String name, Utf8Slice target) throws IOException {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT) {
+      encodeField(name, wrapTokenText(), target);
+    } else if (token == JsonToken.VALUE_NUMBER_FLOAT) {
+      // Data frames write an integer column that has nulls as 9.0; that is still player 9.
+      String digits = ZERO_FRACTION.matcher(parser.getText()).replaceFirst("");
+      encodeField(name, CharBuffer.wrap(digits), target);
+    } else {
+      throw createFieldError(name, "must be a string or a number, found " + describeToken(token));
+    }
+    if (target.getLength() > maxIdentifierBytes) {
+      throw createFieldError(
+          name, "exceeds limits.max_identifier_size of " + maxIdentifierBytes + " bytes");
+    }
+  }
+
+  private void readText(Utf8Slice target) throws IOException {
+    if (parser.currentToken() != JsonToken.VALUE_STRING) {
+      throw createFieldError(
+          "text", "must be a string, found " + describeToken(parser.currentToken()));
+    }
+    encodeField("text", wrapTokenText(), target);
+  }
+
+  private long readTime() throws IOException {
+    JsonToken token = parser.currentToken();
+    if (token == JsonToken.VALUE_NUMBER_INT
+        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER
+        && parser.getLongValue() != MessageBlockWriter.NO_TIME) {
+      return parser.getLongValue();
+    }
+    if (token == JsonToken.VALUE_NUMBER_FLOAT) {
+      double value = parser.getDoubleValue();
+      if (value == Math.rint(value) && Math.abs(value) < MAX_EXACT_DOUBLE) {
+        return (long) value;
+      }
+    }
+    throw createFieldError(
+        "time_ms",
+        "must be a 64-bit integer, found "
+            + (token.isNumeric() ? parser.getText() : describeToken(token)));
+  }
+
+  private CharBuffer wrapTokenText() throws IOException {
+    return CharBuffer.wrap(
+        parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
+  }
+
+  private void encodeField(String name, CharBuffer characters, Utf8Slice target) {
+    int maxBytes = characters.remaining() * MAX_UTF8_BYTES_PER_CHAR;
+    if (fieldBytes.remaining() < maxBytes) {
+      // Earlier fields of this message keep pointing into the old array.
+      fieldBytes = ByteBuffer.allocate(fieldBytes.capacity() + maxBytes);
+    }
+    int start = fieldBytes.position();
+    if (encoder.encode(characters, fieldBytes, true).isError()) {
+      throw createFieldError(name, "has an unpaired surrogate escape, which UTF-8 cannot encode");
+    }
+    target.set(fieldBytes.array(), fieldBytes.arrayOffset() + start, fieldBytes.position() - start);
+  }
+
+  private void requireSameLine() {
+    if (lines.getLineNumber() != lineNumber) {
+      throw createError(
+          "invalid JSON: the object does not end on this line; send one complete object per line");
+    }
+  }
+
+  private ApiException createFieldError(String name, String problem) {
+    return createError("field \"" + name + "\" " + problem);
+  }
+
+  private ApiException createError(String problem) {
+    return new ApiException(400, "line " + lineNumber + ": " + problem);
+  }
+
+  private static int getFieldBit(String name) {
+    int index = FIELD_NAMES.indexOf(name);
+    return index < 0 ? 0 : 1 << index;
+  }
+
+  private static String describeToken(JsonToken token) {
+    return switch (token) {
+      case START_ARRAY -> "an array";
+      case START_OBJECT -> "an object";
+      case VALUE_STRING -> "a string";
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> "a number";
+      default -> token.asString();
+    };
+  }
+}
