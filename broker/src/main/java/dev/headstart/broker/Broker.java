@@ -1,5 +1,8 @@
 package dev.headstart.broker;
 
+import dev.headstart.broker.http.HealthRoutes;
+import dev.headstart.broker.http.HttpRouter;
+import dev.headstart.broker.http.HttpServer;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
@@ -11,6 +14,9 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Starts the subsystems of one broker in dependency order, and stops them in reverse. */
 public final class Broker implements AutoCloseable {
@@ -42,9 +48,13 @@ public final class Broker implements AutoCloseable {
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     BrokerContext context =
         new BrokerContext(config, address, transport, new MessageHandlers(), meters);
+    HttpRouter router = new HttpRouter();
+    Map<String, BooleanSupplier> readinessChecks = new HashMap<>();
 
     resources.add(
         transport.listen(config.node().bindHost(), address.getInternalPort(), context.handlers()));
+    HealthRoutes.registerRoutes(router, readinessChecks);
+    resources.add(HttpServer.start(config, address.port(), router, meters));
   }
 
   private static void checkBindHost(HeadstartConfig config) {

@@ -4,9 +4,12 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** An authorized request whose body has been received and decompressed. */
 public final class ApiRequest {
+  private static final Pattern DIGITS = Pattern.compile("[0-9]{1,19}");
+
   private final Map<String, String> pathParameters;
   private final Map<String, List<String>> queryParameters;
   private final HttpHeaders headers;
@@ -21,6 +24,16 @@ public final class ApiRequest {
     this.queryParameters = queryParameters;
     this.headers = headers;
     this.body = body;
+  }
+
+  /** Parses the value of the parameter {@code name} as 0 to 2^63 - 1; anything else gets 400. */
+  public static long parseWholeNumber(String name, String text) {
+    if (!DIGITS.matcher(text).matches() || Long.parseUnsignedLong(text) < 0) {
+      throw new ApiException(
+          400,
+          name + " must be an integer from 0 to " + Long.MAX_VALUE + ", found \"" + text + "\"");
+    }
+    return Long.parseLong(text);
   }
 
   /** Returns the percent-decoded segment that matched {@code {name}} in the route's template. */

@@ -1,16 +1,17 @@
 package dev.headstart.broker.http;
 
-import java.util.concurrent.ScheduledExecutorService;
+import java.io.OutputStream;
+import java.util.concurrent.Executor;
 
 /** The destination of a {@link BodyStream}. Call it only on {@link #getEventLoop}. */
 public interface BodySink {
-  ScheduledExecutorService getEventLoop();
+  Executor getEventLoop();
 
   /** Returns false while the client has not read enough of what was written. */
   boolean isWritable();
 
-  /** Copies and sends the first {@code length} bytes as one chunk. */
-  void writeChunk(byte[] bytes, int length);
+  /** Returns a stream that sends each write as one chunk, and drops writes after the body's end. */
+  OutputStream getOutputStream();
 
   /** Sends the last chunk, which tells the client that the body is complete. */
   void finishBody();

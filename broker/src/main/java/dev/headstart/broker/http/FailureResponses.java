@@ -1,6 +1,8 @@
 package dev.headstart.broker.http;
 
+import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.net.RemoteException;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -33,7 +35,10 @@ public final class FailureResponses {
     if (cause instanceof InvalidInputException) {
       return ApiResponse.ofProblem(400, describeFailure(cause));
     }
-    if (cause instanceof TimeoutException || cause instanceof IOException) {
+    if (cause instanceof ShardUnavailableException
+        || cause instanceof RemoteException
+        || cause instanceof TimeoutException
+        || cause instanceof IOException) {
       return ApiResponse.ofUnavailable("the outcome is unknown; retry: " + describeFailure(cause));
     }
     LOG.error("An HTTP route handler failed", cause);

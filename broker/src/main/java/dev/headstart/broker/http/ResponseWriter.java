@@ -16,7 +16,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.util.concurrent.ScheduledExecutorService;
+import java.io.OutputStream;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one response, complete or streamed. Confined to the connection's event loop. */
@@ -79,7 +80,7 @@ final class ResponseWriter implements BodySink {
   }
 
   @Override
-  public ScheduledExecutorService getEventLoop() {
+  public Executor getEventLoop() {
     return channel.eventLoop();
   }
 
@@ -89,9 +90,22 @@ final class ResponseWriter implements BodySink {
   }
 
   @Override
-  public void writeChunk(byte[] bytes, int length) {
-    writeMessage(
-        new DefaultHttpContent(channel.alloc().ioBuffer(length).writeBytes(bytes, 0, length)));
+  public OutputStream getOutputStream() {
+    return new OutputStream() {
+      @Override
+      public void write(int value) {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        if (openStream != null) {
+          writeMessage(
+              new DefaultHttpContent(
+                  channel.alloc().ioBuffer(length).writeBytes(bytes, offset, length)));
+        }
+      }
+    };
   }
 
   @Override

@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
  * future may complete on any thread.
  *
  * <p>An {@link ApiException}, thrown or as the future's failure, becomes its problem response, an
- * {@code InvalidInputException} becomes 400, a {@code TimeoutException} or {@code IOException}
- * becomes 503, and anything else is logged and becomes 500.
+ * {@code InvalidInputException} becomes 400, a timeout, I/O, remote or shard failure becomes 503,
+ * and anything else is logged and becomes 500.
  */
 @FunctionalInterface
 public interface RouteHandler {

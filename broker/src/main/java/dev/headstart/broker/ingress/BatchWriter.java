@@ -1,0 +1,132 @@
+package dev.headstart.broker.ingress;
+
+import dev.headstart.broker.http.ApiException;
+import dev.headstart.broker.http.ApiResponse;
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.ShardBlock;
+import dev.headstart.broker.shard.ShardService;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Takes a parsed batch through sampling, admission, registration and the shard appends.
+ * Thread-safe.
+ *
+ * <p>A registered batch may be partly saved, so its retry is never refused. The local replica's
+ * record of the producer may be stale, so the leader is asked before every refusal; an admitted
+ * batch does not pay for that round trip.
+ */
+final class BatchWriter {
+  private static final Refusal DISK_REFUSAL = new Refusal(Refusal.Reason.DISK, 5000);
+
+  private final ShardService shards;
+  private final IngressGate gate;
+  private final MeterRegistry meters;
+  private final RecentBatches recentBatches = new RecentBatches();
+
+  BatchWriter(ShardService shards, IngressGate gate, MeterRegistry meters) {
+    this.shards = shards;
+    this.gate = gate;
+    this.meters = meters;
+  }
+
+  /** Completes when every message of {@code batch} is on the disks of two replicas. */
+  CompletableFuture<Void> saveBatch(BatchId id, ParsedBatch batch) {
+    if (isSequenceUsed(id, shards.findLatestBatchLocally(id.producer()))) {
+      return registerAndAppend(id, batch.compressBlocks());
+    }
+    if (recentBatches.recordAttempt(id)) {
+      gate.sampleBatch(batch);
+    }
+    Optional<Refusal> refusal =
+        shards.isDiskFull() ? Optional.of(DISK_REFUSAL) : gate.admitBatch(batch);
+    if (refusal.isEmpty()) {
+      return saveAdmittedBlocks(id, batch.compressBlocks());
+    }
+    return refuseUnlessRegistered(id, () -> countRefusal(refusal.get(), batch.getMessageCount()))
+        .thenCompose(unused -> registerAndAppend(id, batch.compressBlocks()));
+  }
+
+  private CompletableFuture<Void> saveAdmittedBlocks(BatchId id, List<ShardBlock> blocks) {
+    return shards
+        .checkLimits(blocks)
+        .thenCompose(
+            limit ->
+                limit.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : refuseUnlessRegistered(
+                        id,
+                        () ->
+                            createLimitError(limit.get().setting() + " of " + limit.get().value())))
+        .thenCompose(unused -> registerAndAppend(id, blocks));
+  }
+
+  private CompletableFuture<Void> refuseUnlessRegistered(BatchId id, Supplier<ApiException> error) {
+    return shards
+        .findLatestBatch(id.producer())
+        .thenAccept(
+            latest -> {
+              if (!isSequenceUsed(id, latest)) {
+                throw error.get();
+              }
+            });
+  }
+
+  private CompletableFuture<Void> registerAndAppend(BatchId id, List<ShardBlock> blocks) {
+    return shards
+        .register(id)
+        .thenCompose(
+            registration -> {
+              requireAccepted(id, registration);
+              return CompletableFuture.allOf(
+                  blocks.stream()
+                      .map(block -> shards.append(id, block))
+                      .toArray(CompletableFuture<?>[]::new));
+            });
+  }
+
+  private ApiException countRefusal(Refusal refusal, int messageCount) {
+    String reason = refusal.reason().name().toLowerCase(Locale.ROOT);
+    meters.counter("headstart.ingress.refused.messages", "reason", reason).increment(messageCount);
+    String detail =
+        switch (refusal.reason()) {
+          case CEILING -> "the offered rate is above the cluster's ceiling";
+          case CAPACITY -> "the workers could not score this batch within the deadline";
+          case DISK -> "a broker has less free disk space than storage.min_free_disk";
+        };
+    return ApiException.ofRefusal(reason, refusal.retryAfterMs(), detail);
+  }
+
+  private static boolean isSequenceUsed(BatchId id, Optional<BatchId> latest) {
+    return latest.isPresent() && latest.get().sequence() >= id.sequence();
+  }
+
+  private static void requireAccepted(BatchId id, Registration registration) {
+    if (registration.outcome() == Registration.Outcome.PRODUCER_LIMIT) {
+      throw createLimitError("storage.max_producers_per_shard; reuse a producer id");
+    }
+    if (!registration.isAccepted()) {
+      long latest = registration.latestSequence();
+      String detail =
+          "sequence "
+              + id.sequence()
+              + (id.sequence() < latest
+                  ? " is below the producer's latest"
+                  : " was used with another body")
+              + "; a new batch needs a sequence above "
+              + latest;
+      throw new ApiException(
+          detail, ApiResponse.ofProblem(409, detail, Map.of("latest_sequence", latest)));
+    }
+  }
+
+  private static ApiException createLimitError(String limit) {
+    return new ApiException(413, "the batch would exceed " + limit);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.headstart.broker.ingress;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.headstart.broker.http.AccessRole;
+import dev.headstart.broker.http.ApiException;
+import dev.headstart.broker.http.ApiRequest;
+import dev.headstart.broker.http.ApiResponse;
+import dev.headstart.broker.http.HttpRouter;
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.ShardService;
+import dev.headstart.core.config.LimitsConfig;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+import net.jpountz.xxhash.XXHash64;
+import net.jpountz.xxhash.XXHashFactory;
+
+/** {@code PUT /v1/producers/{producer}/batches/{sequence}}. */
+public final class IngressRoutes {
+  /** Body hashes are stored with each producer's record, so the function never changes. */
+  private static final XXHash64 BODY_HASH = XXHashFactory.fastestInstance().hash64();
+
+  private record Acknowledgement(int accepted) {}
+
+  private final LimitsConfig limits;
+  private final int shardCount;
+  private final BatchWriter writer;
+
+  private IngressRoutes(LimitsConfig limits, int shardCount, BatchWriter writer) {
+    this.limits = limits;
+    this.shardCount = shardCount;
+    this.writer = writer;
+  }
+
+  public static void registerRoutes(
+      HttpRouter router,
+      LimitsConfig limits,
+      ShardService shards,
+      IngressGate gate,
+      MeterRegistry meters) {
+    IngressRoutes routes =
+        new IngressRoutes(limits, shards.getShardCount(), new BatchWriter(shards, gate, meters));
+    router.addRoute(
+        "PUT", "/v1/producers/{producer}/batches/{sequence}", AccessRole.PRODUCE, routes::putBatch);
+  }
+
+  private CompletableFuture<ApiResponse> putBatch(ApiRequest request) {
+    String producer = validateProducer(request.getPathParameter("producer"));
+    long sequence = ApiRequest.parseWholeNumber("sequence", request.getPathParameter("sequence"));
+    byte[] body = request.getBody();
+    ParsedBatch batch = ParsedBatch.parseBody(body, limits, shardCount);
+    BatchId id = new BatchId(producer, sequence, BODY_HASH.hash(body, 0, body.length, 0));
+    ApiResponse acknowledgement = ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()));
+    return writer.saveBatch(id, batch).thenApply(saved -> acknowledgement);
+  }
+
+  private String validateProducer(String producer) {
+    // URL decoding replaces invalid UTF-8 with U+FFFD, which would merge distinct producers.
+    if (producer.indexOf('\uFFFD') >= 0) {
+      throw new ApiException(400, "producer is not valid UTF-8");
+    }
+    long maxBytes = limits.maxIdentifierSize().bytes();
+    if (producer.getBytes(UTF_8).length > maxBytes) {
+      throw new ApiException(
+          400, "producer exceeds limits.max_identifier_size of " + maxBytes + " bytes");
+    }
+    return producer;
+  }
+}

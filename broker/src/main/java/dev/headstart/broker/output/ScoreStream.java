@@ -1,0 +1,205 @@
+package dev.headstart.broker.output;
+
+import dev.headstart.broker.http.BodySink;
+import dev.headstart.broker.http.BodyStream;
+import dev.headstart.broker.http.FailureResponses;
+import dev.headstart.broker.shard.ScoredCursor;
+import dev.headstart.broker.shard.ScoredRecords;
+import dev.headstart.broker.shard.ShardService;
+import dev.headstart.core.message.Utf8Slice;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The body of one {@code GET /v1/scores}. Confined to the connection's event loop.
+ *
+ * <p>Each shard has at most one read outstanding or one result queued, and a result is written only
+ * while the connection is writable, so a consumer that stops reading holds a fixed amount of
+ * memory.
+ *
+ * <p>Every byte sent is evidence that this broker is current on <em>all</em> requested shards.
+ * While any read is overdue the stream sends nothing, neither keep-alives nor the other shards'
+ * records, so a client's read timeout moves it to another broker. A read that fails aborts the
+ * response.
+ */
+final class ScoreStream implements BodyStream {
+  private static final Logger LOG = LoggerFactory.getLogger(ScoreStream.class);
+
+  private static final int MAX_READ_BYTES = 128 << 10;
+  private static final Duration MAX_READ_WAIT = Duration.ofMillis(200);
+  private static final long MIN_KEEP_ALIVE_INTERVAL_NS = MAX_READ_WAIT.toNanos() / 2;
+  static final Duration READ_OVERDUE_AFTER = Duration.ofMillis(500);
+
+  private record ReadResult(int shard, ScoredRecords records) {}
+
+  private record Output(BodySink sink, ScoreWriter writer) {}
+
+  private final ShardService shards;
+  private final OffsetList nextOffsets;
+  private final OffsetList endOffsets;
+  private final Utf8Slice matchFilter;
+  private final StreamFormat format;
+  private final Runnable closeListener;
+  private final Queue<ReadResult> results = new ArrayDeque<>();
+  private final Map<Integer, Long> readStartNsByShard = new HashMap<>();
+  private @Nullable Output output;
+  private long lastFlushNs;
+
+  ScoreStream(
+      ShardService shards,
+      OffsetList startOffsets,
+      OffsetList endOffsets,
+      Optional<String> match,
+      StreamFormat format,
+      Runnable closeListener) {
+    this.shards = shards;
+    this.nextOffsets = startOffsets;
+    this.endOffsets = endOffsets;
+    this.matchFilter = Utf8Slice.of(match.orElse(null));
+    this.format = format;
+    this.closeListener = closeListener;
+  }
+
+  @Override
+  public void onOpen(BodySink sink) {
+    try {
+      output = new Output(sink, new ScoreWriter(sink.getOutputStream(), format));
+      output.writer().writePreamble(nextOffsets);
+      flushWriter(output.writer());
+      Arrays.stream(nextOffsets.getShards()).forEach(shard -> startRead(shard, sink));
+      writeResults();
+    } catch (IOException | RuntimeException e) {
+      abortStream(sink, e);
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    writeResults();
+  }
+
+  @Override
+  public void onClose() {
+    try {
+      closeWriter();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      closeListener.run();
+    }
+  }
+
+  private void startRead(int shard, BodySink sink) {
+    if (nextOffsets.getOffset(shard) >= endOffsets.getOffset(shard)) {
+      return;
+    }
+    readStartNsByShard.put(shard, System.nanoTime());
+    var unused =
+        shards
+            .read(shard, nextOffsets.getOffset(shard), MAX_READ_BYTES, MAX_READ_WAIT)
+            .whenCompleteAsync(
+                (records, failure) -> {
+                  readStartNsByShard.remove(shard);
+                  if (failure == null) {
+                    results.add(new ReadResult(shard, records));
+                    writeResults();
+                  } else if (output != null) {
+                    abortStream(sink, failure);
+                  }
+                },
+                sink.getEventLoop());
+  }
+
+  private void writeResults() {
+    Output current = output;
+    if (current == null || isAnyReadOverdue()) {
+      return;
+    }
+    try {
+      while (output != null && current.sink().isWritable() && !results.isEmpty()) {
+        ReadResult result = results.remove();
+        if (writeRecords(result, current) > 0) {
+          flushWriter(current.writer());
+        } else if (System.nanoTime() - lastFlushNs >= MIN_KEEP_ALIVE_INTERVAL_NS) {
+          current.writer().writeKeepAlive();
+          flushWriter(current.writer());
+        }
+        startRead(result.shard(), current.sink());
+      }
+      if (output != null && results.isEmpty() && readStartNsByShard.isEmpty()) {
+        closeWriter();
+        current.sink().finishBody();
+      }
+    } catch (IOException | RuntimeException e) {
+      abortStream(current.sink(), e);
+    }
+  }
+
+  /** Returns the count written. Records left over when the connection fills up are read again. */
+  private int writeRecords(ReadResult result, Output current) throws IOException {
+    int shard = result.shard();
+    long endOffset = endOffsets.getOffset(shard);
+    ScoredCursor cursor = result.records().openCursor();
+    int writtenCount = 0;
+    while (current.sink().isWritable() && cursor.next() && cursor.getOffset() < endOffset) {
+      if (cursor.getOffset() != nextOffsets.getOffset(shard)) {
+        throw new IllegalStateException(
+            "shard " + shard + " returned offset " + cursor.getOffset() + " at " + nextOffsets);
+      }
+      nextOffsets.setOffset(shard, cursor.getOffset() + 1);
+      if (passesFilter(cursor.getMessage().getMatch())) {
+        current.writer().writeRecord(shard, cursor, nextOffsets);
+        writtenCount++;
+      }
+    }
+    return writtenCount;
+  }
+
+  private boolean passesFilter(Utf8Slice match) {
+    return !matchFilter.isPresent()
+        || Arrays.equals(
+            matchFilter.getBytes(),
+            0,
+            matchFilter.getLength(),
+            match.getBytes(),
+            match.getOffset(),
+            match.getOffset() + match.getLength());
+  }
+
+  private boolean isAnyReadOverdue() {
+    long nowNs = System.nanoTime();
+    return readStartNsByShard.values().stream()
+        .anyMatch(startNs -> nowNs - startNs > READ_OVERDUE_AFTER.toNanos());
+  }
+
+  private void flushWriter(ScoreWriter writer) throws IOException {
+    writer.flush();
+    lastFlushNs = System.nanoTime();
+  }
+
+  private void closeWriter() throws IOException {
+    Output closed = output;
+    output = null;
+    if (closed != null) {
+      closed.writer().close();
+    }
+  }
+
+  private void abortStream(BodySink sink, Throwable failure) {
+    LOG.warn(
+        "Aborting a scores response at {}: {}",
+        nextOffsets,
+        FailureResponses.describeFailure(failure));
+    sink.abortBody();
+  }
+}
