@@ -1,6 +1,7 @@
 package dev.headstart.core.control;
 
 import dev.headstart.core.net.MessageType;
+
 /** The one-way JSON messages between agents and brokers. */
 public final class AgentMessages {
   /** Carries an {@link AgentReport}. */

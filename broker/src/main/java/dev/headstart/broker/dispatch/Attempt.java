@@ -1,0 +1,24 @@
+package dev.headstart.broker.dispatch;
+
+/** One task on one worker, from sending until the result or the disconnection. */
+final class Attempt {
+  static final int NO_INDEX = -1;
+
+  final long id;
+  final Task task;
+  final WorkerSession worker;
+  final long sentMs;
+
+  /** The segment index of the message that the worker announced last. */
+  int announcedIndex = NO_INDEX;
+
+  /** Whether the task has been reissued. A late result is still accepted. */
+  boolean overdue;
+
+  Attempt(long id, Task task, WorkerSession worker, long sentMs) {
+    this.id = id;
+    this.task = task;
+    this.worker = worker;
+    this.sentMs = sentMs;
+  }
+}

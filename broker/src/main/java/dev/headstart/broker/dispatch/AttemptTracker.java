@@ -1,0 +1,131 @@
+package dev.headstart.broker.dispatch;
+
+import dev.headstart.core.task.TaskProtocol;
+import dev.headstart.core.task.TaskRequest;
+import dev.headstart.core.task.TaskResult;
+import dev.headstart.core.task.TextBatch;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Follows each task from sending to its result, and reissues it when it is overdue or lost.
+ *
+ * <p>An attempt is overdue after 150 ms plus twice the mean turnaround, and after 1 s at most. A
+ * fixed timeout would reissue every task once queues or CPU contention lengthen the turnaround,
+ * which adds load when capacity is shortest.
+ */
+final class AttemptTracker {
+  private static final long BASE_TIMEOUT_MS = 150;
+  private static final long MAX_TIMEOUT_MS = 1000;
+  private static final double TURNAROUND_WEIGHT = 0.02;
+
+  /** The attempts that are outstanding and not overdue, oldest first. */
+  private final Set<Attempt> timedAttempts = new LinkedHashSet<>();
+
+  private final WorkerRegistry workers;
+  private final RetryQueue retries;
+  private final PoisonTracker poison;
+  private double meanTurnaroundMs = TaskProtocol.TASK_DURATION_MS;
+  private long lastAttemptId;
+  private long reissuedTasks;
+
+  AttemptTracker(WorkerRegistry workers, RetryQueue retries, PoisonTracker poison) {
+    this.workers = workers;
+    this.retries = retries;
+    this.poison = poison;
+  }
+
+  long getReissuedTasks() {
+    return reissuedTasks;
+  }
+
+  void startAttempt(Task unscreenedTask, WorkerSession worker, long nowMs) {
+    Task task = poison.screenTask(unscreenedTask);
+    if (task.indexes().length == 0) {
+      return;
+    }
+    Attempt attempt = new Attempt(++lastAttemptId, task, worker, nowMs);
+    timedAttempts.add(attempt);
+    task.segment().attempts.add(attempt);
+    worker.attempts.add(attempt);
+    workers.updateAvailability(worker);
+    TextBatch texts = task.segment().texts.selectTexts(task.indexes());
+    worker.link.sendTask(new TaskRequest(attempt.id, task.kind() != Task.Kind.BATCH, texts));
+  }
+
+  void completeAttempt(Attempt attempt, TaskResult result, long nowMs) {
+    removeAttempt(attempt);
+    attempt.worker.recordResult(result, nowMs);
+    workers.updateAvailability(attempt.worker);
+    long turnaroundMs = Math.min(nowMs - attempt.sentMs, MAX_TIMEOUT_MS);
+    meanTurnaroundMs += TURNAROUND_WEIGHT * (turnaroundMs - meanTurnaroundMs);
+
+    Segment segment = attempt.task.segment();
+    int[] indexes = attempt.task.indexes();
+    float[] scores = result.scores();
+    if (scores.length != indexes.length) {
+      reissueOnce(attempt);
+      return;
+    }
+    for (int textIndex = 0; textIndex < scores.length; textIndex++) {
+      if (TaskResult.isValidScore(scores[textIndex])) {
+        segment.resolveMessage(indexes[textIndex], scores[textIndex]);
+      } else {
+        poison.recordFailure(
+            segment, indexes[textIndex], attempt.worker.workerId, /* exited= */ false);
+        if (attempt.task.kind() == Task.Kind.PROBE) {
+          reissueOnce(attempt);
+        }
+      }
+    }
+  }
+
+  /**
+   * Removes {@code worker} and reissues its tasks.
+   *
+   * @param exited whether the worker closed the connection, which counts as a failure of the
+   *     message that it had announced
+   */
+  void abandonWorker(WorkerSession worker, boolean exited) {
+    workers.removeWorker(worker);
+    for (Attempt attempt : List.copyOf(worker.attempts)) {
+      removeAttempt(attempt);
+      if (exited && attempt.announcedIndex != Attempt.NO_INDEX) {
+        poison.recordFailure(
+            attempt.task.segment(), attempt.announcedIndex, worker.workerId, exited);
+      }
+      reissueOnce(attempt);
+    }
+  }
+
+  void reissueOverdueAttempts(long nowMs) {
+    double timeoutMs = Math.min(BASE_TIMEOUT_MS + 2 * meanTurnaroundMs, (double) MAX_TIMEOUT_MS);
+    while (!timedAttempts.isEmpty()) {
+      Attempt attempt = timedAttempts.iterator().next();
+      if (nowMs - attempt.sentMs < timeoutMs) {
+        return;
+      }
+      timedAttempts.remove(attempt);
+      if (attempt.announcedIndex != Attempt.NO_INDEX) {
+        poison.suspectMessage(attempt.task.segment(), attempt.announcedIndex);
+      }
+      reissueOnce(attempt);
+      workers.updateAvailability(attempt.worker);
+    }
+  }
+
+  private void reissueOnce(Attempt attempt) {
+    if (!attempt.overdue && !attempt.task.isResolved()) {
+      retries.reissueTask(attempt.task);
+      reissuedTasks++;
+    }
+    attempt.overdue = true;
+  }
+
+  private void removeAttempt(Attempt attempt) {
+    timedAttempts.remove(attempt);
+    attempt.task.segment().attempts.remove(attempt);
+    attempt.worker.attempts.remove(attempt);
+  }
+}

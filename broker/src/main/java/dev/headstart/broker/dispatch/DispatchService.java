@@ -1,0 +1,198 @@
+package dev.headstart.broker.dispatch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.headstart.broker.BrokerContext;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.net.Connection;
+import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.task.BrokerList;
+import dev.headstart.core.task.EventThread;
+import dev.headstart.core.task.TaskProgress;
+import dev.headstart.core.task.TaskProtocol;
+import dev.headstart.core.task.TaskRequest;
+import dev.headstart.core.task.TaskResult;
+import dev.headstart.core.task.WorkerHello;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects a {@link TaskScheduler} to the broker's internal port. I/O threads decode messages, and
+ * one thread runs the scheduler. Nothing here is durable: a new leader offers the unscored messages
+ * again.
+ */
+public final class DispatchService implements Dispatcher, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DispatchService.class);
+  private static final long CYCLE_INTERVAL_MS = 20;
+  private static final long MAX_CLOCK_STEP_MS = 3 * CYCLE_INTERVAL_MS;
+  private static final Duration QUARANTINE_TIMEOUT = Duration.ofSeconds(5);
+  private static final byte[] EMPTY = {};
+  private static final byte[] PROCEED = {1};
+
+  private record ConnectionLink(Connection connection) implements WorkerLink {
+    @Override
+    public void sendTask(TaskRequest task) {
+      connection.send(TaskProtocol.TASK, task.encode());
+    }
+
+    @Override
+    public void close() {
+      connection.close();
+    }
+  }
+
+  private final BrokerContext context;
+  private final Supplier<List<BrokerAddress>> membership;
+  private final EventThread events = new EventThread();
+  private final TaskScheduler scheduler = new TaskScheduler(this::broadcastQuarantine);
+  private final Set<Connection> workerConnections = ConcurrentHashMap.newKeySet();
+  private volatile DispatchStatistics statistics = DispatchStatistics.EMPTY;
+  private List<BrokerAddress> brokers = List.of();
+  private volatile byte[] encodedBrokers = EMPTY;
+  private long nextMembershipCheckMs;
+  private long lastClockMs;
+  private long runningTimeMs;
+
+  private DispatchService(BrokerContext context, Supplier<List<BrokerAddress>> membership) {
+    this.context = context;
+    this.membership = membership;
+  }
+
+  /** {@code membership} returns the current brokers, and must not block. */
+  public static DispatchService start(
+      BrokerContext context, Supplier<List<BrokerAddress>> membership) {
+    DispatchService service = new DispatchService(context, membership);
+    service.publishBrokers(context.config().cluster().brokers());
+    service.publishBrokers(membership.get());
+    service.registerHandlers(context.handlers());
+    DispatchMeters.registerMeters(context.meters(), service);
+    service.events.start("dispatcher", CYCLE_INTERVAL_MS, service::runCycle);
+    return service;
+  }
+
+  @Override
+  public Feed openFeed(long firstOffset, ScoreListener listener) {
+    return new QueuedFeed(events, scheduler, firstOffset, listener);
+  }
+
+  @Override
+  public DispatchStatistics getStatistics() {
+    return statistics;
+  }
+
+  @Override
+  public void close() {
+    events.close();
+    workerConnections.forEach(Connection::close);
+  }
+
+  private void registerHandlers(MessageHandlers handlers) {
+    handlers.onMessage(TaskProtocol.HELLO, this::handleHello);
+    handlers.onMessage(
+        TaskProtocol.RESULT,
+        (connection, payload) -> {
+          TaskResult result = TaskResult.decode(payload);
+          events.submit(
+              nowMs ->
+                  scheduler.onResult(new ConnectionLink(connection), result, advanceClock(nowMs)));
+        });
+    handlers.onRequest(
+        TaskProtocol.PROGRESS,
+        (connection, payload) -> {
+          TaskProgress progress = TaskProgress.decode(payload);
+          return submitRequest(
+              () ->
+                  scheduler.onProgress(new ConnectionLink(connection), progress) ? PROCEED : EMPTY);
+        });
+    handlers.onRequest(
+        TaskProtocol.DRAIN,
+        (connection, payload) ->
+            submitRequest(
+                () -> {
+                  scheduler.onDrain(new ConnectionLink(connection));
+                  return EMPTY;
+                }));
+    handlers.onRequest(
+        TaskProtocol.HEARTBEAT,
+        (connection, payload) -> {
+          events.submit(
+              nowMs -> scheduler.onHeartbeat(new ConnectionLink(connection), advanceClock(nowMs)));
+          return CompletableFuture.completedFuture(encodedBrokers);
+        });
+    handlers.onMessage(
+        TaskProtocol.QUARANTINE,
+        (connection, text) ->
+            events.submit(
+                nowMs -> scheduler.quarantineText(new String(text, UTF_8), advanceClock(nowMs))));
+  }
+
+  private void handleHello(Connection connection, byte[] payload) {
+    WorkerHello hello = WorkerHello.decode(payload);
+    WorkerLink link = new ConnectionLink(connection);
+    events.submit(nowMs -> scheduler.onHello(link, hello, advanceClock(nowMs)));
+    if (workerConnections.add(connection)) {
+      connection.onClose(
+          () -> {
+            workerConnections.remove(connection);
+            events.submit(nowMs -> scheduler.onDisconnect(link));
+          });
+    }
+  }
+
+  private CompletableFuture<byte[]> submitRequest(Supplier<byte[]> handler) {
+    return CompletableFuture.supplyAsync(handler, action -> events.submit(nowMs -> action.run()));
+  }
+
+  /**
+   * Returns the scheduler's time, which omits this process's own pauses. After a pause the results
+   * are waiting in the sockets, and wall time would declare every task overdue.
+   */
+  private long advanceClock(long nowMs) {
+    runningTimeMs += Math.min(nowMs - lastClockMs, MAX_CLOCK_STEP_MS);
+    lastClockMs = nowMs;
+    return runningTimeMs;
+  }
+
+  private void runCycle(long nowMs) {
+    scheduler.runCycle(advanceClock(nowMs));
+    statistics = scheduler.getStatistics();
+    if (nowMs >= nextMembershipCheckMs) {
+      nextMembershipCheckMs = nowMs + CYCLE_INTERVAL_MS;
+      publishBrokers(membership.get());
+    }
+  }
+
+  private void publishBrokers(List<BrokerAddress> current) {
+    if (!current.isEmpty() && !current.equals(brokers)) {
+      brokers = current;
+      encodedBrokers = new BrokerList(current).format().getBytes(UTF_8);
+      workerConnections.forEach(
+          connection -> connection.send(TaskProtocol.BROKERS, encodedBrokers));
+    }
+  }
+
+  /** Best effort: a broker that misses the text reaches the same verdict by itself. */
+  private void broadcastQuarantine(String text) {
+    byte[] payload = text.getBytes(UTF_8);
+    LOG.warn("Quarantined a text of {} bytes that fails the scorer", payload.length);
+    for (BrokerAddress broker : brokers) {
+      if (broker.id() != context.address().id()) {
+        var unused =
+            context
+                .transport()
+                .connect(broker.host(), broker.getInternalPort(), new MessageHandlers())
+                .thenCompose(
+                    connection ->
+                        connection
+                            .request(TaskProtocol.QUARANTINE, payload, QUARANTINE_TIMEOUT)
+                            .whenComplete((response, failure) -> connection.close()));
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.headstart.broker.dispatch;
+
+import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.message.Utf8Slice;
+import dev.headstart.core.task.TextBatch;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The messages of one feed inside a {@link TaskScheduler}: cuts blocks into segments, and delivers
+ * the segments' scores in offset order. Confined to the scheduler's thread, except {@link
+ * #getReleasedBytes}.
+ */
+public final class FeedQueue {
+  private static final int MAX_SEGMENT_BYTES = 256 << 10;
+
+  private record Block(long sequence, long endOffset, MessageCursor cursor) {}
+
+  private final Deque<Block> blocks = new ArrayDeque<>();
+  private final Deque<Segment> segments = new ArrayDeque<>();
+  private final AtomicLong releasedBytes = new AtomicLong();
+  private final TextBatch.Builder texts = new TextBatch.Builder();
+  private final ScoreListener listener;
+  private long deliveredOffset;
+  private long cutOffset;
+  private long endOffset;
+
+  public FeedQueue(long firstOffset, ScoreListener listener) {
+    this.listener = listener;
+    deliveredOffset = firstOffset;
+    cutOffset = firstOffset;
+    endOffset = firstOffset;
+  }
+
+  void addBlock(long sequence, int count, MessageCursor cursor) {
+    if (count > 0) {
+      endOffset += count;
+      blocks.add(new Block(sequence, endOffset, cursor));
+    }
+  }
+
+  long getQueuedCount() {
+    return endOffset - cutOffset;
+  }
+
+  /** Returns the size of all messages whose scores were delivered. */
+  long getReleasedBytes() {
+    return releasedBytes.get();
+  }
+
+  /** Returns the arrival sequence of the oldest queued message, which must exist. */
+  long getHeadSequence() {
+    return blocks.element().sequence();
+  }
+
+  /** Removes between 1 and {@code maxCount} queued messages. */
+  Segment cutSegment(int maxCount) {
+    long sequence = getHeadSequence();
+    int sourceBytes = 0;
+    while (!blocks.isEmpty()
+        && texts.getCount() < maxCount
+        && texts.getSize() < MAX_SEGMENT_BYTES) {
+      Block block = blocks.element();
+      MessageCursor cursor = block.cursor();
+      if (!cursor.next()) {
+        throw new CorruptDataException("the block has no message for offset " + cutOffset);
+      }
+      Utf8Slice text = cursor.getText();
+      texts.append(text.getBytes(), text.getOffset(), text.getLength());
+      sourceBytes += cursor.getMessageEnd() - cursor.getMessageStart();
+      if (++cutOffset == block.endOffset()) {
+        blocks.remove();
+      }
+    }
+    Segment segment = new Segment(sequence, texts.build(), sourceBytes);
+    segments.add(segment);
+    return segment;
+  }
+
+  /** Passes the completely resolved prefix to the listener. */
+  void deliverScores() {
+    while (!segments.isEmpty() && segments.element().isComplete()) {
+      Segment segment = segments.remove();
+      long firstOffset = deliveredOffset;
+      deliveredOffset += segment.scores.length;
+      releasedBytes.addAndGet(segment.sourceBytes);
+      listener.onScores(firstOffset, segment.scores);
+    }
+  }
+
+  void discardMessages() {
+    segments.forEach(Segment::cancel);
+    segments.clear();
+    blocks.clear();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.headstart.broker.dispatch;
+
+import dev.headstart.core.task.TextBatch;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Consecutive messages of one feed. The first result for each message is final. */
+final class Segment {
+  /** The arrival order of the first message among all feeds. */
+  final long sequence;
+
+  final TextBatch texts;
+  final int sourceBytes;
+  final float[] scores;
+
+  /** The outstanding attempts on any of these messages. */
+  final List<Attempt> attempts = new ArrayList<>(1);
+
+  private final boolean[] resolved;
+  private int resolvedCount;
+
+  Segment(long sequence, TextBatch texts, int sourceBytes) {
+    this.sequence = sequence;
+    this.texts = texts;
+    this.sourceBytes = sourceBytes;
+    scores = new float[texts.getCount()];
+    resolved = new boolean[scores.length];
+  }
+
+  /** Stores {@code score}, and returns false if the message already had a result. */
+  boolean resolveMessage(int index, float score) {
+    if (resolved[index]) {
+      return false;
+    }
+    resolved[index] = true;
+    scores[index] = score;
+    resolvedCount++;
+    return true;
+  }
+
+  boolean isResolved(int index) {
+    return resolved[index];
+  }
+
+  boolean isComplete() {
+    return resolvedCount == scores.length;
+  }
+
+  /** Makes every task on this segment obsolete. */
+  void cancel() {
+    for (int index = 0; index < scores.length; index++) {
+      resolveMessage(index, Float.NaN);
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package dev.headstart.broker.dispatch;
+
+import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.task.TaskProgress;
+import dev.headstart.core.task.TaskResult;
+import dev.headstart.core.task.WorkerHello;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The scheduling core of one dispatcher. It is deterministic and has no I/O, thread or clock, so a
+ * simulation drives the same code as a broker.
+ *
+ * <p>One thread reports events, and calls {@link #runCycle} after each group of events and at least
+ * every few tens of milliseconds. Duplicate events, and events of unknown links, are ignored.
+ */
+public final class TaskScheduler {
+  private static final long ASSESSMENT_INTERVAL_MS = 200;
+
+  private final List<FeedQueue> feeds = new ArrayList<>();
+  private final WorkerRegistry workers = new WorkerRegistry();
+  private final RetryQueue retries = new RetryQueue();
+  private final PoisonTracker poison;
+  private final AttemptTracker attempts;
+  private DispatchStatistics statistics = DispatchStatistics.EMPTY;
+  private long lastBlockSequence;
+  private long nextAssessmentMs = Long.MIN_VALUE;
+
+  /**
+   * {@code quarantineListener} receives each text that this scheduler finds to end worker
+   * processes.
+   */
+  public TaskScheduler(Consumer<String> quarantineListener) {
+    poison = new PoisonTracker(workers, retries, quarantineListener);
+    attempts = new AttemptTracker(workers, retries, poison);
+  }
+
+  public void addFeed(FeedQueue feed) {
+    feeds.add(feed);
+  }
+
+  /** Appends the next {@code count} messages of {@code feed}. */
+  public void addBlock(FeedQueue feed, int count, MessageCursor messages) {
+    feed.addBlock(++lastBlockSequence, count, messages);
+  }
+
+  public void removeFeed(FeedQueue feed) {
+    feeds.remove(feed);
+    feed.discardMessages();
+  }
+
+  public void onHello(WorkerLink link, WorkerHello hello, long nowMs) {
+    WorkerSession existing = workers.findByLink(link);
+    if (existing != null) {
+      existing.draining = false;
+      workers.updateAvailability(existing);
+      return;
+    }
+    WorkerSession superseded = workers.findById(hello.workerId());
+    if (superseded != null) {
+      disconnectWorker(superseded);
+    }
+    poison.retractFailures(hello.workerId());
+    workers.addWorker(new WorkerSession(hello, link, nowMs));
+  }
+
+  public void onHeartbeat(WorkerLink link, long nowMs) {
+    WorkerSession worker = workers.findByLink(link);
+    if (worker != null) {
+      worker.lastContactMs = nowMs;
+    }
+  }
+
+  /** Returns whether the worker should continue with the task. */
+  public boolean onProgress(WorkerLink link, TaskProgress progress) {
+    Attempt attempt = findAttempt(link, progress.attemptId());
+    if (attempt == null) {
+      return false;
+    }
+    int[] indexes = attempt.task.indexes();
+    int textIndex = progress.textIndex();
+    boolean proceed =
+        textIndex >= 0
+            && textIndex < indexes.length
+            && !attempt.task.isResolved()
+            && (attempt.task.kind() == Task.Kind.PROBE
+                || !poison.interceptMessage(attempt.task.segment(), indexes[textIndex]));
+    attempt.announcedIndex = proceed ? indexes[textIndex] : Attempt.NO_INDEX;
+    return proceed;
+  }
+
+  public void onResult(WorkerLink link, TaskResult result, long nowMs) {
+    Attempt attempt = findAttempt(link, result.attemptId());
+    if (attempt != null) {
+      attempts.completeAttempt(attempt, result, nowMs);
+    }
+  }
+
+  /** Sends no more tasks on {@code link}, and forgets its worker after the last result. */
+  public void onDrain(WorkerLink link) {
+    WorkerSession worker = workers.findByLink(link);
+    if (worker != null) {
+      worker.draining = true;
+      workers.updateAvailability(worker);
+    }
+  }
+
+  public void onDisconnect(WorkerLink link) {
+    WorkerSession worker = workers.findByLink(link);
+    if (worker != null) {
+      attempts.abandonWorker(worker, /* exited= */ true);
+    }
+  }
+
+  /** Adopts the verdict of another broker. */
+  public void quarantineText(String text, long nowMs) {
+    poison.quarantineText(text, nowMs);
+  }
+
+  /** Applies timeouts, sends a task for every usable credit, and delivers finished scores. */
+  public void runCycle(long nowMs) {
+    if (nowMs >= nextAssessmentMs) {
+      nextAssessmentMs = nowMs + ASSESSMENT_INTERVAL_MS;
+      assessFleet(nowMs);
+    }
+    attempts.reissueOverdueAttempts(nowMs);
+    poison.resolveSuspects(nowMs);
+    assignRetries(nowMs);
+    assignNewTasks(nowMs);
+    feeds.forEach(FeedQueue::deliverScores);
+  }
+
+  /** Returns an immutable snapshot, which {@link #runCycle} replaces every 200 ms. */
+  public DispatchStatistics getStatistics() {
+    return statistics;
+  }
+
+  private void assignRetries(long nowMs) {
+    List<Task> deferredProbes = new ArrayList<>();
+    WorkerSession available;
+    Task task;
+    while ((available = workers.findAvailable(Set.of())) != null
+        && (task = retries.pollTask()) != null) {
+      WorkerSession worker =
+          task.kind() == Task.Kind.PROBE ? poison.findProbeWorker(task) : available;
+      if (worker == null) {
+        deferredProbes.add(task);
+      } else {
+        attempts.startAttempt(task, worker, nowMs);
+      }
+    }
+    deferredProbes.forEach(retries::addTask);
+  }
+
+  private void assignNewTasks(long nowMs) {
+    FeedQueue feed;
+    WorkerSession worker;
+    while ((feed = findOldestFeed()) != null
+        && (worker = workers.findAvailable(Set.of())) != null) {
+      attempts.startAttempt(
+          Task.coverSegment(feed.cutSegment(worker.getTaskSize())), worker, nowMs);
+    }
+  }
+
+  private @Nullable FeedQueue findOldestFeed() {
+    FeedQueue oldest = null;
+    for (FeedQueue feed : feeds) {
+      if (feed.getQueuedCount() > 0
+          && (oldest == null || feed.getHeadSequence() < oldest.getHeadSequence())) {
+        oldest = feed;
+      }
+    }
+    return oldest;
+  }
+
+  private @Nullable Attempt findAttempt(WorkerLink link, long attemptId) {
+    WorkerSession worker = workers.findByLink(link);
+    return worker == null ? null : worker.findAttempt(attemptId);
+  }
+
+  private void assessFleet(long nowMs) {
+    workers.findExpired(nowMs).forEach(this::disconnectWorker);
+    poison.rebuildFilter(nowMs);
+    statistics =
+        new DispatchStatistics(
+            workers.assessWorkers(nowMs),
+            feeds.stream().mapToLong(FeedQueue::getQueuedCount).sum(),
+            attempts.getReissuedTasks(),
+            poison.getFailedMessages());
+  }
+
+  private void disconnectWorker(WorkerSession worker) {
+    attempts.abandonWorker(worker, /* exited= */ false);
+    worker.link.close();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.headstart.broker.dispatch;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The connected workers: which one gets the next task, and which ones are unhealthy. */
+final class WorkerRegistry {
+  private static final long CONTACT_TIMEOUT_MS = 6_000;
+
+  /** Longer than the largest {@code worker.scorer_timeout}, so a hung worker exits first. */
+  private static final long ATTEMPT_TIMEOUT_MS = 15_000;
+
+  private static final long UNRESPONSIVE_AFTER_MS = 2_000;
+  private static final long SLOW_AFTER_MS = 5_000;
+  private static final double SLOW_FRACTION_OF_MEDIAN = 0.2;
+  private static final int MAX_SPURIOUS_FAILURES = 3;
+
+  private final Map<WorkerLink, WorkerSession> sessionsByLink = new HashMap<>();
+  private final Map<String, WorkerSession> sessionsById = new LinkedHashMap<>();
+
+  // Workers with a credit, each set in order of arrival. A new worker comes first, so that it
+  // scores live messages before it is suspended; one with an outstanding task comes last.
+  private final Set<WorkerSession> newWorkers = new LinkedHashSet<>();
+  private final Set<WorkerSession> idleWorkers = new LinkedHashSet<>();
+  private final Set<WorkerSession> busyWorkers = new LinkedHashSet<>();
+  private final List<Set<WorkerSession>> tiers = List.of(newWorkers, idleWorkers, busyWorkers);
+
+  void addWorker(WorkerSession worker) {
+    sessionsByLink.put(worker.link, worker);
+    sessionsById.put(worker.workerId, worker);
+    updateAvailability(worker);
+  }
+
+  void removeWorker(WorkerSession worker) {
+    sessionsByLink.remove(worker.link);
+    sessionsById.remove(worker.workerId);
+    removeFromTiers(worker);
+  }
+
+  @Nullable WorkerSession findByLink(WorkerLink link) {
+    return sessionsByLink.get(link);
+  }
+
+  @Nullable WorkerSession findById(String workerId) {
+    return sessionsById.get(workerId);
+  }
+
+  Set<String> getWorkerIds() {
+    return sessionsById.keySet();
+  }
+
+  /** Must follow every change to the attempts, credits or draining flag of {@code worker}. */
+  void updateAvailability(WorkerSession worker) {
+    removeFromTiers(worker);
+    if (worker.draining && worker.attempts.isEmpty()) {
+      removeWorker(worker);
+    } else if (worker.canAcceptTask()) {
+      Set<WorkerSession> tierWithoutTask = worker.scoredMessages == 0 ? newWorkers : idleWorkers;
+      (worker.attempts.isEmpty() ? tierWithoutTask : busyWorkers).add(worker);
+    }
+  }
+
+  @Nullable WorkerSession findAvailable(Set<String> excludedIds) {
+    for (Set<WorkerSession> tier : tiers) {
+      for (WorkerSession worker : tier) {
+        if (!excludedIds.contains(worker.workerId)) {
+          return worker;
+        }
+      }
+    }
+    return null;
+  }
+
+  List<WorkerSession> findExpired(long nowMs) {
+    return sessionsById.values().stream()
+        .filter(
+            worker ->
+                nowMs - worker.lastContactMs > CONTACT_TIMEOUT_MS
+                    || worker.getOldestAttemptAgeMs(nowMs) > ATTEMPT_TIMEOUT_MS)
+        .toList();
+  }
+
+  List<WorkerStatistics> assessWorkers(long nowMs) {
+    double[] rates =
+        sessionsById.values().stream()
+            .mapToDouble(worker -> worker.ratePerSecond)
+            .sorted()
+            .toArray();
+    List<WorkerStatistics> statistics = new ArrayList<>(rates.length);
+    for (WorkerSession worker : sessionsById.values()) {
+      if (worker.ratePerSecond >= SLOW_FRACTION_OF_MEDIAN * rates[rates.length / 2]
+          || worker.getTaskSize() == WorkerSession.MAX_TASK_MESSAGES) {
+        worker.lastNormalRateMs = nowMs;
+      }
+      boolean needsReplacement =
+          worker.getOldestAttemptAgeMs(nowMs) > UNRESPONSIVE_AFTER_MS
+              || nowMs - worker.lastNormalRateMs > SLOW_AFTER_MS
+              || worker.spuriousFailures >= MAX_SPURIOUS_FAILURES;
+      if (!worker.draining) {
+        statistics.add(
+            new WorkerStatistics(
+                worker.workerId,
+                worker.ratePerSecond,
+                worker.scoredMessages,
+                worker.busyMicros,
+                needsReplacement));
+      }
+    }
+    return Collections.unmodifiableList(statistics);
+  }
+
+  private void removeFromTiers(WorkerSession worker) {
+    for (Set<WorkerSession> tier : tiers) {
+      tier.remove(worker);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.headstart.core.task;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives a single-threaded state machine: runs the submitted events in order, then one cycle
+ * action, which also runs at a fixed interval without events. Each receives the monotonic time in
+ * milliseconds, read once per cycle. Thread-safe.
+ */
+public final class EventThread implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(EventThread.class);
+  private static final int MAX_QUEUED_EVENTS = 1 << 16;
+
+  private final BlockingQueue<LongConsumer> queue = new ArrayBlockingQueue<>(MAX_QUEUED_EVENTS);
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private volatile boolean closed;
+
+  /** Starts the thread. Events may be submitted earlier. */
+  public void start(String name, long intervalMs, LongConsumer cycleAction) {
+    Thread thread = new Thread(() -> runCycles(intervalMs, cycleAction), name);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** Queues {@code event}, waiting while the queue is full. Drops it after {@link #close}. */
+  public void submit(LongConsumer event) {
+    while (!closed && !queue.offer(event)) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
+  }
+
+  /** Waits for the current cycle of the started thread to end. */
+  @Override
+  public void close() {
+    closed = true;
+    stopped.join();
+  }
+
+  private void runCycles(long intervalMs, LongConsumer cycleAction) {
+    long startNs = System.nanoTime();
+    List<LongConsumer> events = new ArrayList<>();
+    try {
+      while (!closed) {
+        LongConsumer first = queue.poll(intervalMs, TimeUnit.MILLISECONDS);
+        if (first != null) {
+          events.add(first);
+          queue.drainTo(events);
+        }
+        events.add(cycleAction);
+        long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+        for (LongConsumer event : events) {
+          try {
+            event.accept(nowMs);
+          } catch (RuntimeException e) {
+            LOG.error("An event failed on thread {}", Thread.currentThread().getName(), e);
+          }
+        }
+        events.clear();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      stopped.complete(true);
+    }
+  }
+}

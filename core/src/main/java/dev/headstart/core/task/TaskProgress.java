@@ -1,0 +1,20 @@
+package dev.headstart.core.task;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Announces that the worker is about to score the text at {@code textIndex} of an isolated task.
+ */
+public record TaskProgress(long attemptId, int textIndex) {
+  public byte[] encode() {
+    return ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+        .putLong(attemptId)
+        .putInt(textIndex)
+        .array();
+  }
+
+  public static TaskProgress decode(byte[] payload) {
+    return Payloads.decode(
+        payload, "task progress", buffer -> new TaskProgress(buffer.getLong(), buffer.getInt()));
+  }
+}
