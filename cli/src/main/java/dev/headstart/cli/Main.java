@@ -30,6 +30,7 @@ import picocli.CommandLine.TypeConversionException;
 
       // Nodes.
       BrokerCommand.class,
+      AgentNodeCommand.class,
 
       // Clients.
 

@@ -16,7 +16,7 @@ import java.util.Optional;
  * @param scorerOptions the scorer's own settings
  * @param maxRate caps each worker's rate, so that a large fleet fits on one machine. It wastes
  *     capacity, so set it only in tests and demonstrations (journal/worker-footprint.md).
- * @param scorerTimeout a scorer call that lasts longer is a hang: the worker reports it and exits
+ * @param scorerTimeout a worker exits when one text takes longer, or a batch five times longer
  * @param jvmOptions added after the default options of a worker's JVM, which they override
  */
 public record WorkerConfig(
@@ -28,7 +28,7 @@ public record WorkerConfig(
     List<String> jvmOptions) {
   public static final WorkerConfig DEFAULTS =
       new WorkerConfig(
-          "minilm", Optional.empty(), Map.of(), Optional.empty(), Duration.ofSeconds(5), List.of());
+          "minilm", Optional.empty(), Map.of(), Optional.empty(), Duration.ofSeconds(1), List.of());
 
   public WorkerConfig {
     scorerOptions = Map.copyOf(scorerOptions);
@@ -38,6 +38,10 @@ public record WorkerConfig(
         "max_rate",
         "must be at least 1/s");
     ConfigChecks.requirePositive(scorerTimeout, "scorer_timeout");
+    require(
+        scorerTimeout.compareTo(Duration.ofSeconds(10)) <= 0,
+        "scorer_timeout",
+        "must be at most 10s");
     require(
         jvmOptions.stream().allMatch(option -> option.startsWith("-")),
         "jvm_options",

@@ -1,0 +1,19 @@
+package dev.headstart.cli;
+
+import dev.headstart.worker.agent.Agent;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "agent", description = "Runs one agent, which starts and stops workers.")
+final class AgentNodeCommand implements Callable<Integer> {
+  @Mixin NodeOptions nodeOptions = new NodeOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeLifecycle.runUntilStopped(Agent.start(nodeOptions.loadConfig()));
+    return ExitCode.OK;
+  }
+}

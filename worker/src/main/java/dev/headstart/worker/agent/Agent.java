@@ -1,0 +1,157 @@
+package dev.headstart.worker.agent;
+
+import dev.headstart.core.Json;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.AgentCommand;
+import dev.headstart.core.control.AgentMessages;
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.WorkerReport;
+import dev.headstart.core.control.WorkerState;
+import dev.headstart.core.io.DirectoryLock;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.net.Connection;
+import dev.headstart.core.task.EventThread;
+import dev.headstart.worker.process.BrokerLinks;
+import dev.headstart.worker.process.WorkerStatus;
+import dev.headstart.worker.provision.ProcessProvisioner;
+import dev.headstart.worker.provision.WorkerDriver;
+import dev.headstart.worker.provision.WorkerListener;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The agent process: connects an {@link AgentCore} to the brokers, the provisioner and the data
+ * directory. One thread runs the core and writes the fence and the history.
+ */
+public final class Agent implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+  private static final long CYCLE_INTERVAL_MS = 50;
+  private static final long MAX_HISTORY_FILE_BYTES = 32 << 20;
+  private static final Duration CHILD_STATUS_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ResourceStack resources;
+  private final EventThread events = new EventThread();
+  private final HistoryFile history;
+  private final AgentCore core;
+
+  private Agent(HeadstartConfig config, ResourceStack resources) throws IOException {
+    this.resources = resources;
+    Path directory = config.node().dataDirectory();
+    resources.add(DirectoryLock.acquire(directory));
+    AgentStateFile stateFile = new AgentStateFile(directory);
+    String agentId = config.agent().id().orElse(stateFile.getGeneratedId());
+    history = new HistoryFile(directory, MAX_HISTORY_FILE_BYTES);
+    Fence fence = stateFile.getFence();
+    history.appendEvent(
+        new AgentEvent.Start(
+            agentId,
+            ProcessHandle.current().pid(),
+            fence.epoch(),
+            fence.position().term(),
+            fence.position().index()));
+
+    BrokerLinks brokers = resources.add(new BrokerLinks(config.security()));
+    WorkerDriver driver = new ProcessProvisioner(config, brokers::getBrokers, new CoreListener());
+    core =
+        new AgentCore(
+            new AgentSettings(
+                agentId,
+                UUID.randomUUID().getLeastSignificantBits(),
+                config.agent(),
+                CHILD_STATUS_TIMEOUT),
+            stateFile,
+            driver,
+            report -> sendReport(brokers.getConnections(), report),
+            this::recordEvent);
+    brokers
+        .getHandlers()
+        .onJsonMessage(
+            AgentMessages.AGENT_COMMAND,
+            AgentCommand.class,
+            (connection, command) ->
+                events.submit(
+                    nowMs ->
+                        core.onCommand(
+                            command, report -> sendReport(List.of(connection), report), nowMs)));
+    brokers.addConnectListener(
+        connection -> events.submit(nowMs -> sendReport(List.of(connection), core.createReport())));
+    events.start("agent", CYCLE_INTERVAL_MS, this::runCycle);
+    resources.add(() -> stopWorkers(driver));
+    brokers.start(config.cluster().brokers());
+    LOG.info(
+        "Agent {} started with {} slots and the {} scorer",
+        agentId,
+        config.agent().getSlotCount(),
+        config.worker().scorer());
+  }
+
+  public static Agent start(HeadstartConfig config) throws IOException {
+    ResourceStack resources = new ResourceStack();
+    try {
+      return new Agent(config, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /** Terminates every worker. The dispatchers reissue their tasks. */
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private void runCycle(long nowMs) {
+    core.runCycle(nowMs);
+    history.flush();
+  }
+
+  private void stopWorkers(WorkerDriver driver) {
+    events.close();
+    driver.close();
+    for (WorkerReport worker : core.createReport().workers()) {
+      history.appendEvent(new AgentEvent.Exit(worker.workerId(), worker.state(), "agent_shutdown"));
+    }
+    history.flush();
+  }
+
+  private void recordEvent(AgentEvent event) {
+    history.appendEvent(event);
+    if (event instanceof AgentEvent.Command command && !command.accepted()) {
+      LOG.warn("Rejected a command of epoch {}: {}", command.epoch(), command.reason());
+    } else if (event instanceof AgentEvent.Exit exit && exit.from() != WorkerState.STOPPING) {
+      LOG.warn("Worker {} ended unexpectedly: {}", exit.workerId(), exit.reason());
+    } else if (event instanceof AgentEvent.Transition transition
+        && transition.to() == WorkerState.STOPPING
+        && !transition.reason().equals("command")) {
+      LOG.warn("Terminating worker {}: {}", transition.workerId(), transition.reason());
+    }
+  }
+
+  private static void sendReport(List<Connection> connections, AgentReport report) {
+    byte[] payload = Json.encode(report);
+    connections.forEach(connection -> connection.send(AgentMessages.AGENT_REPORT, payload));
+  }
+
+  private final class CoreListener implements WorkerListener {
+    @Override
+    public void onProcessStart(String workerId, long pid) {
+      events.submit(nowMs -> history.appendEvent(new AgentEvent.Spawn(workerId, pid)));
+    }
+
+    @Override
+    public void onStatus(String workerId, WorkerStatus status) {
+      events.submit(nowMs -> core.onWorkerStatus(workerId, status, nowMs));
+    }
+
+    @Override
+    public void onExit(String workerId, int exitCode) {
+      events.submit(nowMs -> core.onWorkerExit(workerId, "exit_code " + exitCode));
+    }
+  }
+}

@@ -1,0 +1,225 @@
+package dev.headstart.worker.agent;
+
+import dev.headstart.core.control.AgentCommand;
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.WorkerIntent;
+import dev.headstart.core.control.WorkerReport;
+import dev.headstart.core.control.WorkerTarget;
+import dev.headstart.worker.process.WorkerStatus;
+import dev.headstart.worker.provision.WorkerDriver;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The agent's decisions: the fence, the workers' states and the two-minute rule, which needs no
+ * controller. It is deterministic and has no I/O, thread or clock, so a simulation drives the same
+ * code as the agent process.
+ *
+ * <p>One thread reports events, and calls {@link #runCycle} after each group of events and several
+ * times a second.
+ */
+public final class AgentCore {
+  private static final long MIN_CHANGE_REPORT_INTERVAL_MS = 20;
+  private static final long PAUSE_THRESHOLD_MS = 2_000;
+
+  /** Worker ids become file names and command arguments. */
+  private static final Pattern WORKER_ID = Pattern.compile("[a-z0-9][a-z0-9-]{0,127}");
+
+  private final AgentSettings settings;
+  private final int slotCount;
+  private final FenceStore fenceStore;
+  private final WorkerDriver driver;
+  private final Consumer<AgentReport> allBrokers;
+  private final Consumer<AgentEvent> history;
+  private final InventoryPoller inventory;
+  private final Map<String, ManagedWorker> workers = new LinkedHashMap<>();
+  private Consumer<AgentReport> controller = report -> {};
+  private List<WorkerReport> workersKnownToController = List.of();
+  private long reportSequence;
+  private long rejectedCommands;
+  private long nextPeriodicReportMs = Long.MIN_VALUE;
+  private long nextChangeReportMs = Long.MIN_VALUE;
+  private long lastEventMs;
+
+  /** {@code allBrokers} sends a report to every connected broker. */
+  public AgentCore(
+      AgentSettings settings,
+      FenceStore fenceStore,
+      WorkerDriver driver,
+      Consumer<AgentReport> allBrokers,
+      Consumer<AgentEvent> history) {
+    this.settings = settings;
+    this.slotCount = settings.config().getSlotCount();
+    this.fenceStore = fenceStore;
+    this.driver = driver;
+    this.allBrokers = allBrokers;
+    this.history = history;
+    this.inventory = new InventoryPoller(driver);
+  }
+
+  /** Handles {@code command} as {@link AgentCommand} specifies, and replies to {@code sender}. */
+  public void onCommand(AgentCommand command, Consumer<AgentReport> sender, long nowMs) {
+    detectPause(nowMs);
+    LogPosition previousPosition = fenceStore.getFence().position();
+    String rejection = advanceFence(command);
+    long hotCount =
+        command.workers().stream().filter(intent -> intent.target() == WorkerTarget.HOT).count();
+    history.accept(
+        new AgentEvent.Command(
+            command.epoch(),
+            command.position().term(),
+            command.position().index(),
+            rejection == null,
+            rejection,
+            hotCount,
+            command.workers().size() - hotCount));
+    if (rejection == null) {
+      controller = sender;
+      applyIntents(command.workers(), previousPosition, nowMs);
+      advanceWorkers(nowMs);
+      workersKnownToController = getWorkerReports();
+    } else {
+      rejectedCommands++;
+    }
+    sender.accept(createReport());
+  }
+
+  public void onWorkerStatus(String workerId, WorkerStatus status, long nowMs) {
+    detectPause(nowMs);
+    ManagedWorker worker = workers.get(workerId);
+    if (worker != null) {
+      worker.recordStatus(status, nowMs);
+    }
+  }
+
+  /** Forgets a worker that no longer exists. */
+  public void onWorkerExit(String workerId, String reason) {
+    ManagedWorker worker = workers.remove(workerId);
+    if (worker != null) {
+      history.accept(new AgentEvent.Exit(workerId, worker.getReport().state(), reason));
+    }
+  }
+
+  /** Applies timeouts and completed provisioner calls, and sends the reports that are due. */
+  public void runCycle(long nowMs) {
+    detectPause(nowMs);
+    inventory
+        .pollDifference(workers.keySet(), nowMs)
+        .ifPresent(difference -> reconcileInventory(difference, nowMs));
+    advanceWorkers(nowMs);
+    if (nowMs >= nextPeriodicReportMs) {
+      nextPeriodicReportMs = nowMs + AgentReport.INTERVAL.toMillis();
+      sendReport(allBrokers);
+    } else if (nowMs >= nextChangeReportMs) {
+      nextChangeReportMs = nowMs + MIN_CHANGE_REPORT_INTERVAL_MS;
+      if (!getWorkerReports().equals(workersKnownToController)) {
+        sendReport(controller);
+      }
+    }
+  }
+
+  public AgentReport createReport() {
+    Fence fence = fenceStore.getFence();
+    return new AgentReport(
+        settings.agentId(),
+        settings.incarnation(),
+        ++reportSequence,
+        slotCount,
+        fence.epoch(),
+        fence.position(),
+        rejectedCommands,
+        getWorkerReports());
+  }
+
+  /** Saves the command's fence, or returns the reason to reject the command. */
+  private @Nullable String advanceFence(AgentCommand command) {
+    Fence fence = fenceStore.getFence();
+    if (command.epoch() < fence.epoch()) {
+      return "stale_epoch";
+    }
+    if (fence.position().isAfter(command.position())) {
+      return "stale_position";
+    }
+    if (!command.workers().stream()
+        .map(WorkerIntent::workerId)
+        .allMatch(WORKER_ID.asMatchPredicate())) {
+      return "invalid_worker_id";
+    }
+    Fence next = new Fence(command.epoch(), command.position());
+    try {
+      if (!next.equals(fence)) {
+        fenceStore.saveFence(next);
+      }
+      return null;
+    } catch (IOException e) {
+      return "fence_write_failure: " + e.getMessage();
+    }
+  }
+
+  private void applyIntents(List<WorkerIntent> intents, LogPosition previousPosition, long nowMs) {
+    workers.values().forEach(worker -> worker.setTarget(null));
+    for (WorkerIntent intent : intents) {
+      ManagedWorker worker = workers.get(intent.workerId());
+      if (worker == null
+          && intent.launchPosition().isAfter(previousPosition)
+          && workers.size() < slotCount) {
+        worker = addWorker(intent.workerId());
+        worker.launch(nowMs);
+      }
+      if (worker != null) {
+        worker.setTarget(intent.target());
+      }
+    }
+  }
+
+  private void reconcileInventory(InventoryPoller.Difference difference, long nowMs) {
+    difference.orphanIds().forEach(workerId -> addWorker(workerId).terminate("orphan", nowMs));
+    for (String workerId : difference.missingIds()) {
+      Objects.requireNonNull(workers.get(workerId)).terminate("missing", nowMs);
+    }
+  }
+
+  private ManagedWorker addWorker(String workerId) {
+    ManagedWorker worker = new ManagedWorker(workerId, settings, driver, history);
+    workers.put(workerId, worker);
+    return worker;
+  }
+
+  private void advanceWorkers(long nowMs) {
+    List<String> terminatedIds = new ArrayList<>();
+    workers.forEach(
+        (workerId, worker) -> {
+          worker.advanceState(nowMs);
+          if (worker.isTerminated()) {
+            terminatedIds.add(workerId);
+          }
+        });
+    terminatedIds.forEach(workerId -> onWorkerExit(workerId, "terminated"));
+  }
+
+  private void detectPause(long nowMs) {
+    long gapMs = nowMs - lastEventMs;
+    lastEventMs = nowMs;
+    if (gapMs > PAUSE_THRESHOLD_MS) {
+      workers.values().forEach(worker -> worker.discountPause(gapMs));
+    }
+  }
+
+  private void sendReport(Consumer<AgentReport> destination) {
+    AgentReport report = createReport();
+    workersKnownToController = report.workers();
+    destination.accept(report);
+  }
+
+  private List<WorkerReport> getWorkerReports() {
+    return workers.values().stream().map(ManagedWorker::getReport).toList();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.headstart.worker.agent;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.Json;
+import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+
+/** Keeps the agent's generated id and its fence in one checksummed file. Not thread-safe. */
+final class AgentStateFile implements FenceStore {
+  private static final int FORMAT_VERSION = 1;
+
+  record State(String generatedId, Fence fence) {}
+
+  private final Path file;
+  private State state;
+
+  AgentStateFile(Path dataDirectory) throws IOException {
+    file = dataDirectory.resolve("agent.state");
+    try {
+      state =
+          DurableFiles.read(file, FORMAT_VERSION)
+              .map(json -> Json.decode(json, State.class))
+              .orElseGet(
+                  () ->
+                      new State(
+                          "agent-" + UUID.randomUUID().toString().substring(24), Fence.INITIAL));
+    } catch (CorruptDataException e) {
+      throw new InvalidInputException(
+          e.getMessage()
+              + "; delete it to start as a new agent, with another agent.id if one is set",
+          e);
+    }
+    saveFence(state.fence());
+  }
+
+  String getGeneratedId() {
+    return state.generatedId();
+  }
+
+  @Override
+  public Fence getFence() {
+    return state.fence();
+  }
+
+  @Override
+  public void saveFence(Fence fence) throws IOException {
+    State next = new State(state.generatedId(), fence);
+    DurableFiles.write(file, FORMAT_VERSION, Json.encode(next));
+    state = next;
+  }
+}

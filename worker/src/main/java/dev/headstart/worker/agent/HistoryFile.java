@@ -1,0 +1,94 @@
+package dev.headstart.worker.agent;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.headstart.core.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends {@link AgentEvent}s as JSON Lines, adding the time and the worker's pid. A full file
+ * replaces the previous generation, so at most two exist. Lines survive the agent's death once
+ * flushed, but not a power loss. A write failure loses lines and never stops the agent. Not
+ * thread-safe.
+ */
+final class HistoryFile {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryFile.class);
+
+  private final Path file;
+  private final long maxFileBytes;
+  private final StringBuilder pendingLines = new StringBuilder();
+  private final Map<String, Long> pidsByWorkerId = new HashMap<>();
+  private final long startNs = System.nanoTime();
+  private boolean tailVerified;
+  private boolean failing;
+
+  HistoryFile(Path dataDirectory, long maxFileBytes) {
+    this.file = dataDirectory.resolve("history.jsonl");
+    this.maxFileBytes = maxFileBytes;
+  }
+
+  void appendEvent(AgentEvent event) {
+    ObjectNode line = Json.MAPPER.createObjectNode();
+    line.put("time_ms", System.currentTimeMillis());
+    line.put("uptime_ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+    line.put("event", event.getClass().getSimpleName().toLowerCase(Locale.ROOT));
+    line.setAll(Json.MAPPER.<ObjectNode>valueToTree(event));
+    Long pid = null;
+    if (event instanceof AgentEvent.Spawn spawn) {
+      pidsByWorkerId.put(spawn.workerId(), spawn.pid());
+    } else if (event instanceof AgentEvent.Transition transition) {
+      pid = pidsByWorkerId.get(transition.workerId());
+    } else if (event instanceof AgentEvent.Exit exit) {
+      pid = pidsByWorkerId.remove(exit.workerId());
+    }
+    if (pid != null) {
+      line.put("pid", pid);
+    }
+    pendingLines.append(line).append('\n');
+  }
+
+  void flush() {
+    if (pendingLines.isEmpty()) {
+      return;
+    }
+    try {
+      if (!tailVerified && Files.exists(file)) {
+        truncatePartialLine();
+      }
+      Files.writeString(file, pendingLines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+      if (Files.size(file) >= maxFileBytes) {
+        Files.move(file, file.resolveSibling("history.1.jsonl"), StandardCopyOption.ATOMIC_MOVE);
+      }
+      failing = false;
+    } catch (IOException e) {
+      if (!failing) {
+        LOG.warn("Cannot write {}: {}", file, e.toString());
+      }
+      failing = true;
+    }
+    tailVerified = !failing;
+    pendingLines.setLength(0);
+  }
+
+  private void truncatePartialLine() throws IOException {
+    try (java.io.RandomAccessFile content = new java.io.RandomAccessFile(file.toFile(), "rw")) {
+      long length = content.length();
+      for (; length > 0; length--) {
+        content.seek(length - 1);
+        if (content.read() == '\n') {
+          break;
+        }
+      }
+      content.setLength(length);
+    }
+  }
+}
