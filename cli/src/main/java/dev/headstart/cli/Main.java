@@ -1,6 +1,7 @@
 package dev.headstart.cli;
 
 import dev.headstart.cli.credentials.CredentialsCommand;
+import dev.headstart.cli.simulation.GenerateCommand;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ByteSize;
 import dev.headstart.core.config.Rate;
@@ -35,6 +36,7 @@ import picocli.CommandLine.TypeConversionException;
       // Clients.
 
       // Traces and simulation.
+      GenerateCommand.class,
 
       // Run-time settings.
 

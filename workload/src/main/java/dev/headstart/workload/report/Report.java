@@ -1,6 +1,5 @@
 package dev.headstart.workload.report;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
 import java.util.List;
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param parameters what a reader needs to interpret the figures: trace, scale, prices, delays
  * @param audit present in live reports only
  */
-@JsonInclude(JsonInclude.Include.NON_NULL)
 public record Report(
     String mode,
     String policy,

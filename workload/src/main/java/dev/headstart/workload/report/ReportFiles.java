@@ -1,12 +1,9 @@
 package dev.headstart.workload.report;
 
-import static java.util.Objects.requireNonNull;
-
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.headstart.core.Json;
+import dev.headstart.workload.Resources;
 import dev.headstart.workload.trace.OutputFiles;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,8 +11,6 @@ import java.nio.file.Path;
 /** Writes a report as JSON, and as a self-contained HTML page of the same name beside it. */
 public final class ReportFiles {
   private static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   private ReportFiles() {}
 
@@ -27,7 +22,7 @@ public final class ReportFiles {
   private static Path writeDocument(Object document, String scriptName, Path jsonFile)
       throws IOException {
     OutputFiles.prepareOutput(jsonFile);
-    byte[] json = MAPPER.writeValueAsBytes(document);
+    byte[] json = Json.encode(document);
     Files.write(jsonFile, json);
     // The data is substituted last, and escaping "<" keeps it from closing its script element.
     String page =
@@ -45,9 +40,7 @@ public final class ReportFiles {
     return Files.writeString(jsonFile.resolveSibling(stem + ".html"), page);
   }
 
-  private static String readResource(String name) throws IOException {
-    try (InputStream input = requireNonNull(ReportFiles.class.getResourceAsStream(name), name)) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-    }
+  private static String readResource(String name) {
+    return Resources.readText(ReportFiles.class, name);
   }
 }

@@ -1,6 +1,5 @@
 package dev.headstart.workload.report;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param burstsWarned bursts that had at least one hit
  * @param medianLeadToOnsetS from a burst's first hit to its onset; negative if the signal was later
  */
-@JsonInclude(JsonInclude.Include.NON_NULL)
 public record SignalStatistics(
     String signal,
     int firings,

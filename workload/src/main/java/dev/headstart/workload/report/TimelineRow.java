@@ -1,6 +1,5 @@
 package dev.headstart.workload.report;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param p99Ms over the scored messages scheduled in this second; absent if there are none
  * @param signals each signal's highest level over all matches; 1 is its firing threshold
  */
-@JsonInclude(JsonInclude.Include.NON_NULL)
 public record TimelineRow(
     int timeS,
     int hot,

@@ -1,5 +1,12 @@
 package dev.headstart.workload.trace;
 
-/** A match event. {@code event} is its lower-case name in the HTTP API, such as {@code goal}. */
-public record EventLine(long timeMs, String match, String player, String event)
-    implements TraceLine {}
+import dev.headstart.core.message.MatchEvent;
+import dev.headstart.core.message.MatchEventType;
+
+/** A match event. */
+public record EventLine(long timeMs, String match, String player, MatchEventType event)
+    implements TraceLine {
+  public MatchEvent toMatchEvent() {
+    return new MatchEvent(match, event, player.isEmpty() ? null : player);
+  }
+}

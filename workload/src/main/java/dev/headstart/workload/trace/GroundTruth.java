@@ -2,9 +2,8 @@ package dev.headstart.workload.trace;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,9 +22,6 @@ public record GroundTruth(
     List<Burst> bursts,
     List<Decoy> decoys) {
   public static final int VERSION = 1;
-
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   /**
    * One injected burst.
@@ -64,13 +60,13 @@ public record GroundTruth(
       return Optional.empty();
     }
     try {
-      JsonNode tree = MAPPER.readTree(file.toFile());
+      JsonNode tree = Json.MAPPER.readTree(file.toFile());
       if (!tree.has("headstart_truth_version")) {
         // Another tool's file: the report states that it was evaluated without ground truth.
         return Optional.empty();
       }
       GroundTruth truth =
-          MAPPER
+          Json.MAPPER
               .readerFor(GroundTruth.class)
               .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
               .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
@@ -88,6 +84,6 @@ public record GroundTruth(
   }
 
   public void writeBeside(Path trace) throws IOException {
-    MAPPER.writerWithDefaultPrettyPrinter().writeValue(getPathBeside(trace).toFile(), this);
+    Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(getPathBeside(trace).toFile(), this);
   }
 }

@@ -9,6 +9,13 @@ import java.nio.file.Path;
 public final class OutputFiles {
   private OutputFiles() {}
 
+  /** Refuses an {@code output} that would overwrite {@code input}. */
+  public static void requireDistinct(Path input, Path output) throws IOException {
+    if (Files.exists(input) && Files.exists(output) && Files.isSameFile(input, output)) {
+      throw new InvalidInputException("cannot write " + output + ": it is the input file");
+    }
+  }
+
   /** Creates the parent directories of {@code file} and checks that it can be written. */
   public static void prepareOutput(Path file) {
     Path directory = file.toAbsolutePath().getParent();

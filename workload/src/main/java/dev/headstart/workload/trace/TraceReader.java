@@ -5,6 +5,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.io.UserFiles;
+import dev.headstart.core.message.MatchEventType;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,7 +48,7 @@ public final class TraceReader implements LineSource {
     try {
       return new TraceReader(file, JSON_FACTORY.createParser(openDecompressed(file)));
     } catch (IOException e) {
-      throw new InvalidInputException("cannot read trace " + file + ": " + e, e);
+      throw UserFiles.createReadError(file, e);
     }
   }
 
@@ -118,7 +120,7 @@ public final class TraceReader implements LineSource {
       throw createError("match is missing or empty");
     }
     if (event != null) {
-      return new EventLine(timeMs, match, player, normalizeEvent(event));
+      return new EventLine(timeMs, match, player, parseEvent(event));
     }
     if (text == null) {
       throw createError("a line needs either text or event");
@@ -138,8 +140,12 @@ public final class TraceReader implements LineSource {
     previousTimeMs = timeMs;
   }
 
-  private String normalizeEvent(String event) {
-    return event.strip().toLowerCase(Locale.ROOT);
+  private MatchEventType parseEvent(String name) {
+    try {
+      return MatchEventType.parse(name);
+    } catch (InvalidInputException e) {
+      throw createError(String.valueOf(e.getMessage()));
+    }
   }
 
   private double parseNumber(String field, double maximum) throws IOException {
