@@ -1,7 +1,10 @@
 package dev.headstart.cli;
 
 import dev.headstart.cli.credentials.CredentialsCommand;
+import dev.headstart.cli.simulation.CompareCommand;
+import dev.headstart.cli.simulation.EvaluateCommand;
 import dev.headstart.cli.simulation.GenerateCommand;
+import dev.headstart.cli.simulation.SimulateCommand;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ByteSize;
 import dev.headstart.core.config.Rate;
@@ -37,6 +40,9 @@ import picocli.CommandLine.TypeConversionException;
 
       // Traces and simulation.
       GenerateCommand.class,
+      SimulateCommand.class,
+      CompareCommand.class,
+      EvaluateCommand.class,
 
       // Run-time settings.
 

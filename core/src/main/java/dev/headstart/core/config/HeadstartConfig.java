@@ -8,6 +8,7 @@ public record HeadstartConfig(
     AutoscalerConfig autoscaler,
     AdmissionConfig admission,
     PricesConfig prices,
+    SimulationConfig simulation,
     AgentConfig agent,
     WorkerConfig worker,
     StorageConfig storage,

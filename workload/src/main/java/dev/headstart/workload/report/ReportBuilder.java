@@ -72,8 +72,16 @@ public final class ReportBuilder {
     signals.recordLevel(second, match, signal, level);
   }
 
+  /**
+   * Marks an event on the timeline. A goal, red card or penalty is a firing of the signal "event".
+   */
   public synchronized void addEvent(EventLine event) {
     events.add(event);
+    switch (event.event()) {
+      case GOAL, RED_CARD, PENALTY ->
+          signals.recordLevel((int) (event.timeMs() / 1000), event.match(), "event", 1);
+      default -> {}
+    }
   }
 
   public synchronized void addDecision(Report.Decision decision) {

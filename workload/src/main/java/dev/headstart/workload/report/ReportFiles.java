@@ -16,10 +16,11 @@ public final class ReportFiles {
 
   /** Writes both files and returns the path of the HTML page. */
   public static Path writeReport(Report report, Path jsonFile) throws IOException {
-    return writeDocument(report, "report.js", jsonFile);
+    return writeDocument(report, readResource("report.js"), jsonFile);
   }
 
-  private static Path writeDocument(Object document, String scriptName, Path jsonFile)
+  /** Writes {@code document} and a page on which {@code script} renders it with page.js. */
+  public static Path writeDocument(Object document, String script, Path jsonFile)
       throws IOException {
     OutputFiles.prepareOutput(jsonFile);
     byte[] json = Json.encode(document);
@@ -34,7 +35,7 @@ public final class ReportFiles {
                 "/*SCRIPT*/",
                 readResource(UPLOT_DIRECTORY + "uPlot.iife.min.js")
                     + readResource("page.js")
-                    + readResource(scriptName))
+                    + script)
             .replace("/*DATA*/", new String(json, StandardCharsets.UTF_8).replace("<", "\\u003c"));
     String stem = String.valueOf(jsonFile.getFileName()).replaceFirst("(?i)\\.json$", "");
     return Files.writeString(jsonFile.resolveSibling(stem + ".html"), page);

@@ -60,7 +60,8 @@ public final class ReportSummary {
     return String.join("\n", lines);
   }
 
-  private static String formatWindow(ContractWindow window) {
+  /** Describes a window that failed. */
+  public static String formatWindow(ContractWindow window) {
     return String.format(
         Locale.ROOT,
         "Failed window: %s, match %s, %d s to %d s: %.2f%% on time, %,d refused",

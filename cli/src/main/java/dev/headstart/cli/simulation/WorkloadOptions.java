@@ -1,0 +1,30 @@
+package dev.headstart.cli.simulation;
+
+import dev.headstart.simulator.traffic.Workload;
+import dev.headstart.workload.trace.OutputFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The trace argument and its {@code --scale}. */
+final class WorkloadOptions {
+  @Parameters(paramLabel = "TRACE", description = "A JSON Lines trace, plain or gzip.")
+  Path trace = Path.of("");
+
+  @Option(
+      names = "--scale",
+      paramLabel = "X",
+      description = "Multiplies the load, but not the fleet or the ceiling (default: 1).")
+  double scale = 1;
+
+  /** Checks that {@code reportFile} can be written, and then validates the trace. */
+  Workload loadWorkload(@Nullable Path reportFile) throws IOException {
+    if (reportFile != null) {
+      OutputFiles.requireDistinct(trace, reportFile);
+      OutputFiles.prepareOutput(reportFile);
+    }
+    return Workload.fromFile(trace, scale);
+  }
+}

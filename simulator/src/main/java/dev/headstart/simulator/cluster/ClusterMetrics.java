@@ -1,0 +1,11 @@
+package dev.headstart.simulator.cluster;
+
+import dev.headstart.autoscaler.feedback.BacklogReading;
+
+/**
+ * What the cluster measured during one control interval.
+ *
+ * @param utilization the share of the hot workers' time that was spent scoring
+ */
+public record ClusterMetrics(
+    double offeredRate, double utilization, BacklogReading backlog, double capacityRefusedCount) {}

@@ -1,0 +1,125 @@
+package dev.headstart.simulator.cluster;
+
+import dev.headstart.autoscaler.admission.AdmissionGate;
+import dev.headstart.autoscaler.admission.AdmissionReport;
+import dev.headstart.autoscaler.feedback.BacklogReading;
+import dev.headstart.autoscaler.forecast.MatchForecast;
+import dev.headstart.autoscaler.pool.PoolAction;
+import dev.headstart.autoscaler.pool.PoolState;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.simulator.traffic.Interval;
+import dev.headstart.simulator.traffic.Workload;
+import dev.headstart.workload.Names;
+import dev.headstart.workload.report.Report;
+import dev.headstart.workload.report.ReportBuilder;
+import java.util.Map;
+
+/**
+ * One run in virtual time: the production admission gate in front of a fluid queue and a fleet that
+ * a policy scales. Deterministic. Not thread-safe.
+ */
+public final class SimulatedCluster {
+  /**
+   * Messages that are still queued this long after the trace's end are late and have no latency.
+   */
+  private static final long DRAIN_TIMEOUT_MS = 600_000;
+
+  private final Workload workload;
+  private final ScalingPolicy policy;
+  private final ReportBuilder report;
+  private final SimulatedFleet fleet;
+  private final ScoringQueue queue;
+  private final AdmissionGate gate;
+
+  public SimulatedCluster(
+      Workload workload, HeadstartConfig config, ScalingPolicy policy, ReportBuilder report) {
+    this.workload = workload;
+    this.policy = policy;
+    this.report = report;
+    fleet = new SimulatedFleet(config, policy.getOpeningFleet());
+    queue = new ScoringQueue(report, MachineModel.fromConfig(config));
+    gate =
+        new AdmissionGate("1", config.admission(), config.autoscaler().workerRate().perSecond(), 0);
+  }
+
+  /** Runs the data plane through {@code interval}, and then the policy at its end. */
+  public void runInterval(Interval interval) {
+    long scoredCount = 0;
+    double capacityCount = 0;
+    for (int step = 0; step < Interval.STEP_COUNT; step++) {
+      long nowMs = interval.startMs() + step * Interval.STEP_MS;
+      fleet.advanceTime(nowMs, Interval.STEP_MS);
+      for (Map.Entry<String, long[]> entry : interval.countsByMatch().entrySet()) {
+        offerBatch(entry.getKey(), entry.getValue()[step], nowMs);
+      }
+      capacityCount += getStepCapacity();
+      scoredCount += queue.scoreMessages(getStepCapacity(), nowMs);
+    }
+    long endMs = interval.startMs() + Interval.DURATION_MS;
+    BacklogReading backlog = queue.readBacklog(1000.0 * scoredCount / Interval.DURATION_MS, endMs);
+    AdmissionReport admission =
+        gate.createReport(backlog.messageCount(), fleet.getCount(PoolState.HOT), endMs);
+    runPolicy(
+        interval,
+        new ClusterMetrics(
+            1000.0 * interval.countMessages() / Interval.DURATION_MS,
+            capacityCount == 0 ? 1 : Math.min(1, scoredCount / capacityCount),
+            backlog,
+            admission.capacityRefusedCount()),
+        endMs);
+  }
+
+  /** Drains the queue, which is not billed, and judges the run. */
+  public Report finishRun() {
+    long endMs = workload.getDurationS() * 1000L;
+    for (long nowMs = endMs;
+        !queue.isEmpty() && nowMs < endMs + DRAIN_TIMEOUT_MS;
+        nowMs += Interval.STEP_MS) {
+      queue.scoreMessages(getStepCapacity(), nowMs);
+    }
+    return report.build(fleet.computeCost(workload.getDurationS()), null, workload.getTruth());
+  }
+
+  public long getResumeCount() {
+    return fleet.getResumeCount();
+  }
+
+  private double getStepCapacity() {
+    return fleet.getHotCapacity() * Interval.STEP_MS / 1000;
+  }
+
+  private void offerBatch(String match, long count, long nowMs) {
+    if (count == 0) {
+      return;
+    }
+    int second = (int) (nowMs / 1000);
+    report.addOffered(match, second, count);
+    if (gate.admit(Map.of(match, count), nowMs).isPresent()) {
+      report.addRefused(match, second, count);
+    } else {
+      queue.addMessages(match, count, nowMs);
+    }
+  }
+
+  private void runPolicy(Interval interval, ClusterMetrics metrics, long nowMs) {
+    int second = (int) (interval.startMs() / 1000);
+    ScalingPolicy.Response response = policy.decideActions(interval, metrics, fleet, nowMs);
+    for (PoolAction action : response.actions()) {
+      fleet.applyAction(action, nowMs);
+      report.addDecision(
+          new Report.Decision(
+              nowMs, Names.formatName(action.type()) + " " + action.count(), action.reason()));
+    }
+    if (response.outlook() != null) {
+      gate.acceptOutlook(response.outlook(), nowMs);
+    }
+    interval.events().forEach(report::addEvent);
+    for (MatchForecast match : response.matches()) {
+      report.recordSignal(second, match.match(), "sentiment", match.signals().sentimentStrength());
+      report.recordSignal(second, match.match(), "keyword", match.signals().keywordStrength());
+    }
+    if (nowMs % 1000 == 0) {
+      report.setFleet(second, fleet.takeSample());
+    }
+  }
+}

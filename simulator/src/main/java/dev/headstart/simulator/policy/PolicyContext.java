@@ -1,0 +1,54 @@
+package dev.headstart.simulator.policy;
+
+import dev.headstart.autoscaler.FleetSizing;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.simulator.cluster.MachineModel;
+import dev.headstart.simulator.traffic.Workload;
+import java.util.Map;
+
+/**
+ * What a policy is built from.
+ *
+ * @param values the parameters that differ from the policy's defaults
+ */
+public record PolicyContext(Workload workload, HeadstartConfig config, Map<String, Double> values) {
+  double getValue(Parameter parameter, double defaultValue) {
+    return values.getOrDefault(parameter.name(), defaultValue);
+  }
+
+  long getMillis(Parameter parameter, double defaultSeconds) {
+    return Math.round(1000 * getValue(parameter, defaultSeconds));
+  }
+
+  /** Baselines are given the true rates and delays, which the production policy has to learn. */
+  MachineModel getMachines() {
+    return MachineModel.fromConfig(config);
+  }
+
+  /** Returns the fleet for the ceiling, with the same headroom as the production reserve. */
+  int countPeakWorkers() {
+    double peakCapacity =
+        FleetSizing.getPeakCapacity(config.autoscaler(), config.admission().ceiling().perSecond());
+    return Math.min(
+        config.autoscaler().maxWorkers(),
+        (int) Math.ceil(peakCapacity / getMachines().workerRate() - 1e-6));
+  }
+
+  /** Returns the workers that the opening rate keeps fully busy. */
+  double getOpeningLoad() {
+    return workload.getOpeningRate() / getMachines().workerRate();
+  }
+
+  /**
+   * Returns how long the whole fleet takes to become hot: a resume if the warm pool can hold it.
+   */
+  long getScaleUpDelayMs() {
+    MachineModel machines = getMachines();
+    boolean resumesAll = config.autoscaler().maxWarmWorkers() >= countPeakWorkers();
+    return machines.commandDelayMs() + (resumesAll ? machines.resumeMs() : machines.coldStartMs());
+  }
+
+  Parameter createMinWorkersParameter() {
+    return Parameter.ofRange("min_workers", 1, countPeakWorkers(), 1);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.headstart.simulator.policy;
+
+import dev.headstart.autoscaler.Autoscaler;
+import dev.headstart.autoscaler.AutoscalerState;
+import dev.headstart.autoscaler.Decision;
+import dev.headstart.autoscaler.FleetSizing;
+import dev.headstart.autoscaler.Observation;
+import dev.headstart.autoscaler.RuntimeSettings;
+import dev.headstart.autoscaler.feedback.WorkerThroughput;
+import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.simulator.cluster.ClusterMetrics;
+import dev.headstart.simulator.cluster.ScalingPolicy;
+import dev.headstart.simulator.cluster.SimulatedFleet;
+import dev.headstart.simulator.traffic.Interval;
+import dev.headstart.workload.Names;
+import dev.headstart.workload.trace.EventLine;
+import java.util.List;
+import java.util.Map;
+
+/** The production {@link Autoscaler}, given the observations that the live controller gives it. */
+final class ProductionPolicy implements ScalingPolicy {
+  /**
+   * A parameter's name is its key in the autoscaler section, with {@code _s} after a duration's.
+   */
+  static final List<Parameter> SIGNAL_PARAMETERS =
+      List.of(
+          Parameter.ofRange("alert_hedge", 0, 2, 0.02),
+          Parameter.ofValues("headroom", 0.05, 0.1, 0.2),
+          Parameter.ofValues("reserve_headroom", 0, 0.05, 0.15),
+          Parameter.ofValues("standing_hedge", 0, 0.1, 0.3, 1));
+
+  static List<Parameter> listFeedbackParameters(Parameter minWorkers) {
+    return List.of(
+        minWorkers,
+        Parameter.ofValues("reserve_headroom", 0, 0.05, 0.15),
+        Parameter.ofValues("headroom", 0.02, 0.1, 0.5, 2),
+        Parameter.ofValues("min_ramp_s", 5, 10, 20),
+        Parameter.ofValues("standing_hedge", 0, 0.5));
+  }
+
+  private final Autoscaler autoscaler;
+  private final FleetSizing sizing;
+  private double unreportedBusyMs;
+
+  ProductionPolicy(PolicyContext context, AutoscalerConfig.Policy mode) {
+    HeadstartConfig config = context.config().with("autoscaler.policy", Names.formatName(mode));
+    for (Map.Entry<String, Double> entry : context.values().entrySet()) {
+      String unit = entry.getKey().endsWith("_s") ? "s" : "";
+      config =
+          config.with(
+              "autoscaler." + entry.getKey().replaceFirst("_s$", ""),
+              Parameter.formatValue(entry.getValue()) + unit);
+    }
+    autoscaler = new Autoscaler(config.autoscaler(), config.admission(), AutoscalerState.INITIAL);
+    sizing =
+        FleetSizing.compute(
+            config.autoscaler(),
+            config.admission(),
+            config.prices(),
+            context.workload().getOpeningRate());
+  }
+
+  @Override
+  public OpeningFleet getOpeningFleet() {
+    return new OpeningFleet(sizing.hotWorkers(), sizing.warmWorkers());
+  }
+
+  @Override
+  public Response decideActions(
+      Interval interval, ClusterMetrics metrics, SimulatedFleet fleet, long nowMs) {
+    unreportedBusyMs += metrics.utilization() * Interval.DURATION_MS;
+    List<WorkerThroughput> throughput = List.of();
+    if (nowMs % 1000 == 0) {
+      throughput = fleet.reportThroughput(unreportedBusyMs);
+      unreportedBusyMs = 0;
+    }
+    Observation observation =
+        new Observation(
+            interval.digests(),
+            interval.events().stream().map(EventLine::toMatchEvent).toList(),
+            fleet.listWorkers(),
+            fleet.getColdSlotCount(),
+            throughput,
+            metrics.backlog(),
+            metrics.capacityRefusedCount(),
+            RuntimeSettings.NONE,
+            nowMs);
+    Decision decision = autoscaler.decide(observation, nowMs);
+    return new Response(decision.actions(), decision.outlook(), decision.matches());
+  }
+}

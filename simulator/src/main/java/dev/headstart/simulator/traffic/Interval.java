@@ -1,0 +1,32 @@
+package dev.headstart.simulator.traffic;
+
+import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.workload.trace.EventLine;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What is offered to the cluster during one control interval. It does not depend on the policy,
+ * because the load is open loop and the detectors sample before admission.
+ *
+ * @param countsByMatch offered messages in each of the interval's {@link #STEP_COUNT} steps
+ */
+public record Interval(
+    long startMs,
+    Map<String, long[]> countsByMatch,
+    List<TrafficDigest> digests,
+    List<EventLine> events) {
+  public static final long DURATION_MS = TrafficDigest.INTERVAL_MS;
+  public static final long STEP_MS = 50;
+  public static final int STEP_COUNT = (int) (DURATION_MS / STEP_MS);
+
+  public long countMessages() {
+    long total = 0;
+    for (long[] counts : countsByMatch.values()) {
+      for (long count : counts) {
+        total += count;
+      }
+    }
+    return total;
+  }
+}

@@ -1,0 +1,126 @@
+package dev.headstart.simulator.traffic;
+
+import dev.headstart.workload.generator.TracePlan;
+import dev.headstart.workload.trace.EventLine;
+import dev.headstart.workload.trace.GroundTruth;
+import dev.headstart.workload.trace.TraceExpander;
+import dev.headstart.workload.trace.TraceSummary;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scaled trace, from a file or straight from the generator, that can be run many times.
+ * Thread-safe.
+ */
+public final class Workload {
+  private static final int OPENING_S = 3;
+
+  private final String name;
+  private final double scale;
+  private final int durationS;
+  private final List<EventLine> events;
+  private final Optional<GroundTruth> truth;
+  private final Supplier<TraceExpander> expanders;
+  private final double openingRate;
+  private @Nullable List<Interval> intervalsWithoutTexts;
+
+  private Workload(
+      String name,
+      double scale,
+      int durationS,
+      List<EventLine> events,
+      Optional<GroundTruth> truth,
+      Supplier<TraceExpander> expanders) {
+    this.name = name;
+    this.scale = scale;
+    this.durationS = durationS;
+    this.events = events;
+    this.truth = truth;
+    this.expanders = expanders;
+    int openingS = Math.min(OPENING_S, durationS);
+    openingRate =
+        (double) listIntervals(openingS).stream().mapToLong(Interval::countMessages).sum()
+            / openingS;
+  }
+
+  /** Validates the whole file, and reads the ground truth beside it if there is any. */
+  public static Workload fromFile(Path file, double scale) {
+    TraceSummary summary = TraceSummary.scanFile(file);
+    return new Workload(
+        String.valueOf(file.getFileName()),
+        scale,
+        summary.durationS(),
+        summary.events(),
+        GroundTruth.readBeside(file),
+        () -> TraceExpander.open(file, summary, scale));
+  }
+
+  public static Workload fromPlan(TracePlan plan, double scale) {
+    return new Workload(
+        plan.getTruth().scenario(),
+        scale,
+        plan.getDurationS(),
+        plan.getEvents(),
+        Optional.of(plan.getTruth()),
+        () -> new TraceExpander(plan.openLines(), Map.of(), scale));
+  }
+
+  /** Streams the trace through the samplers, in bounded memory. */
+  public void streamIntervalsWithTexts(Consumer<Interval> consumer) {
+    readIntervals(durationS, true, consumer);
+  }
+
+  /** Returns counts and events only. They are read once and kept, which makes tuning fast. */
+  public synchronized List<Interval> getIntervalsWithoutTexts() {
+    if (intervalsWithoutTexts == null) {
+      intervalsWithoutTexts = listIntervals(durationS);
+    }
+    return intervalsWithoutTexts;
+  }
+
+  private List<Interval> listIntervals(int endS) {
+    List<Interval> intervals = new ArrayList<>();
+    readIntervals(endS, false, intervals::add);
+    return intervals;
+  }
+
+  private void readIntervals(int endS, boolean withTexts, Consumer<Interval> consumer) {
+    try (TraceExpander expander = expanders.get()) {
+      IntervalReader reader = new IntervalReader(expander, withTexts);
+      for (long startMs = 0; startMs < endS * 1000L; startMs += Interval.DURATION_MS) {
+        consumer.accept(reader.readInterval(startMs));
+      }
+    }
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public double getScale() {
+    return scale;
+  }
+
+  public int getDurationS() {
+    return durationS;
+  }
+
+  public List<EventLine> getEvents() {
+    return events;
+  }
+
+  public Optional<GroundTruth> getTruth() {
+    return truth;
+  }
+
+  /** Returns the mean messages per second of the first three seconds. */
+  public double getOpeningRate() {
+    return openingRate;
+  }
+}
