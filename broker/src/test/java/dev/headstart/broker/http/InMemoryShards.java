@@ -1,0 +1,132 @@
+package dev.headstart.broker.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.OffsetRange;
+import dev.headstart.broker.shard.PlayerSummary;
+import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.Registration.Outcome;
+import dev.headstart.broker.shard.ScoredRecords;
+import dev.headstart.broker.shard.ShardBlock;
+import dev.headstart.broker.shard.ShardService;
+import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.broker.shard.StateLimit;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** Two shards whose output is {@link SyntheticRecords}, with faults that a test can switch on. */
+public final class InMemoryShards implements ShardService {
+  private record BlockId(BatchId batch, int shard) {}
+
+  public final AtomicLongArray endOffsets = new AtomicLongArray(2);
+  public final AtomicLong highestReadOffset = new AtomicLong();
+  public volatile long earliestOffset;
+  public volatile boolean localReplicaStale;
+  public volatile boolean diskFull;
+  public volatile boolean producerLimitReached;
+  public volatile boolean appendsToShardOneFail;
+  public volatile Optional<StateLimit> exceededLimit = Optional.empty();
+
+  /** Reads of shard 1 wait for this future, and fail with it. */
+  public volatile CompletableFuture<Void> shardOneAvailable = completedFuture(null);
+
+  private final Map<String, BatchId> latestBatches = new ConcurrentHashMap<>();
+  private final Map<BlockId, Integer> savedCounts = new ConcurrentHashMap<>();
+
+  public int countSavedMessages() {
+    return savedCounts.values().stream().mapToInt(count -> count).sum();
+  }
+
+  @Override
+  public int getShardCount() {
+    return 2;
+  }
+
+  @Override
+  public Optional<BatchId> findLatestBatchLocally(String producer) {
+    return localReplicaStale ? Optional.empty() : findLatestBatch(producer).join();
+  }
+
+  @Override
+  public CompletableFuture<Optional<BatchId>> findLatestBatch(String producer) {
+    return completedFuture(Optional.ofNullable(latestBatches.get(producer)));
+  }
+
+  @Override
+  public CompletableFuture<Optional<StateLimit>> checkLimits(List<ShardBlock> blocks) {
+    return completedFuture(exceededLimit);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Registration> register(BatchId batch) {
+    BatchId latest = latestBatches.get(batch.producer());
+    if (latest == null && producerLimitReached) {
+      return completedFuture(new Registration(Outcome.PRODUCER_LIMIT, -1));
+    }
+    if (latest == null || latest.sequence() < batch.sequence()) {
+      latestBatches.put(batch.producer(), batch);
+      return completedFuture(new Registration(Outcome.NEW, batch.sequence()));
+    }
+    return completedFuture(
+        new Registration(
+            latest.equals(batch) ? Outcome.RETRY : Outcome.CONFLICT, latest.sequence()));
+  }
+
+  @Override
+  public CompletableFuture<Void> append(BatchId batch, ShardBlock block) {
+    if (appendsToShardOneFail && block.getShard() == 1) {
+      return failedFuture(new ShardUnavailableException("shard 1 has no leader"));
+    }
+    savedCounts.put(new BlockId(batch, block.getShard()), block.getMessageCount());
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<ScoredRecords> read(
+      int shard, long offset, int maxBytes, Duration maxWait) {
+    highestReadOffset.accumulateAndGet(offset, Math::max);
+    long delayMs = offset < endOffsets.get(shard) ? 0 : maxWait.toMillis() / 10;
+    return (shard == 1 ? shardOneAvailable : completedFuture(null))
+        .thenApplyAsync(
+            unused ->
+                new SyntheticRecords(
+                    offset, Math.min(endOffsets.get(shard), offset + 5000), "goal"),
+            CompletableFuture.delayedExecutor(delayMs, MILLISECONDS));
+  }
+
+  @Override
+  public CompletableFuture<OffsetRange> getOffsets(int shard) {
+    return completedFuture(new OffsetRange(earliestOffset, endOffsets.get(shard)));
+  }
+
+  @Override
+  public CompletableFuture<List<PlayerSummary>> getMatchSummary(String match) {
+    return completedFuture(
+        match.equals("m1") ? List.of(new PlayerSummary("p9", 2, 0.5)) : List.of());
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return diskFull;
+  }
+
+  @Override
+  public List<ShardStatistics> getStatistics() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> setRetention(Optional<Duration> retention) {
+    throw new UnsupportedOperationException();
+  }
+}

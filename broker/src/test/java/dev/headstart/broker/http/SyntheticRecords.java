@@ -1,0 +1,77 @@
+package dev.headstart.broker.http;
+
+import dev.headstart.broker.shard.ScoredCursor;
+import dev.headstart.broker.shard.ScoredRecords;
+import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.MessageCursor;
+import org.jspecify.annotations.Nullable;
+
+/** Even offsets are scored messages of m1 with every field; odd ones are errors of m2 with none. */
+public record SyntheticRecords(long first, long end, String text) implements ScoredRecords {
+  @Override
+  public long getFirstOffset() {
+    return first;
+  }
+
+  @Override
+  public long getNextOffset() {
+    return end;
+  }
+
+  @Override
+  public ScoredCursor openCursor() {
+    MessageBlockWriter block = new MessageBlockWriter();
+    for (long offset = first; offset < end; offset++) {
+      if (offset % 2 == 0) {
+        block.append("m1", "p9", "a" + offset, text, -offset);
+      } else {
+        block.append("m2", null, null, text, MessageBlockWriter.NO_TIME);
+      }
+    }
+    MessageCursor messages = new MessageCursor(block.toByteArray());
+    return new ScoredCursor() {
+      private long offset = first - 1;
+
+      @Override
+      public boolean next() {
+        offset++;
+        return messages.next();
+      }
+
+      @Override
+      public long getOffset() {
+        return offset;
+      }
+
+      @Override
+      public MessageCursor getMessage() {
+        return messages;
+      }
+
+      @Override
+      public @Nullable String getError() {
+        return hasKeyScore() ? null : "scorer \"x\" failed";
+      }
+
+      @Override
+      public float getScore() {
+        return 0.62f;
+      }
+
+      @Override
+      public long getKeySequence() {
+        return offset / 2 + 1;
+      }
+
+      @Override
+      public boolean hasKeyScore() {
+        return offset % 2 == 0;
+      }
+
+      @Override
+      public double getKeyScore() {
+        return 0.41;
+      }
+    };
+  }
+}

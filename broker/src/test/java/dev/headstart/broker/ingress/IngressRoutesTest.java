@@ -1,0 +1,141 @@
+package dev.headstart.broker.ingress;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.broker.http.InMemoryShards;
+import dev.headstart.broker.http.TestServer;
+import dev.headstart.broker.shard.StateLimit;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.LimitsConfig;
+import java.net.http.HttpResponse;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IngressRoutesTest implements IngressGate {
+  private static final String ACCEPTED = "{\"accepted\":20}\n";
+  private static final String BODY =
+      IntStream.range(0, 20)
+          .mapToObj(i -> "{\"match\":\"m1\",\"player\":" + i + ",\"text\":\"goal\"}\n")
+          .collect(joining());
+
+  private final TestServer server = new TestServer(HeadstartConfig.DEFAULTS);
+  private final InMemoryShards shards = new InMemoryShards();
+  private final AtomicInteger sampledCount = new AtomicInteger();
+  private volatile Optional<Refusal> refusal = Optional.empty();
+
+  @Override
+  public void sampleBatch(OfferedBatch batch) {
+    sampledCount.addAndGet(batch.getMessageCount());
+  }
+
+  @Override
+  public Optional<Refusal> admitBatch(OfferedBatch batch) {
+    return refusal;
+  }
+
+  @BeforeEach
+  void registerRoutes() {
+    IngressRoutes.registerRoutes(server.router, LimitsConfig.DEFAULTS, shards, this, server.meters);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  private HttpResponse<String> putBatch(long sequence, String body) throws Exception {
+    return server.sendPut(
+        "/v1/producers/p/batches/" + sequence,
+        body.getBytes(UTF_8),
+        "Content-Type",
+        "application/x-www-form-urlencoded");
+  }
+
+  @Test
+  void answersARetryAlikeAndSamplesItOnce() throws Exception {
+    assertThat(putBatch(0, BODY).body()).isEqualTo(ACCEPTED);
+    assertThat(
+            server
+                .sendPut(
+                    "/v1/producers/p/batches/0",
+                    TestServer.compressGzip(BODY.getBytes(UTF_8)),
+                    "Content-Encoding",
+                    "gzip")
+                .body())
+        .isEqualTo(ACCEPTED);
+    assertThat(shards.countSavedMessages()).isEqualTo(20);
+    assertThat(sampledCount).hasValue(20);
+  }
+
+  @Test
+  void rejectsAReusedOrLowerSequence() throws Exception {
+    putBatch(5, BODY);
+    assertThat(putBatch(5, BODY + BODY).body())
+        .contains("409", "another body", "\"latest_sequence\":5");
+    assertThat(putBatch(4, BODY).body()).contains("409", "below", "\"latest_sequence\":5");
+    assertThat(shards.countSavedMessages()).isEqualTo(20);
+  }
+
+  @Test
+  void savesNothingOfABatchWithAnInvalidLine() throws Exception {
+    assertThat(putBatch(1, BODY + "{}").body()).contains("400", "line 21");
+    assertThat(shards.countSavedMessages()).isZero();
+    assertThat(putBatch(1, BODY).body()).isEqualTo(ACCEPTED);
+  }
+
+  @Test
+  void samplesARefusedBatchOnceAndLeavesItsSequenceUnused() throws Exception {
+    refusal = Optional.of(new Refusal(Refusal.Reason.CEILING, 1200));
+    putBatch(1, BODY + BODY);
+    HttpResponse<String> refused = putBatch(1, BODY + BODY);
+    assertThat(refused.statusCode()).isEqualTo(429);
+    assertThat(refused.headers().firstValue("Retry-After")).contains("2");
+    assertThat(refused.body()).contains("\"reason\":\"ceiling\"", "\"retry_after_ms\":1200");
+    assertThat(sampledCount).hasValue(40);
+    assertThat(shards.countSavedMessages()).isZero();
+    refusal = Optional.empty();
+    assertThat(putBatch(1, BODY).body()).isEqualTo(ACCEPTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neverRefusesTheRetryOfAPartlySavedBatch(boolean localReplicaStale) throws Exception {
+    shards.localReplicaStale = localReplicaStale;
+    shards.appendsToShardOneFail = true;
+    assertThat(putBatch(1, BODY).statusCode()).isEqualTo(503);
+    assertThat(shards.countSavedMessages()).isBetween(1, 19);
+    shards.appendsToShardOneFail = false;
+    shards.exceededLimit = Optional.of(new StateLimit("storage.max_keys_per_shard", 1));
+    assertThat(putBatch(1, BODY).body()).isEqualTo(ACCEPTED);
+    refusal = Optional.of(new Refusal(Refusal.Reason.CAPACITY, 1));
+    assertThat(putBatch(1, BODY).body()).isEqualTo(ACCEPTED);
+    assertThat(shards.countSavedMessages()).isEqualTo(20);
+  }
+
+  @Test
+  void refusesAtTheStorageLimits() throws Exception {
+    shards.producerLimitReached = true;
+    assertThat(putBatch(1, BODY).body()).contains("413", "max_producers_per_shard");
+    shards.exceededLimit = Optional.of(new StateLimit("storage.max_keys_per_shard", 7));
+    assertThat(putBatch(1, BODY).body()).contains("413", "storage.max_keys_per_shard of 7");
+    shards.diskFull = true;
+    assertThat(putBatch(1, BODY).body()).contains("429", "\"reason\":\"disk\"");
+    assertThat(shards.countSavedMessages()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"p/batches/-1", "p/batches/x", "p/batches/9223372036854775808", "%FF/batches/1"})
+  void rejectsInvalidPathParameters(String path) throws Exception {
+    assertThat(server.sendPut("/v1/producers/" + path, BODY.getBytes(UTF_8)).statusCode())
+        .isEqualTo(400);
+  }
+}

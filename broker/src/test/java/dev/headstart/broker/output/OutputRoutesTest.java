@@ -1,0 +1,203 @@
+package dev.headstart.broker.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.broker.http.InMemoryShards;
+import dev.headstart.broker.http.RawConnection;
+import dev.headstart.broker.http.TestServer;
+import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.core.config.HeadstartConfig;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.http.HttpResponse;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OutputRoutesTest {
+  private static final HeadstartConfig CONFIG =
+      HeadstartConfig.DEFAULTS.with("limits.max_consumers", "1");
+  private static final String SCORED =
+      "{\"shard\":0,\"offset\":2,\"match\":\"m1\",\"player\":\"p9\",\"id\":\"a2\",\"time_ms\":-2,"
+          + "\"text\":\"goal\",\"score\":0.62,\"key_sequence\":2,\"key_score\":0.41}";
+  private static final String FAILED =
+      "{\"shard\":0,\"offset\":3,\"match\":\"m2\",\"text\":\"goal\","
+          + "\"error\":\"scorer \\\"x\\\" failed\",\"key_sequence\":2}";
+
+  private final TestServer server = new TestServer(CONFIG);
+  private final InMemoryShards shards = new InMemoryShards();
+
+  @BeforeEach
+  void registerRoutes() {
+    shards.earliestOffset = 2;
+    shards.endOffsets.set(0, 4);
+    shards.endOffsets.set(1, 2);
+    OutputRoutes.registerRoutes(server.router, CONFIG.limits(), shards, server.meters);
+  }
+
+  @AfterEach
+  void checkPermitsAndStopServer() throws InterruptedException {
+    server.waitForGauge("headstart.output.consumers", 0);
+    server.close();
+  }
+
+  private BufferedReader openLines(String path) throws Exception {
+    return new BufferedReader(new InputStreamReader(server.openStream(path).body(), UTF_8));
+  }
+
+  @Test
+  void endsAfterEverythingScoredBeforeTheRequest() throws Exception {
+    HttpResponse<String> response = server.sendGet("/v1/scores?follow=false");
+    assertThat(response.body()).isEqualTo(SCORED + "\n" + FAILED + "\n");
+    assertThat(response.headers().firstValue("Headstart-Offsets")).contains("0:2,1:2");
+    assertThat(response.headers().firstValue("Headstart-End-Offsets")).contains("0:4,1:2");
+  }
+
+  @Test
+  void selectsByStartMatchAndShard() throws Exception {
+    assertThat(server.sendGet("/v1/scores?follow=false&from=0:3&shard=0").body())
+        .isEqualTo(FAILED + "\n");
+    assertThat(server.sendGet("/v1/scores?follow=False&match=m1").body()).isEqualTo(SCORED + "\n");
+    assertThat(server.sendGet("/v1/scores?follow=false&from=latest").body()).isEmpty();
+    assertThat(server.sendGet("/v1/scores?follow=false&shard=1").body()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      from=0:2          | 400 | no offset for the requested shard 1
+      from=0:2,1:1      | 410 | retention has removed offset 1 of shard 1
+      from=0:5,1:2      | 400 | beyond
+      from=0:2,0:2      | 400 | twice
+      from=0:-1,1:2     | 400 | must be an integer
+      from=yesterday    | 400 | earliest, latest
+      shard=2           | 400 | does not exist
+      follow=no         | 400 | true or false
+      folow=false       | 400 | unknown query parameter
+      match=a&match=b   | 400 | more than once
+      """)
+  void rejectsInvalidQueries(String query, int status, String detail) throws Exception {
+    HttpResponse<String> response = server.sendGet("/v1/scores?" + query);
+    assertThat(response.statusCode()).isEqualTo(status);
+    assertThat(response.body()).contains(detail);
+  }
+
+  @Test
+  void resumesServerSentEventsFromTheLastEventId() throws Exception {
+    HttpResponse<String> response =
+        server.sendGet(
+            "/v1/scores?follow=false&from=latest",
+            "Accept",
+            "text/event-stream",
+            "Last-Event-ID",
+            "0:3,1:2");
+    assertThat(response.headers().firstValue("Content-Type"))
+        .contains("text/event-stream; charset=utf-8");
+    assertThat(response.body())
+        .isEqualTo("retry: 250\nid: 0:3,1:2\n\nid: 0:4,1:2\ndata: " + FAILED + "\n\n");
+  }
+
+  @Test
+  void flushesCompressedRecordsWhileFollowing() throws Exception {
+    try (InputStream body =
+        new GZIPInputStream(
+            server.openStream("/v1/scores?shard=0", "Accept-Encoding", "br, gzip;q=0.5").body())) {
+      assertThat(new String(body.readNBytes(SCORED.length()), UTF_8)).isEqualTo(SCORED);
+    }
+  }
+
+  @Test
+  void sendsKeepAlivesAndThenNewRecords() throws Exception {
+    try (BufferedReader lines = openLines("/v1/scores?from=latest")) {
+      assertThat(lines.readLine()).isEmpty();
+      assertThat(lines.readLine()).isEmpty();
+      shards.endOffsets.set(1, 3);
+      assertThat(lines.lines().dropWhile(String::isEmpty).findFirst().orElseThrow())
+          .startsWith("{\"shard\":1,\"offset\":2,");
+      assertThat(server.sendGet("/v1/scores").body()).contains("503", "limits.max_consumers");
+    }
+  }
+
+  @Test
+  void sendsNothingWhileTheReadOfOneShardIsOverdue() throws Exception {
+    shards.shardOneAvailable = new CompletableFuture<>();
+    BlockingQueue<String> received = new LinkedBlockingQueue<>();
+    try (BufferedReader lines = openLines("/v1/scores?from=latest")) {
+      Thread reader =
+          new Thread(() -> lines.lines().takeWhile(String::isEmpty).forEach(received::add));
+      reader.start();
+      while (received.poll(2 * ScoreStream.READ_OVERDUE_AFTER.toMillis(), MILLISECONDS) != null) {
+        assertThat(reader.isAlive()).isTrue();
+      }
+      shards.endOffsets.set(0, 5);
+      reader.join(300);
+      assertThat(reader.isAlive()).as("no record of shard 0 has arrived").isTrue();
+      assertThat(received).isEmpty();
+      shards.shardOneAvailable.complete(null);
+      reader.join();
+    }
+  }
+
+  @Test
+  void truncatesTheResponseVisiblyWhenAReadFails() {
+    shards.endOffsets.set(1, 3);
+    shards.shardOneAvailable =
+        CompletableFuture.failedFuture(new ShardUnavailableException("no leader"));
+    assertThatThrownBy(() -> server.sendGet("/v1/scores?follow=false"))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void stopsReadingForAStalledConsumerAndSkipsNothing() throws Exception {
+    shards.endOffsets.set(0, 1_000_000_000);
+    shards.endOffsets.set(1, 1_000_000_000);
+    try (BufferedReader lines = openLines("/v1/scores")) {
+      for (long previous = -1; previous != shards.highestReadOffset.get(); Thread.sleep(500)) {
+        previous = shards.highestReadOffset.get();
+        assertThat(previous).isLessThan(1_000_000);
+      }
+      long lastOffset = shards.highestReadOffset.get() + 50_000;
+      long[] expectedOffsets = {2, 2};
+      while (Math.min(expectedOffsets[0], expectedOffsets[1]) < lastOffset) {
+        String line = lines.readLine();
+        if (!line.isEmpty()) {
+          int shard = line.startsWith("{\"shard\":0") ? 0 : 1;
+          assertThat(line).contains("\"offset\":" + expectedOffsets[shard]++ + ",");
+        }
+      }
+    }
+  }
+
+  @Test
+  void opensNoStreamForHeadOrHttp10() throws Exception {
+    try (RawConnection connection = server.openConnection()) {
+      connection.sendText("HEAD /v1/scores?from=latest HTTP/1.1\r\n\r\n");
+      assertThat(connection.readUntil("\r\n\r\n")).contains("Headstart-Offsets: 0:4,1:2");
+      connection.sendText("GET /v1/scores HTTP/1.0\r\n\r\n");
+      assertThat(connection.readUntilClosed()).startsWith("HTTP/1.1 505");
+    }
+  }
+
+  @Test
+  void summarizesAMatch() throws Exception {
+    assertThat(server.sendGet("/v1/matches/m1").body())
+        .isEqualTo(
+            "{\"match\":\"m1\",\"players\":[{\"player\":\"p9\",\"count\":2,\"key_score\":0.5}]}\n");
+    assertThat(server.sendGet("/v1/matches/other").statusCode()).isEqualTo(404);
+  }
+}
