@@ -35,6 +35,7 @@ import picocli.CommandLine.TypeConversionException;
       // Nodes.
       BrokerCommand.class,
       AgentNodeCommand.class,
+      WorkerNodeCommand.class,
 
       // Clients.
 

@@ -94,6 +94,7 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
 
   private void registerHandlers(MessageHandlers handlers) {
     handlers.onMessage(TaskProtocol.HELLO, this::handleHello);
+    handlers.onMessage(TaskProtocol.RELAY, new NodeRelay()::forwardMessage);
     handlers.onMessage(
         TaskProtocol.RESULT,
         (connection, payload) -> {

@@ -33,9 +33,9 @@ public record AgentConfig(
 
   public AgentConfig {
     require(
-        id.map(name -> name.matches("[\\w.-]{1,64}")).orElse(true),
+        id.map(name -> name.matches("\\w[\\w.-]{0,63}")).orElse(true),
         "id",
-        "must be 1 to 64 letters, digits, '.', '_' or '-'");
+        "must be 1 to 64 letters, digits, '.', '_' or '-', and not start with '.' or '-'");
     require(
         slots.map(count -> count >= 1 && count <= MAX_SLOTS).orElse(true),
         "slots",

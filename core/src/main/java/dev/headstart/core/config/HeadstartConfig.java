@@ -11,6 +11,7 @@ public record HeadstartConfig(
     SimulationConfig simulation,
     AgentConfig agent,
     WorkerConfig worker,
+    ProvisionerConfig provisioner,
     StorageConfig storage,
     SecurityConfig security) {
   public static final HeadstartConfig DEFAULTS = SectionDefaults.collect(HeadstartConfig.class);

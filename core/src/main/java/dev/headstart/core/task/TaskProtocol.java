@@ -40,5 +40,8 @@ public final class TaskProtocol {
   /** A request between brokers with one quarantined UTF-8 text. */
   public static final MessageType QUARANTINE = MessageType.fromBroker(307, "QUARANTINE");
 
+  /** A {@link RelayMessage}. */
+  public static final MessageType RELAY = MessageType.fromAnyNode(308, "RELAY");
+
   private TaskProtocol() {}
 }

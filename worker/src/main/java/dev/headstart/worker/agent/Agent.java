@@ -4,22 +4,20 @@ import dev.headstart.core.Json;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentMessages;
-import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.io.DirectoryLock;
 import dev.headstart.core.io.ResourceStack;
-import dev.headstart.core.net.Connection;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.worker.process.BrokerLinks;
 import dev.headstart.worker.process.WorkerStatus;
+import dev.headstart.worker.provision.CommandProvisioner;
 import dev.headstart.worker.provision.ProcessProvisioner;
 import dev.headstart.worker.provision.WorkerDriver;
 import dev.headstart.worker.provision.WorkerListener;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,17 +54,23 @@ public final class Agent implements AutoCloseable {
             fence.position().index()));
 
     BrokerLinks brokers = resources.add(new BrokerLinks(config.security()));
-    WorkerDriver driver = new ProcessProvisioner(config, brokers::getBrokers, new CoreListener());
+    boolean remote = config.provisioner().hasCommands();
+    WorkerDriver driver =
+        remote
+            ? new CommandProvisioner(agentId, config.provisioner(), brokers, new CoreListener())
+            : new ProcessProvisioner(config, brokers::getBrokers, new CoreListener());
+    // A remote worker's silence may be the agent's own network failure.
+    Duration statusTimeout = remote ? config.agent().assignmentTimeout() : CHILD_STATUS_TIMEOUT;
     core =
         new AgentCore(
             new AgentSettings(
                 agentId,
                 UUID.randomUUID().getLeastSignificantBits(),
                 config.agent(),
-                CHILD_STATUS_TIMEOUT),
+                statusTimeout),
             stateFile,
             driver,
-            report -> sendReport(brokers.getConnections(), report),
+            report -> brokers.broadcastMessage(AgentMessages.AGENT_REPORT, Json.encode(report)),
             this::recordEvent);
     brokers
         .getHandlers()
@@ -77,9 +81,13 @@ public final class Agent implements AutoCloseable {
                 events.submit(
                     nowMs ->
                         core.onCommand(
-                            command, report -> sendReport(List.of(connection), report), nowMs)));
+                            command,
+                            report -> connection.sendJson(AgentMessages.AGENT_REPORT, report),
+                            nowMs)));
     brokers.addConnectListener(
-        connection -> events.submit(nowMs -> sendReport(List.of(connection), core.createReport())));
+        connection ->
+            events.submit(
+                nowMs -> connection.sendJson(AgentMessages.AGENT_REPORT, core.createReport())));
     events.start("agent", CYCLE_INTERVAL_MS, this::runCycle);
     resources.add(() -> stopWorkers(driver));
     brokers.start(config.cluster().brokers());
@@ -131,11 +139,6 @@ public final class Agent implements AutoCloseable {
         && !transition.reason().equals("command")) {
       LOG.warn("Terminating worker {}: {}", transition.workerId(), transition.reason());
     }
-  }
-
-  private static void sendReport(List<Connection> connections, AgentReport report) {
-    byte[] payload = Json.encode(report);
-    connections.forEach(connection -> connection.send(AgentMessages.AGENT_REPORT, payload));
   }
 
   private final class CoreListener implements WorkerListener {

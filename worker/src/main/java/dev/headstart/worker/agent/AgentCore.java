@@ -6,6 +6,7 @@ import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerTarget;
+import dev.headstart.worker.process.InstanceId;
 import dev.headstart.worker.process.WorkerStatus;
 import dev.headstart.worker.provision.WorkerDriver;
 import java.io.IOException;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class AgentCore {
   private static final long MIN_CHANGE_REPORT_INTERVAL_MS = 20;
   private static final long PAUSE_THRESHOLD_MS = 2_000;
-
-  /** Worker ids become file names and command arguments. */
-  private static final Pattern WORKER_ID = Pattern.compile("[a-z0-9][a-z0-9-]{0,127}");
 
   private final AgentSettings settings;
   private final int slotCount;
@@ -150,7 +147,7 @@ public final class AgentCore {
     }
     if (!command.workers().stream()
         .map(WorkerIntent::workerId)
-        .allMatch(WORKER_ID.asMatchPredicate())) {
+        .allMatch(InstanceId.WORKER_ID.asMatchPredicate())) {
       return "invalid_worker_id";
     }
     Fence next = new Fence(command.epoch(), command.position());

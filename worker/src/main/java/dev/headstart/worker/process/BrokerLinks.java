@@ -6,6 +6,7 @@ import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.SecurityConfig;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.net.MessageType;
 import dev.headstart.core.net.ReconnectingConnection;
 import dev.headstart.core.net.Transport;
 import dev.headstart.core.task.BrokerList;
@@ -123,6 +124,10 @@ public final class BrokerLinks implements AutoCloseable {
         .filter(Objects::nonNull)
         .filter(Connection::isOpen)
         .toList();
+  }
+
+  public void broadcastMessage(MessageType type, byte[] payload) {
+    getConnections().forEach(connection -> connection.send(type, payload));
   }
 
   public boolean hasResponsiveBroker() {
