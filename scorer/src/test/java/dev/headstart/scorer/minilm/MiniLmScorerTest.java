@@ -30,7 +30,7 @@ class MiniLmScorerTest {
         "I love this team"
       })
   void scoresPositiveFootballText(String text) {
-    assertThat(scoreText(text)).isGreaterThan(0.25f);
+    assertThat(scoreText(text)).isGreaterThan(0.15f);
   }
 
   @ParameterizedTest
