@@ -50,6 +50,7 @@ import picocli.CommandLine.TypeConversionException;
       // Membership and recovery.
 
       // Deployment.
+      PlanCommand.class,
       CredentialsCommand.class,
     })
 public final class Main {

@@ -1,0 +1,63 @@
+package dev.headstart.cli.local;
+
+import dev.headstart.autoscaler.FleetSizing;
+import dev.headstart.core.config.HeadstartConfig;
+
+/** The starting configurations of a cluster on one machine. */
+public enum LocalProfile {
+  /** The real model on three quarters of the cores, with no added delays. */
+  MACHINE,
+  /** The real model with the reference delays, rate-capped so that a 15x burst fits the machine. */
+  DEMO,
+  /** The reference parameters, with {@code paced} workers. */
+  REFERENCE;
+
+  /** A low estimate for the default scorer; the controller measures the real rate. */
+  private static final int MODEL_RATE_PER_CORE = 500;
+
+  /** Leaves most of each core to the brokers and the replayer. */
+  private static final int DEMO_RATE_PER_CORE = 200;
+
+  /** Returns the configuration for a machine with {@code coreCount} cores. */
+  public HeadstartConfig createConfig(int coreCount) {
+    return switch (this) {
+      case MACHINE ->
+          createFleetConfig(Math.max(2, coreCount * 3 / 4), MODEL_RATE_PER_CORE)
+              .with("autoscaler.cold_start", "3s")
+              .with("autoscaler.resume", "1s");
+      case DEMO -> {
+        int workerCount = coreCount < 8 ? 16 : 32;
+        yield addReferenceDelays(
+            createCappedFleetConfig(
+                workerCount, DEMO_RATE_PER_CORE * Math.min(coreCount, workerCount) / workerCount));
+      }
+      case REFERENCE ->
+          addReferenceDelays(HeadstartConfig.DEFAULTS)
+              .with("worker.scorer", "paced")
+              .with(
+                  "agent.slots",
+                  String.valueOf(HeadstartConfig.DEFAULTS.autoscaler().maxWorkers()));
+    };
+  }
+
+  /**
+   * Returns a fleet of workers that are capped at {@code workerRate}, and the ceiling it covers.
+   */
+  public static HeadstartConfig createCappedFleetConfig(int workerCount, int workerRate) {
+    return createFleetConfig(workerCount, workerRate).with("worker.max_rate", workerRate + "/s");
+  }
+
+  private static HeadstartConfig createFleetConfig(int workerCount, int workerRate) {
+    HeadstartConfig base = HeadstartConfig.DEFAULTS;
+    double coveredRate =
+        workerCount * workerRate / FleetSizing.getPeakCapacity(base.autoscaler(), 1);
+    return base.with("agent.slots", String.valueOf(workerCount))
+        .with("autoscaler.worker_rate", workerRate + "/s")
+        .with("admission.ceiling", Math.floor(coveredRate / 10) * 10 + "/s")
+        .with("prices.broker_cores", String.valueOf(base.cluster().brokers().size()));
+  }
+
+  private static HeadstartConfig addReferenceDelays(HeadstartConfig config) {
+    return config.with("agent.cold_start_delay", "60s").with("agent.resume_delay", "10s");
+  }
+}
