@@ -3,8 +3,6 @@ package dev.headstart.broker.shard;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.Utf8Slice;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,19 +24,6 @@ public final class MessageKey implements Comparable<MessageKey> {
   /** Reverses {@link #toByteArray}. */
   public static MessageKey wrap(byte[] encoded) {
     return new MessageKey().setRange(encoded, 0, encoded.length);
-  }
-
-  /** Returns the distinct keys in the first {@code length} bytes of {@code block}. */
-  static Set<MessageKey> collectKeys(byte[] block, int length) {
-    Set<MessageKey> keys = new HashSet<>();
-    MessageKey probe = new MessageKey();
-    MessageCursor cursor = new MessageCursor(block, 0, length);
-    while (cursor.next()) {
-      if (!keys.contains(probe.pointAt(block, cursor))) {
-        keys.add(probe.copy());
-      }
-    }
-    return keys;
   }
 
   /** Makes this instance a view of the key of the cursor's current message in {@code block}. */

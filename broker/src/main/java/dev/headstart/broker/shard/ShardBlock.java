@@ -2,24 +2,25 @@ package dev.headstart.broker.shard;
 
 import dev.headstart.core.message.Lz4Blocks;
 import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.MessageCursor;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
  * The messages of one batch that belong to one shard. They are compressed here once, and keep that
  * form on the network, in the Raft log and in segment files.
+ *
+ * @param chunks the messages in order; a reader decompresses only the chunks that it needs
+ * @param keys the distinct keys of the messages
  */
-public final class ShardBlock {
-  private final int shard;
-  private final int messageCount;
-  private final byte[] compressedMessages;
-  private final Set<MessageKey> keys;
+public record ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys) {
+  private static final int CHUNK_BYTES = 128 << 10;
 
-  private ShardBlock(int shard, int messageCount, byte[] compressedMessages, Set<MessageKey> keys) {
-    this.shard = shard;
-    this.messageCount = messageCount;
-    this.compressedMessages = compressedMessages;
-    this.keys = keys;
-  }
+  /** Whole messages, compressed with {@link Lz4Blocks}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Chunk(int messageCount, byte[] compressedMessages) {}
 
   /** Compresses a non-empty block on the calling thread. {@code messages} may then be reused. */
   public static ShardBlock encode(int shard, MessageBlockWriter messages) {
@@ -27,27 +28,29 @@ public final class ShardBlock {
       throw new IllegalArgumentException("the block for shard " + shard + " has no messages");
     }
     byte[] buffer = messages.getBuffer();
-    return new ShardBlock(
-        shard,
-        messages.getCount(),
-        Lz4Blocks.compress(buffer, 0, messages.getSize()),
-        MessageKey.collectKeys(buffer, messages.getSize()));
-  }
-
-  public int getShard() {
-    return shard;
+    List<Chunk> chunks = new ArrayList<>();
+    Set<MessageKey> keys = new HashSet<>();
+    MessageKey probe = new MessageKey();
+    MessageCursor cursor = new MessageCursor(buffer, 0, messages.getSize());
+    int chunkStart = 0;
+    int messageCount = 0;
+    while (cursor.next()) {
+      if (!keys.contains(probe.pointAt(buffer, cursor))) {
+        keys.add(probe.copy());
+      }
+      messageCount++;
+      int end = cursor.getMessageEnd();
+      if (end - chunkStart >= CHUNK_BYTES || end == messages.getSize()) {
+        chunks.add(
+            new Chunk(messageCount, Lz4Blocks.compress(buffer, chunkStart, end - chunkStart)));
+        chunkStart = end;
+        messageCount = 0;
+      }
+    }
+    return new ShardBlock(shard, chunks, keys);
   }
 
   public int getMessageCount() {
-    return messageCount;
-  }
-
-  public byte[] getCompressedMessages() {
-    return compressedMessages;
-  }
-
-  /** Returns the distinct keys of the messages. */
-  public Set<MessageKey> getKeys() {
-    return keys;
+    return chunks.stream().mapToInt(Chunk::messageCount).sum();
   }
 }

@@ -84,10 +84,10 @@ public final class InMemoryShards implements ShardService {
 
   @Override
   public CompletableFuture<Void> append(BatchId batch, ShardBlock block) {
-    if (appendsToShardOneFail && block.getShard() == 1) {
+    if (appendsToShardOneFail && block.shard() == 1) {
       return failedFuture(new ShardUnavailableException("shard 1 has no leader"));
     }
-    savedCounts.put(new BlockId(batch, block.getShard()), block.getMessageCount());
+    savedCounts.put(new BlockId(batch, block.shard()), block.getMessageCount());
     return completedFuture(null);
   }
 

@@ -1,0 +1,99 @@
+package dev.headstart.broker.shard.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.headstart.core.io.CorruptDataException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Reads the values of a {@link BinaryWriter}. Truncated input or an impossible length throws {@link
+ * CorruptDataException} before anything is allocated for it. Not thread-safe.
+ */
+public final class BinaryReader {
+  private final ByteBuffer buffer;
+
+  public BinaryReader(ByteBuffer buffer) {
+    this.buffer = buffer.duplicate();
+  }
+
+  public BinaryReader(byte[] bytes) {
+    this(ByteBuffer.wrap(bytes));
+  }
+
+  /** Reads one byte and checks that it is {@code expectedVersion}. */
+  public void readVersion(String formatName, int expectedVersion) {
+    int version = readByte();
+    if (version != expectedVersion) {
+      throw new IllegalStateException(
+          formatName
+              + " has format version "
+              + version
+              + "; this release reads version "
+              + expectedVersion);
+    }
+  }
+
+  public int readByte() {
+    return Byte.toUnsignedInt(requireBytes(Byte.BYTES).get());
+  }
+
+  public int readInt() {
+    return requireBytes(Integer.BYTES).getInt();
+  }
+
+  public long readLong() {
+    return requireBytes(Long.BYTES).getLong();
+  }
+
+  public double readDouble() {
+    return Double.longBitsToDouble(readLong());
+  }
+
+  public byte[] readBytes() {
+    byte[] values = new byte[readCount(Byte.BYTES)];
+    buffer.get(values);
+    return values;
+  }
+
+  public String readString() {
+    return new String(readBytes(), UTF_8);
+  }
+
+  public float[] readFloats() {
+    float[] values = new float[readCount(Float.BYTES)];
+    buffer.asFloatBuffer().get(values);
+    buffer.position(buffer.position() + values.length * Float.BYTES);
+    return values;
+  }
+
+  public <T> List<T> readList(Function<BinaryReader, T> decoder) {
+    int count = readCount(Byte.BYTES);
+    List<T> values = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      values.add(decoder.apply(this));
+    }
+    return values;
+  }
+
+  private int readCount(int minElementBytes) {
+    int count = readInt();
+    requireBytes((long) count * minElementBytes);
+    return count;
+  }
+
+  private ByteBuffer requireBytes(long length) {
+    if (length < 0 || length > buffer.remaining()) {
+      throw new CorruptDataException(
+          "expected "
+              + length
+              + " bytes at position "
+              + buffer.position()
+              + ", found "
+              + buffer.remaining());
+    }
+    return buffer;
+  }
+}

@@ -1,0 +1,187 @@
+package dev.headstart.broker.shard.leader;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.headstart.broker.replication.NotLeaderException;
+import dev.headstart.broker.replication.ReplicatedGroup;
+import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.broker.shard.codec.BinaryReader;
+import dev.headstart.broker.shard.state.BatchCodec;
+import dev.headstart.broker.shard.state.LogEntry;
+import dev.headstart.broker.shard.state.ShardCommand;
+import dev.headstart.core.config.StorageConfig;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs the commands and scores of one leadership into few, large log entries, because the cost of
+ * replication follows the entry count.
+ *
+ * <p>An entry leaves as soon as there is work, {@code entry_interval} has passed since the last
+ * one, and fewer than {@link #MAX_ENTRIES_IN_FLIGHT} are uncommitted. So a lone command waits for
+ * nothing, and entries grow when the disk is slow. An idle shard gets one empty entry a second,
+ * which advances the log clock. Thread-safe; no method blocks.
+ */
+final class EntryBatcher implements AutoCloseable {
+  private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+  private static final int TARGET_ENTRY_BYTES = 2 << 20;
+  private static final long MAX_QUEUED_BYTES = 64L << 20;
+  private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Submission(
+      ShardCommand command, int lengthBytes, CompletableFuture<Registration> result) {
+    Submission(ShardCommand command) {
+      this(command, command.getEncodedBytes(), new CompletableFuture<>());
+    }
+  }
+
+  private final ReplicatedGroup group;
+  private final StorageConfig config;
+  private final LongSupplier clockMs;
+  private final LongSupplier scoredCount;
+  private final Thread thread;
+  private final Deque<Submission> queue = new ArrayDeque<>();
+  private final PendingScores scores = new PendingScores();
+  private long queuedBytes;
+  private int entriesInFlight;
+  private volatile boolean isClosed;
+
+  EntryBatcher(
+      ReplicatedGroup group, StorageConfig config, LongSupplier clockMs, LongSupplier scoredCount) {
+    this.group = group;
+    this.config = config;
+    this.clockMs = clockMs;
+    this.scoredCount = scoredCount;
+    thread = new Thread(this::runLoop, group.getId() + "-batcher");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** Returns the command's result after its commit. After a failure the outcome is unknown. */
+  CompletableFuture<Registration> submit(ShardCommand command) {
+    Submission submission = new Submission(command);
+    synchronized (this) {
+      if (isClosed) {
+        return failedFuture(new NotLeaderException(group.getId()));
+      }
+      if (queuedBytes > MAX_QUEUED_BYTES) {
+        return failedFuture(
+            new ShardUnavailableException(
+                group.getId() + " has " + queuedBytes + " bytes queued for its log"));
+      }
+      wakeIfIdle();
+      queue.add(submission);
+      queuedBytes += submission.lengthBytes();
+    }
+    return submission.result();
+  }
+
+  synchronized void addScores(long firstOffset, float[] values) {
+    wakeIfIdle();
+    scores.add(new ShardCommand.Scores(firstOffset, values));
+  }
+
+  @Override
+  public void close() {
+    List<Submission> abandoned;
+    synchronized (this) {
+      isClosed = true;
+      abandoned = List.copyOf(queue);
+      queue.clear();
+    }
+    LockSupport.unpark(thread);
+    failAll(abandoned, new NotLeaderException(group.getId()));
+  }
+
+  private void wakeIfIdle() {
+    if (!hasWork()) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  private boolean hasWork() {
+    return !queue.isEmpty() || scores.hasUnproposed();
+  }
+
+  private void runLoop() {
+    long lastEntryNs = System.nanoTime() - IDLE_INTERVAL_NS;
+    while (!isClosed) {
+      long nowNs = System.nanoTime();
+      long delayNs = getDelayNs(nowNs - lastEntryNs);
+      if (delayNs > 0) {
+        LockSupport.parkNanos(delayNs);
+      } else {
+        lastEntryNs = nowNs;
+        appendEntry(takeSubmissions());
+      }
+    }
+  }
+
+  private synchronized long getDelayNs(long sinceLastEntryNs) {
+    if (entriesInFlight >= MAX_ENTRIES_IN_FLIGHT) {
+      return IDLE_INTERVAL_NS;
+    }
+    return (hasWork() ? config.entryInterval().toNanos() : IDLE_INTERVAL_NS) - sinceLastEntryNs;
+  }
+
+  private synchronized List<Submission> takeSubmissions() {
+    List<Submission> submissions = new ArrayList<>();
+    long entryBytes = 0;
+    while (!queue.isEmpty()
+        && (entryBytes == 0 || entryBytes + queue.element().lengthBytes() <= TARGET_ENTRY_BYTES)) {
+      entryBytes += queue.element().lengthBytes();
+      submissions.add(queue.remove());
+    }
+    queuedBytes -= entryBytes;
+    if (scores.hasUnproposed()
+        && entryBytes <= ReplicatedGroup.MAX_ENTRY_BYTES - 2 * TARGET_ENTRY_BYTES) {
+      submissions.add(new Submission(scores.takeProposal()));
+    }
+    entriesInFlight++;
+    return submissions;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // completeEntry passes a failure on.
+  private void appendEntry(List<Submission> submissions) {
+    LogEntry entry =
+        new LogEntry(
+            clockMs.getAsLong(),
+            LogEntry.Settings.from(config),
+            submissions.stream().map(Submission::command).toList());
+    group
+        .append(entry.encode(), config.operationTimeout())
+        .whenComplete((results, failure) -> completeEntry(submissions, results, failure));
+  }
+
+  private void completeEntry(
+      List<Submission> submissions, byte[] results, @Nullable Throwable failure) {
+    synchronized (this) {
+      scores.discardCommitted(scoredCount.getAsLong());
+      if (failure != null) {
+        scores.requeueProposed();
+      }
+      if (entriesInFlight-- == MAX_ENTRIES_IN_FLIGHT || failure != null) {
+        LockSupport.unpark(thread);
+      }
+    }
+    if (failure != null) {
+      failAll(submissions, failure);
+      return;
+    }
+    BinaryReader reader = new BinaryReader(results);
+    submissions.forEach(
+        submission -> submission.result().complete(BatchCodec.readRegistration(reader)));
+  }
+
+  private static void failAll(List<Submission> submissions, Throwable failure) {
+    submissions.forEach(submission -> submission.result().completeExceptionally(failure));
+  }
+}

@@ -1,0 +1,93 @@
+package dev.headstart.broker.shard.leader;
+
+import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.dispatch.Feed;
+import dev.headstart.broker.replication.ReplicatedGroup;
+import dev.headstart.broker.shard.MessageKey;
+import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.broker.shard.StateLimit;
+import dev.headstart.broker.shard.state.FileRepairer;
+import dev.headstart.broker.shard.state.LogEntry;
+import dev.headstart.broker.shard.state.ShardCommand;
+import dev.headstart.broker.shard.state.ShardState;
+import dev.headstart.core.config.StorageConfig;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.HdrHistogram.Histogram;
+
+/** The work of a shard's leader during one term. Thread-safe; no method blocks. */
+public final class ShardLeader implements AutoCloseable {
+  private final ReplicatedGroup group;
+  private final ShardState state;
+  private final StorageConfig config;
+  private final LongSupplier clockMs;
+  private final LatencyTracker latency = new LatencyTracker();
+  private final KeyReservations reservations;
+  private final EntryBatcher batcher;
+  private final FeedWriter feedWriter;
+
+  /**
+   * Starts leading. Must be called on the apply thread.
+   *
+   * @param lastApplyNs the {@link System#nanoTime} at which this replica applied its last entry,
+   *     which is no earlier than the time at which that entry was stamped
+   */
+  public ShardLeader(
+      ReplicatedGroup group,
+      ShardState state,
+      StorageConfig config,
+      Dispatcher dispatcher,
+      FileRepairer repairer,
+      long lastApplyNs) {
+    this.group = group;
+    this.state = state;
+    this.config = config;
+    long lastClockMs = state.getClockMs();
+    clockMs = () -> lastClockMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastApplyNs);
+    reservations = new KeyReservations(state.getKeys(), config);
+    batcher = new EntryBatcher(group, config, clockMs, state::getScoredCount);
+    Feed feed = dispatcher.openFeed(state.getScoredCount(), batcher::addScores);
+    feedWriter = new FeedWriter(group.getId(), state, feed, repairer, latency);
+  }
+
+  /** Returns the command's result after its commit. After a failure the outcome is unknown. */
+  public CompletableFuture<Registration> submit(ShardCommand command) {
+    return batcher.submit(command);
+  }
+
+  public Optional<StateLimit> reserveKeys(List<MessageKey> keys) {
+    return reservations.reserveKeys(keys, clockMs.getAsLong());
+  }
+
+  /** Must be called after each applied entry. */
+  public void onEntryApplied() {
+    feedWriter.wakeUp();
+    latency.recordScored(state.getScoredCount(), clockMs.getAsLong());
+  }
+
+  public ShardStatistics getStatistics(int brokerId) {
+    long nowMs = clockMs.getAsLong();
+    Histogram latencies = latency.getRecentLatencies(nowMs);
+    long scoredCount = state.getScoredCount(); // Read first, so that the backlog is never negative.
+    return new ShardStatistics(
+        group.getId().index(),
+        brokerId,
+        0,
+        state.getAdmittedCount(),
+        scoredCount,
+        Math.max(0, nowMs - state.getOldestUnscoredClockMs()),
+        latencies.getValueAtPercentile(50),
+        latencies.getValueAtPercentile(99),
+        state.getRetentionMs(LogEntry.Settings.from(config)));
+  }
+
+  @Override
+  public void close() {
+    feedWriter.close();
+    batcher.close();
+  }
+}

@@ -1,0 +1,99 @@
+package dev.headstart.broker.shard.replica;
+
+import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.replication.ReplicatedGroup;
+import dev.headstart.broker.replication.ReplicatedStateMachine;
+import dev.headstart.broker.replication.StateMachineFactory;
+import dev.headstart.broker.replication.StateSnapshot;
+import dev.headstart.broker.shard.leader.ShardLeader;
+import dev.headstart.broker.shard.state.ShardState;
+import dev.headstart.core.config.StorageConfig;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/** Opens this broker's shard replicas, and tracks the current one of each shard. Thread-safe. */
+public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
+  private final Map<Integer, ShardReplica> replicaByShard = new ConcurrentHashMap<>();
+  private final ShardReplica.Dependencies dependencies;
+  private final MeterRegistry meters;
+  private final int shardCount;
+
+  public LocalReplicas(BrokerContext context, Dispatcher dispatcher) {
+    StorageConfig config = context.config().storage();
+    meters = context.meters();
+    shardCount = context.config().cluster().shards();
+    Counter repairCounter =
+        Counter.builder("headstart.shard.file.repairs")
+            .description("Repairs requested for damaged segment files")
+            .register(meters);
+    dependencies =
+        new ShardReplica.Dependencies(
+            config,
+            config.cacheSize().bytes() / shardCount,
+            dispatcher,
+            new ReadExecutors(),
+            repairCounter);
+    registerGauges("keys", "Keys in this broker's replica", state -> state.getKeys().getKeyCount());
+    registerGauges(
+        "matches", "Matches in this broker's replica", state -> state.getKeys().getMatchCount());
+    registerGauges(
+        "producers",
+        "Producers registered in this broker's replica",
+        state -> state.getRegisteredBatches().getProducerCount());
+    registerGauges(
+        "stored.bytes",
+        "Retained segment bytes in this broker's replica",
+        state ->
+            (double)
+                (state.getMessageLog().getLengthBytes() + state.getScoreLog().getLengthBytes()));
+  }
+
+  @Override
+  public ReplicatedStateMachine open(
+      ReplicatedGroup group, Path directory, Optional<StateSnapshot> snapshot) {
+    ShardReplica replica = new ShardReplica(group, directory, snapshot, dependencies);
+    replicaByShard.put(group.getId().index(), replica);
+    return replica;
+  }
+
+  public Optional<ShardReplica> findReplica(int shard) {
+    ShardReplica replica = replicaByShard.get(shard);
+    if (replica != null && !replica.isOpen()) {
+      replicaByShard.remove(shard, replica);
+      return Optional.empty();
+    }
+    return Optional.ofNullable(replica);
+  }
+
+  public Optional<ShardLeader> findLeader(int shard) {
+    return findReplica(shard).flatMap(ShardReplica::findLeader);
+  }
+
+  @Override
+  public void close() {
+    dependencies.executors().close();
+  }
+
+  private void registerGauges(String name, String description, ToDoubleFunction<ShardState> value) {
+    IntStream.range(0, shardCount)
+        .forEach(
+            shard ->
+                Gauge.builder(
+                        "headstart.shard." + name,
+                        () ->
+                            findReplica(shard)
+                                .map(replica -> value.applyAsDouble(replica.getState()))
+                                .orElse(0.0))
+                    .description(description)
+                    .tag("shard", Integer.toString(shard))
+                    .register(meters));
+  }
+}

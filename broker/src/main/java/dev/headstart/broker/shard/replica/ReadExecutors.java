@@ -1,0 +1,49 @@
+package dev.headstart.broker.shard.replica;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The threads that serve the reads of all local replicas. Readers of the tail have their own, so
+ * that they never queue behind a disk read and never run on an apply thread.
+ */
+final class ReadExecutors implements AutoCloseable {
+  private static final int DISK_THREAD_COUNT = 4;
+  private static final int MAX_QUEUED_TASKS = 4096;
+
+  private final ThreadPoolExecutor diskExecutor =
+      createExecutor("shard-disk-read", DISK_THREAD_COUNT);
+  private final ThreadPoolExecutor wakeUpExecutor = createExecutor("shard-tail-read", 1);
+
+  ReadExecutors() {
+    // A reader that misses a wake-up gets the next one, or its timeout.
+    wakeUpExecutor.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  Executor getDiskExecutor() {
+    return diskExecutor;
+  }
+
+  Executor getWakeUpExecutor() {
+    return wakeUpExecutor;
+  }
+
+  @Override
+  public void close() {
+    diskExecutor.shutdown();
+    wakeUpExecutor.shutdown();
+  }
+
+  private static ThreadPoolExecutor createExecutor(String name, int threadCount) {
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        TimeUnit.SECONDS,
+        new ArrayBlockingQueue<>(MAX_QUEUED_TASKS),
+        new DefaultThreadFactory(name, true));
+  }
+}

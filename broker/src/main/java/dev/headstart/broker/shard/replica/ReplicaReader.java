@@ -1,0 +1,97 @@
+package dev.headstart.broker.shard.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.headstart.broker.shard.segment.DamagedFileException;
+import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.broker.shard.state.FileRepairer;
+import dev.headstart.broker.shard.state.ShardState;
+import dev.headstart.broker.shard.state.StoredRecords;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reads scored records from one replica. Everything applied is committed, so any replica gives the
+ * same records, however far it lags. Thread-safe; no method blocks.
+ */
+public final class ReplicaReader {
+  private final ShardState state;
+  private final FileRepairer repairer;
+  private final ReadExecutors executors;
+  private final Set<CompletableFuture<Boolean>> waiters = ConcurrentHashMap.newKeySet();
+
+  ReplicaReader(ShardState state, FileRepairer repairer, ReadExecutors executors) {
+    this.state = state;
+    this.repairer = repairer;
+    this.executors = executors;
+  }
+
+  /** Waits until the offset is scored or the wait ends, then reads. Fails on a damaged file. */
+  public CompletableFuture<StoredRecords> read(ReadRequest request) {
+    return readBefore(
+        request, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs()));
+  }
+
+  /** Signals that scores have been committed. */
+  void wakeWaiters() {
+    if (!waiters.isEmpty()) {
+      executors
+          .getWakeUpExecutor()
+          .execute(() -> List.copyOf(waiters).forEach(waiter -> waiter.complete(true)));
+    }
+  }
+
+  @SuppressWarnings("CollectionUndefinedEquality") // Waiters are compared by identity.
+  private CompletableFuture<StoredRecords> readBefore(ReadRequest request, long deadlineNs) {
+    long remainingNs = deadlineNs - System.nanoTime();
+    if (isScored(request) || remainingNs <= 0) {
+      return readNow(request);
+    }
+    CompletableFuture<Boolean> waiter = new CompletableFuture<>();
+    waiters.add(waiter);
+    if (isScored(request)) {
+      waiter.complete(true);
+    }
+    return waiter
+        .completeOnTimeout(false, remainingNs, TimeUnit.NANOSECONDS)
+        .thenCompose(
+            ignored -> {
+              waiters.remove(waiter);
+              return readBefore(request, deadlineNs);
+            });
+  }
+
+  private boolean isScored(ReadRequest request) {
+    return request.offset() < state.getScoredCount();
+  }
+
+  private CompletableFuture<StoredRecords> readNow(ReadRequest request) {
+    boolean isScored = isScored(request);
+    StoredRecords cached =
+        StoredRecords.read(state, request.offset(), request.maxBytes(), SegmentLog::readTail);
+    if (!isScored || !cached.isEmpty() || cached.isExpired()) {
+      return completedFuture(cached);
+    }
+    try {
+      return CompletableFuture.supplyAsync(
+          () -> readFromDisk(request), executors.getDiskExecutor());
+    } catch (RejectedExecutionException e) {
+      return failedFuture(e);
+    }
+  }
+
+  private StoredRecords readFromDisk(ReadRequest request) {
+    try {
+      return StoredRecords.read(state, request.offset(), request.maxBytes(), SegmentLog::read);
+    } catch (DamagedFileException e) {
+      repairer.startRepair(e);
+      throw new UncheckedIOException(e);
+    }
+  }
+}

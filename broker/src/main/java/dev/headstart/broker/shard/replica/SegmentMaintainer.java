@@ -1,0 +1,113 @@
+package dev.headstart.broker.shard.replica;
+
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.shard.segment.DamagedFileException;
+import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.broker.shard.state.FileRepairer;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that writes a replica's segment files, so that the apply thread never waits for the
+ * disk. A failed write, as on a full disk, is repeated while the records stay in memory. It also
+ * verifies stored pages in rotation, which finds damage in data that nobody reads.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The periodic tasks handle their own failures.
+final class SegmentMaintainer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentMaintainer.class);
+  private static final long WRITE_INTERVAL_MS = 50;
+  private static final long VERIFY_INTERVAL_MS = 250;
+
+  private final List<SegmentLog> logs;
+  private final FileRepairer repairer;
+  private final ScheduledExecutorService executor;
+  private final long[] verifyOffsets;
+  private boolean isWriteFailing;
+
+  SegmentMaintainer(GroupId group, List<SegmentLog> logs, FileRepairer repairer) {
+    this.logs = logs;
+    this.repairer = repairer;
+    verifyOffsets = new long[logs.size()];
+    executor =
+        Executors.newSingleThreadScheduledExecutor(
+            new DefaultThreadFactory(group + "-segments", true));
+    executor.scheduleWithFixedDelay(
+        this::tryWriteLogs, WRITE_INTERVAL_MS, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    executor.scheduleWithFixedDelay(
+        this::verifyNextPages, VERIFY_INTERVAL_MS, VERIFY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Writes every record appended so far, then calls {@code supplier}, both on this thread. */
+  <T> CompletableFuture<T> supplyAfterWrite(Supplier<T> supplier) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          writeLogs();
+          return supplier.get();
+        },
+        executor);
+  }
+
+  /** Blocks the apply thread while unwritten records exceed the cache, which bounds memory. */
+  void awaitCacheSpace() throws IOException {
+    if (logs.stream().anyMatch(SegmentLog::isOverMemoryLimit)) {
+      try {
+        CompletableFuture.runAsync(this::writeLogs, executor).join();
+      } catch (CompletionException e) {
+        throw new IOException("unwritten records exceed storage.cache_size", e);
+      }
+    }
+  }
+
+  /** Returns after the last write has ended, even if the calling thread is interrupted. */
+  @Override
+  public void close() {
+    if (!executor.isShutdown()) {
+      CompletableFuture.runAsync(executor::shutdown, executor).join();
+    }
+  }
+
+  private void writeLogs() {
+    try {
+      for (SegmentLog log : logs) {
+        log.writePending();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void tryWriteLogs() {
+    try {
+      writeLogs();
+      if (isWriteFailing) {
+        LOG.info("Segment files are writable again");
+      }
+      isWriteFailing = false;
+    } catch (UncheckedIOException e) {
+      if (!isWriteFailing) {
+        LOG.error("Cannot write a segment file; retrying: {}", e.getMessage());
+      }
+      isWriteFailing = true;
+    }
+  }
+
+  private void verifyNextPages() {
+    for (int i = 0; i < logs.size(); i++) {
+      try {
+        verifyOffsets[i] = logs.get(i).verifyPage(verifyOffsets[i]);
+      } catch (DamagedFileException e) {
+        repairer.startRepair(e);
+      }
+    }
+  }
+}

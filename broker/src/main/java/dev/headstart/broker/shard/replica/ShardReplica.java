@@ -1,0 +1,138 @@
+package dev.headstart.broker.shard.replica;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.replication.ReplicatedGroup;
+import dev.headstart.broker.replication.ReplicatedStateMachine;
+import dev.headstart.broker.replication.StateSnapshot;
+import dev.headstart.broker.shard.OffsetRange;
+import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.broker.shard.leader.ShardLeader;
+import dev.headstart.broker.shard.state.BatchCodec;
+import dev.headstart.broker.shard.state.FileRepairer;
+import dev.headstart.broker.shard.state.LogEntry;
+import dev.headstart.broker.shard.state.ShardState;
+import dev.headstart.core.config.StorageConfig;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One open replica of a shard: its {@link ShardState}, and the threads that write, read and lead
+ * it. The getters are thread-safe.
+ */
+public final class ShardReplica implements ReplicatedStateMachine {
+  private final ReplicatedGroup group;
+  private final Dependencies dependencies;
+  private final FileRepairer repairer;
+  private final ShardState state;
+  private final SegmentMaintainer maintainer;
+  private final ReplicaReader reader;
+  private long lastApplyNs = System.nanoTime();
+  private volatile @Nullable ShardLeader leader;
+  private volatile boolean isClosed;
+
+  /** What all replicas of one broker share. {@code cacheBytes} is the share of each. */
+  record Dependencies(
+      StorageConfig config,
+      long cacheBytes,
+      Dispatcher dispatcher,
+      ReadExecutors executors,
+      Counter repairCounter) {}
+
+  ShardReplica(
+      ReplicatedGroup group,
+      Path directory,
+      Optional<StateSnapshot> snapshot,
+      Dependencies dependencies) {
+    this.group = group;
+    this.dependencies = dependencies;
+    repairer = new FileRepairer(this::repairFile);
+    state = new ShardState(directory, dependencies.cacheBytes(), repairer, snapshot);
+    maintainer =
+        new SegmentMaintainer(
+            group.getId(), List.of(state.getMessageLog(), state.getScoreLog()), repairer);
+    reader = new ReplicaReader(state, repairer, dependencies.executors());
+  }
+
+  @Override
+  public byte[] apply(long term, long index, ByteBuffer entry) throws IOException {
+    maintainer.awaitCacheSpace();
+    lastApplyNs = System.nanoTime();
+    long previousScoredCount = state.getScoredCount();
+    List<Registration> results = state.apply(LogEntry.decode(entry));
+    findLeader().ifPresent(ShardLeader::onEntryApplied);
+    if (state.getScoredCount() > previousScoredCount) {
+      reader.wakeWaiters();
+    }
+    BinaryWriter writer = new BinaryWriter(results.size() * (Byte.BYTES + Long.BYTES));
+    results.forEach(result -> BatchCodec.writeRegistration(result, writer));
+    return writer.toByteArray();
+  }
+
+  @Override
+  public StateSnapshot takeSnapshot() {
+    return maintainer.supplyAfterWrite(state.captureSnapshot()).join();
+  }
+
+  @Override
+  public void onLeadershipGained(long term) {
+    leader =
+        new ShardLeader(
+            group, state, dependencies.config(), dependencies.dispatcher(), repairer, lastApplyNs);
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    Optional<ShardLeader> formerLeader = findLeader();
+    leader = null;
+    formerLeader.ifPresent(ShardLeader::close);
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    maintainer.close();
+  }
+
+  /** Returns the leader's role if this replica has it. */
+  public Optional<ShardLeader> findLeader() {
+    return Optional.ofNullable(leader);
+  }
+
+  public ShardState getState() {
+    return state;
+  }
+
+  public ReplicaReader getReader() {
+    return reader;
+  }
+
+  /** Returns the offsets after every entry that was committed before this call. */
+  public CompletableFuture<OffsetRange> getCommittedOffsets() {
+    return group
+        .awaitReadBarrier(dependencies.config().operationTimeout())
+        .thenApply(ignored -> state.getOffsets());
+  }
+
+  boolean isOpen() {
+    return !isClosed;
+  }
+
+  /** A read can outlive its replica. The files then belong to the next one, and are not damaged. */
+  private CompletableFuture<Void> repairFile(String fileName) {
+    if (isClosed) {
+      return failedFuture(new ShardUnavailableException(group.getId() + " is closed"));
+    }
+    dependencies.repairCounter().increment();
+    return group.repairFile(fileName);
+  }
+}

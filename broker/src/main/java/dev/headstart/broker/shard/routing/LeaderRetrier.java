@@ -1,0 +1,127 @@
+package dev.headstart.broker.shard.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.headstart.broker.shard.ShardUnavailableException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats idempotent calls until a shard's leader answers one.
+ *
+ * <p>A call is sent again when its attempt has failed, and when the leader has changed. The second
+ * rule leaves a frozen leader as soon as its successor is known. A timeout for each attempt would
+ * be slower, and would add load to a leader that is only slow. The first success of any attempt
+ * wins. Thread-safe; the owner calls {@link #checkCalls} every few milliseconds.
+ */
+final class LeaderRetrier {
+  private static final int MAX_PENDING_CALLS = 1 << 17;
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final int NO_BROKER = -1;
+
+  private final IntFunction<Optional<Integer>> findLeaderId;
+  private final LongSupplier clockNs;
+  private final Set<Call<?>> calls = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable String refusalReason;
+
+  LeaderRetrier(IntFunction<Optional<Integer>> findLeaderId, LongSupplier clockNs) {
+    this.findLeaderId = findLeaderId;
+    this.clockNs = clockNs;
+  }
+
+  /** Calls {@code attempt} with the leader's id until it succeeds or {@code timeout} has passed. */
+  <R> CompletableFuture<R> call(
+      int shard, Duration timeout, IntFunction<CompletableFuture<R>> attempt) {
+    long nowNs = clockNs.getAsLong();
+    Call<R> call = new Call<>(shard, nowNs + timeout.toNanos(), attempt);
+    calls.add(call);
+    if (calls.size() > MAX_PENDING_CALLS) {
+      call.fail(MAX_PENDING_CALLS + " operations are already pending");
+    } else {
+      call.advance(nowNs);
+    }
+    return call.result;
+  }
+
+  /** Fails every pending and new call at once while {@code reason} is not null. */
+  void setRefusalReason(@Nullable String reason) {
+    refusalReason = reason;
+  }
+
+  void checkCalls() {
+    long nowNs = clockNs.getAsLong();
+    calls.forEach(call -> call.advance(nowNs));
+  }
+
+  private final class Call<R> {
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private final int shard;
+    private final long deadlineNs;
+    private final IntFunction<CompletableFuture<R>> attempt;
+    private int targetId = NO_BROKER;
+    private long attemptStartNs;
+    private boolean hasAttemptFailed;
+    private volatile String lastFailure = "no leader answered";
+
+    Call(int shard, long deadlineNs, IntFunction<CompletableFuture<R>> attempt) {
+      this.shard = shard;
+      this.deadlineNs = deadlineNs;
+      this.attempt = attempt;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback records the failure.
+    void advance(long nowNs) {
+      String reason = refusalReason;
+      if (reason != null || nowNs - deadlineNs >= 0) {
+        fail(reason != null ? reason : lastFailure);
+        return;
+      }
+      int leaderId = findLeaderId.apply(shard).orElse(NO_BROKER);
+      if (leaderId != NO_BROKER && claimAttempt(leaderId, nowNs)) {
+        completedFuture(leaderId)
+            .thenCompose(attempt::apply)
+            .whenComplete(
+                (value, failure) -> {
+                  if (failure == null) {
+                    calls.remove(this);
+                    result.complete(value);
+                  } else {
+                    recordFailure(nowNs, failure);
+                  }
+                });
+      }
+    }
+
+    void fail(String reason) {
+      calls.remove(this);
+      result.completeExceptionally(
+          new ShardUnavailableException("shard " + shard + " is unavailable: " + reason));
+    }
+
+    private synchronized boolean claimAttempt(int leaderId, long nowNs) {
+      if (leaderId == targetId && (!hasAttemptFailed || nowNs - attemptStartNs < RETRY_DELAY_NS)) {
+        return false;
+      }
+      targetId = leaderId;
+      attemptStartNs = nowNs;
+      hasAttemptFailed = false;
+      return true;
+    }
+
+    private synchronized void recordFailure(long failedAttemptStartNs, Throwable failure) {
+      if (failedAttemptStartNs == attemptStartNs) {
+        hasAttemptFailed = true;
+        lastFailure =
+            String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+      }
+    }
+  }
+}

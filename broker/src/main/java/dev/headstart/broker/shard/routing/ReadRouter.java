@@ -1,0 +1,77 @@
+package dev.headstart.broker.shard.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.headstart.broker.shard.OffsetExpiredException;
+import dev.headstart.broker.shard.ScoredRecords;
+import dev.headstart.broker.shard.replica.LocalReplicas;
+import dev.headstart.broker.shard.replica.ReadRequest;
+import dev.headstart.broker.shard.replica.ShardReplica;
+import dev.headstart.broker.shard.state.StoredRecords;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Chooses the replica for each read: the local one, unless it is absent, lagging or damaged. Only
+ * the leader may report that there is nothing to read, because a partitioned follower cannot tell
+ * that from its own silence. Thread-safe.
+ */
+final class ReadRouter {
+  /** Bounds the delay that a replica adds when it stops receiving entries. */
+  private static final long MAX_LOCAL_WAIT_MS = 200;
+
+  private final LocalReplicas replicas;
+  private final LeaderClient leaders;
+  private final ReportExchange reports;
+
+  ReadRouter(LocalReplicas replicas, LeaderClient leaders, ReportExchange reports) {
+    this.replicas = replicas;
+    this.leaders = leaders;
+    this.reports = reports;
+  }
+
+  CompletableFuture<ScoredRecords> read(int shard, ReadRequest request) {
+    return replicas
+        .findReplica(shard)
+        .filter(replica -> canServe(replica, shard, request.offset()))
+        .map(replica -> readLocallyFirst(replica, shard, request))
+        .orElseGet(() -> readFromLeader(shard, request, request.maxWaitMs()))
+        .thenApply(
+            records -> {
+              if (records.isExpired()) {
+                throw new OffsetExpiredException(shard, request.offset(), records.earliestOffset());
+              }
+              return records;
+            });
+  }
+
+  private boolean canServe(ShardReplica replica, int shard, long offset) {
+    long scoredCount = replica.getState().getScoredCount();
+    return offset < scoredCount || scoredCount >= reports.getPreviousScoredCount(shard);
+  }
+
+  private CompletableFuture<StoredRecords> readLocallyFirst(
+      ShardReplica replica, int shard, ReadRequest request) {
+    long localWaitMs = Math.min(request.maxWaitMs(), MAX_LOCAL_WAIT_MS);
+    return replica
+        .getReader()
+        .read(new ReadRequest(request.offset(), request.maxBytes(), localWaitMs))
+        .handle(
+            (records, failure) ->
+                Optional.ofNullable(records).filter(local -> !local.isEmpty() || local.isExpired()))
+        .thenCompose(
+            local ->
+                local.isPresent()
+                    ? completedFuture(local.get())
+                    : readFromLeader(shard, request, request.maxWaitMs() - localWaitMs));
+  }
+
+  private CompletableFuture<StoredRecords> readFromLeader(
+      int shard, ReadRequest request, long waitMs) {
+    return leaders.call(
+        LeaderOperation.READ,
+        shard,
+        new ReadRequest(request.offset(), request.maxBytes(), waitMs),
+        waitMs);
+  }
+}

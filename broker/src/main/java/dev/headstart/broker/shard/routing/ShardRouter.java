@@ -1,0 +1,234 @@
+package dev.headstart.broker.shard.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.Replication;
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.OffsetRange;
+import dev.headstart.broker.shard.PlayerSummary;
+import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.ScoredRecords;
+import dev.headstart.broker.shard.ShardBlock;
+import dev.headstart.broker.shard.ShardService;
+import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.broker.shard.StateLimit;
+import dev.headstart.broker.shard.replica.LocalReplicas;
+import dev.headstart.broker.shard.replica.ReadRequest;
+import dev.headstart.broker.shard.state.ShardCommand;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.StorageConfig;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.message.ShardHash;
+import io.micrometer.core.instrument.Gauge;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link ShardService} of one broker, and the owner of its shard replicas' resources. */
+public final class ShardRouter implements ShardService, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardRouter.class);
+
+  /** One thread may block in the file system while the other retries calls. */
+  private static final int TIMER_THREAD_COUNT = 2;
+
+  private final ResourceStack resources = new ResourceStack();
+  private final ScheduledExecutorService timer =
+      Executors.newScheduledThreadPool(
+          TIMER_THREAD_COUNT, new DefaultThreadFactory("shard-router", true));
+  private final ReservedKeyCache reservedKeys = new ReservedKeyCache();
+  private final int shardCount;
+  private final LocalReplicas replicas;
+  private final LeaderClient leaders;
+  private final ReportExchange reports;
+  private final ReadRouter reads;
+
+  private ShardRouter(BrokerContext context, Replication replication, Dispatcher dispatcher) {
+    HeadstartConfig config = context.config();
+    shardCount = config.cluster().shards();
+    replicas = resources.add(new LocalReplicas(context, dispatcher));
+    PeerConnections peers = resources.add(new PeerConnections(context));
+    leaders = resources.add(new LeaderClient(context, replication, replicas, peers));
+    DiskWatermark disk =
+        new DiskWatermark(
+            config.node().dataDirectory().toFile()::getUsableSpace, config.storage().minFreeDisk());
+    reports = new ReportExchange(context, replicas, peers, disk);
+    reads = new ReadRouter(replicas, leaders, reports);
+    Gauge.builder("headstart.disk.free.bytes", disk::getFreeBytes)
+        .description("Free space in the data directory")
+        .register(context.meters());
+
+    schedulePeriodically(LeaderClient.CHECK_INTERVAL_MS, leaders::checkCalls);
+    schedulePeriodically(ReservedKeyCache.CLEAR_INTERVAL_MS, reservedKeys::clear);
+    schedulePeriodically(ReportExchange.POLL_INTERVAL_MS, disk::measureFreeSpace);
+    schedulePeriodically(
+        ReportExchange.POLL_INTERVAL_MS,
+        () -> {
+          List<BrokerAddress> brokers = replication.getBrokers();
+          peers.updateBrokers(brokers);
+          reports.pollBrokers(brokers);
+        });
+  }
+
+  /** Starts this broker's shard replicas in the background. */
+  public static ShardRouter start(
+      BrokerContext context, Replication replication, Dispatcher dispatcher) {
+    ShardRouter router = new ShardRouter(context, replication, dispatcher);
+    LeaderOperation.ALL.forEach(
+        operation -> operation.registerHandler(context.handlers(), router.replicas));
+    replication.register(GroupId.Kind.SHARD, router.replicas);
+    return router;
+  }
+
+  @Override
+  public int getShardCount() {
+    return shardCount;
+  }
+
+  @Override
+  public Optional<BatchId> findLatestBatchLocally(String producer) {
+    return replicas
+        .findReplica(getHomeShard(producer))
+        .flatMap(replica -> replica.getState().getRegisteredBatches().findLatestBatch(producer));
+  }
+
+  @Override
+  public CompletableFuture<Optional<BatchId>> findLatestBatch(String producer) {
+    return leaders.call(LeaderOperation.FIND_LATEST_BATCH, getHomeShard(producer), producer);
+  }
+
+  @Override
+  public CompletableFuture<Optional<StateLimit>> checkLimits(List<ShardBlock> blocks) {
+    CompletableFuture<Optional<StateLimit>> result = completedFuture(Optional.empty());
+    for (ShardBlock block : blocks) {
+      result =
+          result.thenCombine(
+              reservedKeys.checkKeys(
+                  block, keys -> leaders.call(LeaderOperation.RESERVE_KEYS, block.shard(), keys)),
+              (first, second) -> first.or(() -> second));
+    }
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Registration> register(BatchId batch) {
+    return leaders.call(
+        LeaderOperation.SUBMIT, getHomeShard(batch.producer()), new ShardCommand.Register(batch));
+  }
+
+  @Override
+  public CompletableFuture<Void> append(BatchId batch, ShardBlock block) {
+    return leaders
+        .call(LeaderOperation.SUBMIT, block.shard(), new ShardCommand.Append(batch, block.chunks()))
+        .thenAccept(
+            result -> {
+              // The shard cannot tell whether it saved this batch before the later one.
+              if (!result.isAccepted()) {
+                throw new ShardUnavailableException(
+                    "sequence "
+                        + batch.sequence()
+                        + " was superseded on shard "
+                        + block.shard()
+                        + " by a batch with sequence "
+                        + result.latestSequence());
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<ScoredRecords> read(
+      int shard, long offset, int maxBytes, Duration maxWait) {
+    return reads.read(shard, new ReadRequest(offset, maxBytes, maxWait.toMillis()));
+  }
+
+  @Override
+  public CompletableFuture<OffsetRange> getOffsets(int shard) {
+    return leaders.call(LeaderOperation.GET_OFFSETS, shard, shard);
+  }
+
+  @Override
+  public CompletableFuture<List<PlayerSummary>> getMatchSummary(String match) {
+    return callAllShards(LeaderOperation.SUMMARIZE_MATCH, match)
+        .thenApply(
+            summaries ->
+                summaries.stream()
+                    .flatMap(List::stream)
+                    .sorted(
+                        Comparator.comparing(
+                            summary -> Objects.requireNonNullElse(summary.player(), "")))
+                    .toList());
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return reports.isDiskFull();
+  }
+
+  @Override
+  public List<ShardStatistics> getStatistics() {
+    return reports.getStatistics();
+  }
+
+  @Override
+  public CompletableFuture<Void> setRetention(Optional<Duration> retention) {
+    if (retention.isPresent() && retention.get().compareTo(StorageConfig.MIN_RETENTION) < 0) {
+      return failedFuture(
+          new InvalidInputException(
+              "retention must be at least 1s, found " + retention.get().toMillis() + "ms"));
+    }
+    ShardCommand command =
+        new ShardCommand.SetRetention(retention.map(Duration::toMillis).orElse(0L));
+    return callAllShards(LeaderOperation.SUBMIT, command).thenAccept(results -> {});
+  }
+
+  @Override
+  public void close() {
+    timer.shutdown();
+    resources.close();
+  }
+
+  private int getHomeShard(String producer) {
+    return ShardHash.getHomeShard(producer, shardCount);
+  }
+
+  private <Q, R> CompletableFuture<List<R>> callAllShards(
+      LeaderOperation<Q, R> operation, Q request) {
+    List<CompletableFuture<R>> calls =
+        IntStream.range(0, shardCount)
+            .mapToObj(shard -> leaders.call(operation, shard, request))
+            .toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(ignored -> calls.stream().map(CompletableFuture::join).toList());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
+  private void schedulePeriodically(long intervalMs, Runnable task) {
+    timer.scheduleWithFixedDelay(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException e) {
+            LOG.error("A periodic task of the shard router failed", e);
+          }
+        },
+        0,
+        intervalMs,
+        TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.headstart.broker.shard.segment;
+
+import dev.headstart.core.io.CorruptDataException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A range of whole records in a segment file: the unit of indexing, reading and verification. */
+record Page(String fileName, int position, int lengthBytes, long firstOffset) {
+  /** Reads and verifies the records. Blocks on the disk. */
+  List<SegmentRecord> readRecords(Path directory) throws DamagedFileException {
+    try (RandomAccessFile file = new RandomAccessFile(directory.resolve(fileName).toFile(), "r")) {
+      byte[] bytes = new byte[lengthBytes];
+      file.seek(position);
+      file.readFully(bytes);
+      return SegmentRecord.decodeAll(bytes, firstOffset);
+    } catch (IOException | CorruptDataException e) {
+      throw new DamagedFileException(directory, fileName, e);
+    }
+  }
+}

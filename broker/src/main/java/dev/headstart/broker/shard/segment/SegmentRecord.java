@@ -1,0 +1,110 @@
+package dev.headstart.broker.shard.segment;
+
+import dev.headstart.broker.shard.codec.BinaryReader;
+import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.message.Lz4Blocks;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The data of consecutive offsets, in the form that it has in memory, on disk and between brokers.
+ *
+ * <p>The layout is a CRC-32C of the rest (4 bytes), the total length (4), the format version (1),
+ * the first offset (8), the offset count (4), the log clock (8) and the payload. Immutable.
+ */
+public final class SegmentRecord {
+  public static final int HEADER_BYTES = 29;
+  private static final int FORMAT_VERSION = 1;
+  private static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  private final byte[] bytes;
+  private final long firstOffset;
+  private final int count;
+  private final long clockMs;
+
+  private SegmentRecord(byte[] bytes, long firstOffset, int count, long clockMs) {
+    this.bytes = bytes;
+    this.firstOffset = firstOffset;
+    this.count = count;
+    this.clockMs = clockMs;
+  }
+
+  static SegmentRecord create(long firstOffset, int count, long clockMs, byte[] payload) {
+    byte[] bytes = new byte[HEADER_BYTES + payload.length];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).position(CHECKSUM_BYTES);
+    buffer.putInt(bytes.length).put((byte) FORMAT_VERSION);
+    buffer.putLong(firstOffset).putInt(count).putLong(clockMs).put(payload);
+    buffer.putInt(0, computeChecksum(bytes));
+    return new SegmentRecord(bytes, firstOffset, count, clockMs);
+  }
+
+  /** Verifies and wraps the result of {@link #getBytes}, or throws {@link CorruptDataException}. */
+  public static SegmentRecord decode(byte[] bytes) {
+    BinaryReader reader = new BinaryReader(bytes);
+    if (reader.readInt() != computeChecksum(bytes) || reader.readInt() != bytes.length) {
+      throw new CorruptDataException("a record of " + bytes.length + " bytes fails its checksum");
+    }
+    reader.readVersion("a segment record", FORMAT_VERSION);
+    return new SegmentRecord(bytes, reader.readLong(), reader.readInt(), reader.readLong());
+  }
+
+  /**
+   * Decodes concatenated records, which must cover consecutive offsets from {@code firstOffset}.
+   */
+  static List<SegmentRecord> decodeAll(byte[] bytes, long firstOffset) {
+    List<SegmentRecord> records = new ArrayList<>();
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    long expectedOffset = firstOffset;
+    for (int position = 0; position < bytes.length; ) {
+      int remaining = bytes.length - position;
+      int length = remaining < HEADER_BYTES ? 0 : buffer.getInt(position + CHECKSUM_BYTES);
+      if (length < HEADER_BYTES || length > remaining) {
+        throw new CorruptDataException(
+            "the record of offset " + expectedOffset + " declares length " + length);
+      }
+      SegmentRecord record = decode(Arrays.copyOfRange(bytes, position, position + length));
+      if (record.firstOffset != expectedOffset) {
+        throw new CorruptDataException(
+            "found the record of offset " + record.firstOffset + ", expected " + expectedOffset);
+      }
+      records.add(record);
+      expectedOffset = record.getEndOffset();
+      position += length;
+    }
+    return records;
+  }
+
+  /** Returns the header and the payload. Callers must not modify the array. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public BinaryReader openPayload() {
+    return new BinaryReader(ByteBuffer.wrap(bytes).position(HEADER_BYTES));
+  }
+
+  /** Returns the content of a payload that was compressed with {@link Lz4Blocks}. */
+  public byte[] decompressPayload() {
+    return Lz4Blocks.decompress(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+  }
+
+  public long getFirstOffset() {
+    return firstOffset;
+  }
+
+  public long getEndOffset() {
+    return firstOffset + count;
+  }
+
+  /** Returns the log clock of the entry that created this record. */
+  public long getClockMs() {
+    return clockMs;
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    return DurableFiles.computeChecksum(bytes, CHECKSUM_BYTES, bytes.length - CHECKSUM_BYTES);
+  }
+}

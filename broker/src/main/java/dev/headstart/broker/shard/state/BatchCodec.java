@@ -1,0 +1,50 @@
+package dev.headstart.broker.shard.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.codec.BinaryReader;
+import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.core.io.CorruptDataException;
+import java.util.List;
+
+/** The binary encodings of {@link BatchId} and {@link Registration}. */
+public final class BatchCodec {
+  /** An outcome's code is its index here. */
+  private static final List<Registration.Outcome> OUTCOMES =
+      List.of(
+          Registration.Outcome.NEW,
+          Registration.Outcome.RETRY,
+          Registration.Outcome.CONFLICT,
+          Registration.Outcome.PRODUCER_LIMIT);
+
+  private BatchCodec() {}
+
+  static void writeBatch(BatchId batch, BinaryWriter writer) {
+    writer.writeString(batch.producer());
+    writer.writeLong(batch.sequence());
+    writer.writeLong(batch.bodyHash());
+  }
+
+  static BatchId readBatch(BinaryReader reader) {
+    return new BatchId(reader.readString(), reader.readLong(), reader.readLong());
+  }
+
+  static int getEncodedBytes(BatchId batch) {
+    return Integer.BYTES + batch.producer().getBytes(UTF_8).length + 2 * Long.BYTES;
+  }
+
+  public static void writeRegistration(Registration registration, BinaryWriter writer) {
+    writer.writeByte(OUTCOMES.indexOf(registration.outcome()));
+    writer.writeLong(registration.latestSequence());
+  }
+
+  public static Registration readRegistration(BinaryReader reader) {
+    int code = reader.readByte();
+    if (code >= OUTCOMES.size()) {
+      throw new CorruptDataException("unknown registration outcome " + code);
+    }
+    return new Registration(OUTCOMES.get(code), reader.readLong());
+  }
+}

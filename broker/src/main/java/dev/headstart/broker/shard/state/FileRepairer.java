@@ -1,0 +1,49 @@
+package dev.headstart.broker.shard.state;
+
+import dev.headstart.broker.shard.segment.DamagedFileException;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Has damaged segment files rewritten from another replica, and logs each once. Thread-safe. */
+public final class FileRepairer {
+  private static final Logger LOG = LoggerFactory.getLogger(FileRepairer.class);
+  private static final long APPLY_TIMEOUT_SECONDS = 10;
+
+  private final Function<String, CompletableFuture<Void>> repairFile;
+  private final Set<String> filesInRepair = ConcurrentHashMap.newKeySet();
+
+  public FileRepairer(Function<String, CompletableFuture<Void>> repairFile) {
+    this.repairFile = repairFile;
+  }
+
+  /** Starts a repair. If it fails, the next read of the file starts another. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void startRepair(DamagedFileException damage) {
+    String fileName = damage.getFileName();
+    if (filesInRepair.add(fileName)) {
+      LOG.warn("{}; repairing it from another replica", damage.getMessage());
+      repairFile.apply(fileName).whenComplete((result, failure) -> filesInRepair.remove(fileName));
+    }
+  }
+
+  /** Blocks until the file is repaired, or throws {@code damage}. */
+  void awaitRepair(DamagedFileException damage) throws DamagedFileException {
+    LOG.warn("{}; the shard waits for its repair", damage.getMessage());
+    try {
+      repairFile.apply(damage.getFileName()).get(APPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw damage;
+    } catch (ExecutionException | TimeoutException e) {
+      damage.addSuppressed(e);
+      throw damage;
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.headstart.broker.shard.state;
+
+import dev.headstart.broker.shard.codec.BinaryReader;
+import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.core.config.StorageConfig;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One entry of a shard's Raft log. It carries the time and the settings under which it is applied,
+ * so replicas with different clocks or configuration files still reach the same state.
+ *
+ * @param clockMs the log clock: the milliseconds for which the shard has run. Leaders advance it by
+ *     their monotonic clocks, so it never runs ahead of real time, whatever the wall clock does.
+ */
+public record LogEntry(long clockMs, Settings settings, List<ShardCommand> commands) {
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = Byte.BYTES + 3 * Long.BYTES + 3 * Integer.BYTES;
+
+  /** The leader's values of the {@link StorageConfig} keys that affect replicated state. */
+  public record Settings(
+      long retentionMs, long minStateRetentionMs, int segmentBytes, int maxProducers) {
+    public static Settings from(StorageConfig config) {
+      return new Settings(
+          config.retention().toMillis(),
+          config.minStateRetention().toMillis(),
+          (int) config.segmentSize().bytes(),
+          config.maxProducersPerShard());
+    }
+  }
+
+  public static LogEntry decode(ByteBuffer bytes) {
+    BinaryReader reader = new BinaryReader(bytes);
+    reader.readVersion("a shard log entry", FORMAT_VERSION);
+    return new LogEntry(
+        reader.readLong(),
+        new Settings(reader.readLong(), reader.readLong(), reader.readInt(), reader.readInt()),
+        reader.readList(ShardCommand::readFrom));
+  }
+
+  public byte[] encode() {
+    BinaryWriter writer =
+        new BinaryWriter(
+            HEADER_BYTES + commands.stream().mapToInt(ShardCommand::getEncodedBytes).sum());
+    writer.writeByte(FORMAT_VERSION);
+    writer.writeLong(clockMs);
+    writer.writeLong(settings.retentionMs());
+    writer.writeLong(settings.minStateRetentionMs());
+    writer.writeInt(settings.segmentBytes());
+    writer.writeInt(settings.maxProducers());
+    writer.writeList(commands, ShardCommand::writeTo);
+    return writer.toByteArray();
+  }
+}

@@ -1,0 +1,62 @@
+package dev.headstart.broker.shard.state;
+
+import dev.headstart.broker.shard.MessageKey;
+import dev.headstart.broker.shard.segment.DamagedFileException;
+import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.broker.shard.segment.SegmentRecord;
+import dev.headstart.core.message.MessageCursor;
+import java.io.IOException;
+
+/**
+ * Reads the keys of a shard's messages in offset order. It holds one decompressed chunk, so its
+ * memory does not depend on the backlog. Used by the apply thread only.
+ */
+final class MessageScanner {
+  private final SegmentLog messages;
+  private final FileRepairer repairer;
+  private final MessageKey probe = new MessageKey();
+  private long offset;
+  private long chunkEndOffset;
+  private long chunkClockMs;
+  private byte[] chunk = {};
+  private MessageCursor cursor = new MessageCursor(chunk);
+
+  MessageScanner(SegmentLog messages, FileRepairer repairer, long firstOffset) {
+    this.messages = messages;
+    this.repairer = repairer;
+    this.offset = firstOffset;
+  }
+
+  /** Returns a view of the next message's key, which is valid until the next call. */
+  MessageKey readKey() throws IOException {
+    loadChunkIfExhausted();
+    cursor.next();
+    offset++;
+    return probe.pointAt(chunk, cursor);
+  }
+
+  /** Returns the log clock at which the next message was admitted. That message must exist. */
+  long peekClockMs() throws IOException {
+    loadChunkIfExhausted();
+    return chunkClockMs;
+  }
+
+  private void loadChunkIfExhausted() throws IOException {
+    if (offset >= chunkEndOffset) {
+      SegmentRecord record = readRecord();
+      chunk = record.decompressPayload();
+      cursor = MessageChunks.openCursor(chunk, offset - record.getFirstOffset());
+      chunkEndOffset = record.getEndOffset();
+      chunkClockMs = record.getClockMs();
+    }
+  }
+
+  private SegmentRecord readRecord() throws IOException {
+    try {
+      return messages.read(offset, offset + 1, 1).get(0);
+    } catch (DamagedFileException e) {
+      repairer.awaitRepair(e);
+      return messages.read(offset, offset + 1, 1).get(0);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.headstart.broker.shard.state;
+
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.ShardBlock;
+import dev.headstart.broker.shard.codec.BinaryReader;
+import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.core.io.CorruptDataException;
+import java.util.List;
+
+/** One change to a shard. A {@link LogEntry} carries many. Applying one twice changes no output. */
+public sealed interface ShardCommand {
+  void writeTo(BinaryWriter writer);
+
+  /** Returns the length of the encoding. */
+  int getEncodedBytes();
+
+  static ShardCommand readFrom(BinaryReader reader) {
+    int type = reader.readByte();
+    return switch (type) {
+      case Register.TYPE -> new Register(BatchCodec.readBatch(reader));
+      case Append.TYPE ->
+          new Append(BatchCodec.readBatch(reader), reader.readList(Append::readChunk));
+      case Scores.TYPE -> new Scores(reader.readLong(), reader.readFloats());
+      case SetRetention.TYPE -> new SetRetention(reader.readLong());
+      default -> throw new CorruptDataException("unknown shard command type " + type);
+    };
+  }
+
+  /** Makes {@code batch} its producer's latest, on the producer's home shard. */
+  record Register(BatchId batch) implements ShardCommand {
+    private static final int TYPE = 1;
+
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeByte(TYPE);
+      BatchCodec.writeBatch(batch, writer);
+    }
+
+    @Override
+    public int getEncodedBytes() {
+      return Byte.BYTES + BatchCodec.getEncodedBytes(batch);
+    }
+  }
+
+  /** Gives the messages of {@code batch} the next offsets, unless the shard already has them. */
+  record Append(BatchId batch, List<ShardBlock.Chunk> chunks) implements ShardCommand {
+    private static final int TYPE = 2;
+
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeByte(TYPE);
+      BatchCodec.writeBatch(batch, writer);
+      writer.writeList(chunks, Append::writeChunk);
+    }
+
+    @Override
+    public int getEncodedBytes() {
+      int length = Byte.BYTES + BatchCodec.getEncodedBytes(batch) + Integer.BYTES;
+      for (ShardBlock.Chunk chunk : chunks) {
+        length += 2 * Integer.BYTES + chunk.compressedMessages().length;
+      }
+      return length;
+    }
+
+    private static void writeChunk(ShardBlock.Chunk chunk, BinaryWriter writer) {
+      writer.writeInt(chunk.messageCount());
+      writer.writeBytes(chunk.compressedMessages());
+    }
+
+    private static ShardBlock.Chunk readChunk(BinaryReader reader) {
+      int messageCount = reader.readInt();
+      if (messageCount <= 0) {
+        throw new CorruptDataException("a chunk declares " + messageCount + " messages");
+      }
+      return new ShardBlock.Chunk(messageCount, reader.readBytes());
+    }
+  }
+
+  /** Scores consecutive offsets, with NaN for an error. An offset keeps its first score. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Scores(long firstOffset, float[] scores) implements ShardCommand {
+    private static final int TYPE = 3;
+
+    public long getEndOffset() {
+      return firstOffset + scores.length;
+    }
+
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeLong(firstOffset);
+      writer.writeFloats(scores);
+    }
+
+    @Override
+    public int getEncodedBytes() {
+      return Byte.BYTES + Long.BYTES + Integer.BYTES + scores.length * Float.BYTES;
+    }
+  }
+
+  /** Overrides the configured retention; 0 removes the override. */
+  record SetRetention(long retentionMs) implements ShardCommand {
+    private static final int TYPE = 4;
+
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeLong(retentionMs);
+    }
+
+    @Override
+    public int getEncodedBytes() {
+      return Byte.BYTES + Long.BYTES;
+    }
+  }
+}
