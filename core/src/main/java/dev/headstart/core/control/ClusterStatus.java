@@ -33,6 +33,7 @@ public record ClusterStatus(
     CostStatus cost,
     List<MatchStatus> matches,
     List<Event> events,
+    List<SignalRecord> signalRecords,
     List<Shard> shards,
     boolean replicasShareMachine,
     List<String> warnings) {
@@ -68,6 +69,13 @@ public record ClusterStatus(
 
   /** A match event, with the wall-clock time at which a broker received it. */
   public record Event(long timeMs, String match, String event, @Nullable String player) {}
+
+  /**
+   * How often one signal's warnings were followed by a burst, since the cluster was created.
+   *
+   * @param totalLeadMs the sum over the hits of the time from the warning to the burst's onset
+   */
+  public record SignalRecord(String signal, long hits, long falseAlarms, long totalLeadMs) {}
 
   /** One shard. {@code leader} and {@code replicas} are broker ids; the leader may be unknown. */
   public record Shard(int id, @Nullable Integer leader, List<Integer> replicas, long backlog) {}

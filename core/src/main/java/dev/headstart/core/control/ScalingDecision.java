@@ -22,5 +22,11 @@ public record ScalingDecision(
     String reason) {
 
   /** The number of workers to which each verb applies. */
-  public record Actions(int launch, int resume, int suspend, int terminate) {}
+  public record Actions(int launch, int resume, int suspend, int terminate) {
+    public static final Actions NONE = new Actions(0, 0, 0, 0);
+  }
+
+  public ScalingDecision withIndex(long logIndex) {
+    return new ScalingDecision(epoch, logIndex, timeMs, phase, actions, inputs, limits, reason);
+  }
 }

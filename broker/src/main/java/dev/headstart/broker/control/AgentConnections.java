@@ -1,0 +1,81 @@
+package dev.headstart.broker.control;
+
+import dev.headstart.core.control.AgentCommand;
+import dev.headstart.core.control.AgentMessages;
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.net.Connection;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connection of each agent to this broker. Thread-safe. */
+final class AgentConnections {
+  private static final Logger LOG = LoggerFactory.getLogger(AgentConnections.class);
+  static final int MAX_AGENTS = 10_000;
+
+  /** A process keeps its agent id against another one until it has been silent for this long. */
+  private static final long OWNERSHIP_TIMEOUT_MS = 3000;
+
+  /** Closing a silent connection makes its agent dial again, without waiting for TCP. */
+  private static final long IDLE_TIMEOUT_MS = 20_000;
+
+  private record Session(Connection connection, AgentReport report, long receivedMs) {}
+
+  private record Conflict(String agentId, long timeMs) {}
+
+  private final Map<String, Session> sessions = new ConcurrentHashMap<>();
+  private volatile @Nullable Conflict lastConflict;
+
+  /** Returns false if the report must be ignored, because its sender cannot have the agent id. */
+  synchronized boolean registerReport(Connection connection, AgentReport report, long nowMs) {
+    Session current = sessions.get(report.agentId());
+    if (current == null && sessions.size() >= MAX_AGENTS) {
+      LOG.warn("Refusing agent {}: the limit is {} agents", report.agentId(), MAX_AGENTS);
+      connection.close();
+      return false;
+    }
+    if (current != null
+        && current.report().incarnation() != report.incarnation()
+        && current.connection().isOpen()
+        && nowMs - current.receivedMs() < OWNERSHIP_TIMEOUT_MS) {
+      lastConflict = new Conflict(report.agentId(), nowMs);
+      return false;
+    }
+    sessions.put(report.agentId(), new Session(connection, report, nowMs));
+    return true;
+  }
+
+  void sendCommand(String agentId, AgentCommand command) {
+    Session session = sessions.get(agentId);
+    if (session != null && session.connection().isWritable()) {
+      session.connection().sendJson(AgentMessages.AGENT_COMMAND, command);
+    }
+  }
+
+  void closeIdleConnections(long nowMs) {
+    sessions.forEach(
+        (agentId, session) -> {
+          if (nowMs - session.receivedMs() > IDLE_TIMEOUT_MS && sessions.remove(agentId, session)) {
+            session.connection().close();
+          }
+        });
+  }
+
+  /** Returns an id that two running agents have recently claimed. */
+  Optional<String> findDuplicateId(long nowMs) {
+    return Optional.ofNullable(lastConflict)
+        .filter(conflict -> nowMs - conflict.timeMs() < OWNERSHIP_TIMEOUT_MS)
+        .map(Conflict::agentId);
+  }
+
+  /** Returns the report of the agent with the highest fenced epoch. */
+  Optional<AgentReport> findHighestFence() {
+    return sessions.values().stream()
+        .map(Session::report)
+        .max(Comparator.comparingLong(AgentReport::epoch));
+  }
+}

@@ -1,0 +1,219 @@
+package dev.headstart.broker.control;
+
+import dev.headstart.autoscaler.admission.AdmissionGate;
+import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.autoscaler.signal.TrafficSampler;
+import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.control.controller.BrokerReport;
+import dev.headstart.broker.control.controller.ControllerUpdate;
+import dev.headstart.broker.control.state.ControlCodec;
+import dev.headstart.broker.control.state.ControlEntry;
+import dev.headstart.broker.control.state.ControlState;
+import dev.headstart.broker.control.state.ControlStateMachine;
+import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.http.HttpRouter;
+import dev.headstart.broker.ingress.IngressGate;
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.NotLeaderException;
+import dev.headstart.broker.replication.ReplicatedGroup;
+import dev.headstart.broker.replication.Replication;
+import dev.headstart.broker.replication.StateSnapshot;
+import dev.headstart.broker.shard.ShardService;
+import dev.headstart.core.Json;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.AgentMessages;
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.net.MessageHandlers;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control plane of one broker. Every broker samples, admits, reports and serves status; a
+ * broker with a replica of the control group also runs a controller, which acts while that replica
+ * leads.
+ */
+public final class ControlService implements AutoCloseable {
+  private static final long INTERVALS_PER_SECOND = 1000 / TrafficDigest.INTERVAL_MS;
+
+  private final BrokerContext context;
+  private final Replication replication;
+  private final ShardService shards;
+  private final Dispatcher dispatcher;
+  private final IntervalTimer reportTimer = new IntervalTimer("control-report");
+  private final IntervalTimer diskTimer = new IntervalTimer("control-disk");
+  private final AgentConnections agents = new AgentConnections();
+  private final StatusHistory history = new StatusHistory();
+  private final PeerConnections peers;
+  private final EpochFence fence;
+  private final AdmissionGate admission;
+  private final SamplingGate gate;
+  private final BrokerReporter reporter;
+  private final StatusWarnings warnings;
+  private final StatusSource status;
+  private volatile @Nullable ControllerRunner runner;
+  private long intervalCount;
+
+  private ControlService(
+      BrokerContext context, Replication replication, ShardService shards, Dispatcher dispatcher)
+      throws IOException {
+    this.context = context;
+    this.replication = replication;
+    this.shards = shards;
+    this.dispatcher = dispatcher;
+    HeadstartConfig config = context.config();
+    int brokerId = context.address().id();
+    peers = new PeerConnections(context.transport());
+    fence =
+        new EpochFence(
+            config.node().dataDirectory().resolve("controller-epoch"), diskTimer::executeTask);
+    TrafficSampler sampler = new TrafficSampler(Integer.toString(brokerId));
+    long nowMs = IntervalTimer.getNowMs();
+    admission =
+        new AdmissionGate(
+            Integer.toString(brokerId),
+            config.admission(),
+            config.autoscaler().workerRate().perSecond(),
+            nowMs);
+    gate = new SamplingGate(sampler, admission);
+    reporter = new BrokerReporter(brokerId, sampler, admission, nowMs);
+    warnings = new StatusWarnings(config, agents);
+    status = new StatusSource(config, replication, shards::getStatistics, warnings);
+    status.recordPid(brokerId, ProcessHandle.current().pid());
+  }
+
+  public static ControlService start(
+      BrokerContext context,
+      Replication replication,
+      ShardService shards,
+      Dispatcher dispatcher,
+      HttpRouter router)
+      throws IOException {
+    ControlService service = new ControlService(context, replication, shards, dispatcher);
+    service.warnings.checkConfiguredCeiling();
+    service.registerHandlers(context.handlers());
+    ControlClient client =
+        new ControlClient(replication, service.peers, context.transport().getEventLoops());
+    StatusRoutes.registerRoutes(router, service.status, service.history, client);
+    EventRoute.registerRoute(router, client);
+    replication.setBurstSignal(service.status::isBurstExpected);
+    replication.setHighestEpochSource(service::getHighestEpoch);
+    replication.register(
+        GroupId.Kind.CONTROL, (group, directory, snapshot) -> service.openReplica(group, snapshot));
+    service.reportTimer.scheduleRepeating(0, service::finishInterval);
+    return service;
+  }
+
+  public IngressGate getIngressGate() {
+    return gate;
+  }
+
+  public ClusterStatus getStatus() {
+    return status.getStatus();
+  }
+
+  @Override
+  public void close() {
+    reportTimer.close();
+    diskTimer.close();
+    getRunner().ifPresent(ControllerRunner::onClosed);
+    peers.close();
+  }
+
+  private ControlStateMachine openReplica(ReplicatedGroup group, Optional<StateSnapshot> snapshot) {
+    ControllerRunner opened =
+        new ControllerRunner(context, group, agents, peers, shards::getStatistics);
+    ControlStateMachine stateMachine = new ControlStateMachine(snapshot, opened);
+    opened.startDeciding();
+    runner = opened;
+    return stateMachine;
+  }
+
+  private void registerHandlers(MessageHandlers handlers) {
+    handlers.onJsonMessage(
+        AgentMessages.AGENT_REPORT,
+        AgentReport.class,
+        (connection, report) -> {
+          if (agents.registerReport(connection, report, IntervalTimer.getNowMs())) {
+            getRunner().ifPresent(local -> local.acceptAgentReport(report));
+          }
+        });
+    handlers.onJsonMessage(
+        ControlMessages.BROKER_REPORT,
+        BrokerReport.class,
+        (connection, report) -> {
+          admission.acceptPeerReport(report.admission(), IntervalTimer.getNowMs());
+          status.recordPid(report.brokerId(), report.pid());
+          getRunner().ifPresent(local -> local.acceptBrokerReport(report));
+        });
+    handlers.onJsonMessage(
+        ControlMessages.CONTROLLER_UPDATE,
+        ControllerUpdate.class,
+        (connection, update) -> acceptUpdate(update));
+    handlers.onRequest(
+        ControlMessages.APPEND,
+        (connection, entry) -> {
+          // An entry that does not decode would stop every replica, so it never enters the log.
+          ControlCodec.decodeValue(entry, ControlEntry.Request.class);
+          return getLeadingRunner().appendEntry(entry);
+        });
+    handlers.onJsonRequest(
+        ControlMessages.READ,
+        Integer.class,
+        (connection, decisionCount) -> {
+          ControlState state = getLeadingRunner().getState();
+          return CompletableFuture.completedFuture(
+              new ControlView(state.settings(), state.decisions().getLastItems(decisionCount)));
+        });
+  }
+
+  private synchronized void acceptUpdate(ControllerUpdate update) {
+    if (fence.acceptEpoch(update.controller().epoch())) {
+      long nowMs = IntervalTimer.getNowMs();
+      admission.setCeiling(update.ceiling());
+      admission.acceptOutlook(update.outlook(), nowMs);
+      status.acceptUpdate(update, nowMs);
+    }
+  }
+
+  private void finishInterval() {
+    long nowMs = IntervalTimer.getNowMs();
+    peers.updatePeers(replication.getBrokers(), nowMs);
+    BrokerReport report =
+        reporter.createReport(shards.getStatistics(), dispatcher.getStatistics().workers(), nowMs);
+    byte[] complete = Json.encode(report);
+    byte[] admissionOnly =
+        Json.encode(
+            new BrokerReport(report.brokerId(), report.pid(), report.admission(), null, null));
+    List<Integer> replicaIds = replication.getReplicaIds(GroupId.CONTROL);
+    peers.broadcastMessage(
+        ControlMessages.BROKER_REPORT,
+        brokerId -> replicaIds.contains(brokerId) ? complete : admissionOnly);
+    if (++intervalCount % INTERVALS_PER_SECOND == 0) {
+      agents.closeIdleConnections(nowMs);
+      ClusterStatus current = status.getStatus();
+      warnings.logLastingWarnings(current.warnings());
+      if (current.controller() != null) {
+        history.addSample(current);
+      }
+    }
+  }
+
+  private long getHighestEpoch() {
+    return Math.max(
+        fence.getHighestEpoch(), agents.findHighestFence().map(AgentReport::epoch).orElse(0L));
+  }
+
+  private Optional<ControllerRunner> getRunner() {
+    return Optional.ofNullable(runner);
+  }
+
+  private ControllerRunner getLeadingRunner() {
+    return getRunner()
+        .filter(ControllerRunner::isLeader)
+        .orElseThrow(() -> new NotLeaderException(GroupId.CONTROL));
+  }
+}

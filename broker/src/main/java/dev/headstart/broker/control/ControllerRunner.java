@@ -1,0 +1,199 @@
+package dev.headstart.broker.control;
+
+import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.control.controller.BrokerReport;
+import dev.headstart.broker.control.controller.Controller;
+import dev.headstart.broker.control.controller.ControllerOutput;
+import dev.headstart.broker.control.controller.ControllerUpdate;
+import dev.headstart.broker.control.state.ControlCodec;
+import dev.headstart.broker.control.state.ControlEntry;
+import dev.headstart.broker.control.state.ControlState;
+import dev.headstart.broker.control.state.ControlStateMachine;
+import dev.headstart.broker.replication.ReplicatedGroup;
+import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.core.Json;
+import dev.headstart.core.control.AgentCommand;
+import dev.headstart.core.control.AgentReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the {@link Controller} of one local control replica on its own thread, and connects it to
+ * the log and the network. Thread-safe.
+ *
+ * <p>Inputs wait in bounded slots rather than in a task queue: the latest replica state, the latest
+ * report of each agent, and a bounded queue of broker reports.
+ */
+final class ControllerRunner implements ControlStateMachine.Listener, ControllerOutput {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerRunner.class);
+  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
+  private static final long NOT_LEADER = -1;
+  private static final int MAX_QUEUED_BROKER_REPORTS = 256;
+  private static final long MIN_DECISION_INTERVAL_MS = 20;
+
+  /** How long after the brokers send their reports the controller decides. */
+  private static final long DECISION_PHASE_MS = 25;
+
+  private record ReplicaView(ControlState state, long epoch) {}
+
+  private final ReplicatedGroup group;
+  private final AgentConnections agents;
+  private final PeerConnections peers;
+  private final Supplier<List<ShardStatistics>> shardStatistics;
+  private final IntervalTimer timer = new IntervalTimer("controller");
+  private final Map<String, AgentReport> agentReports = new ConcurrentHashMap<>();
+  private final BlockingQueue<BrokerReport> brokerReports =
+      new ArrayBlockingQueue<>(MAX_QUEUED_BROKER_REPORTS);
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private volatile ReplicaView replica = new ReplicaView(ControlState.INITIAL, NOT_LEADER);
+
+  // Confined to the timer's thread.
+  private final Controller controller;
+  private long actingEpoch = NOT_LEADER;
+  private long lastDecisionMs = IntervalTimer.getNowMs();
+
+  ControllerRunner(
+      BrokerContext context,
+      ReplicatedGroup group,
+      AgentConnections agents,
+      PeerConnections peers,
+      Supplier<List<ShardStatistics>> shardStatistics) {
+    this.group = group;
+    this.agents = agents;
+    this.peers = peers;
+    this.shardStatistics = shardStatistics;
+    controller = new Controller(context.address().id(), context.config(), this, lastDecisionMs);
+  }
+
+  void startDeciding() {
+    timer.scheduleRepeating(
+        DECISION_PHASE_MS,
+        () -> {
+          drainInputs();
+          makeDecision();
+        });
+  }
+
+  ControlState getState() {
+    return replica.state();
+  }
+
+  boolean isLeader() {
+    return group.isLeader();
+  }
+
+  CompletableFuture<byte[]> appendEntry(byte[] entry) {
+    return group.append(entry, APPEND_TIMEOUT);
+  }
+
+  void acceptAgentReport(AgentReport report) {
+    agentReports.put(report.agentId(), report);
+    if (replica.epoch() != NOT_LEADER) {
+      scheduleDrain();
+    }
+  }
+
+  void acceptBrokerReport(BrokerReport report) {
+    while (!brokerReports.offer(report)) {
+      brokerReports.poll();
+    }
+  }
+
+  @Override
+  public void onStateChanged(ControlState state) {
+    replica = new ReplicaView(state, replica.epoch());
+    scheduleDrain();
+  }
+
+  @Override
+  public void onLeadershipGained(long epoch) {
+    replica = new ReplicaView(replica.state(), epoch);
+    scheduleDrain();
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    replica = new ReplicaView(replica.state(), NOT_LEADER);
+    scheduleDrain();
+  }
+
+  @Override
+  public void onClosed() {
+    timer.close();
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The controller retries on its own timeout.
+  public void appendProposal(ControlEntry.Proposal proposal) {
+    appendEntry(ControlCodec.encodeValue(proposal))
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                LOG.debug(
+                    "A proposal of epoch {} failed: {}", proposal.epoch(), failure.toString());
+              }
+            });
+  }
+
+  @Override
+  public void sendCommand(String agentId, AgentCommand command) {
+    agents.sendCommand(agentId, command);
+  }
+
+  @Override
+  public void publishUpdate(ControllerUpdate update) {
+    byte[] payload = Json.encode(update);
+    peers.broadcastMessage(ControlMessages.CONTROLLER_UPDATE, brokerId -> payload);
+  }
+
+  private void scheduleDrain() {
+    if (drainScheduled.compareAndSet(false, true)) {
+      timer.executeTask(
+          () -> {
+            drainScheduled.set(false);
+            drainInputs();
+            if (controller.hasUnhandledEvents()
+                && IntervalTimer.getNowMs() - lastDecisionMs >= MIN_DECISION_INTERVAL_MS) {
+              makeDecision();
+            }
+          });
+    }
+  }
+
+  private void drainInputs() {
+    long nowMs = IntervalTimer.getNowMs();
+    ReplicaView view = replica;
+    boolean epochChanged = view.epoch() != actingEpoch;
+    if (epochChanged) {
+      controller.loseLeadership();
+    }
+    controller.acceptState(view.state(), nowMs);
+    agentReports.forEach(
+        (agentId, report) -> {
+          agentReports.remove(agentId, report);
+          controller.acceptAgentReport(report, IntervalTimer.getNowMs());
+        });
+    List<BrokerReport> reports = new ArrayList<>();
+    brokerReports.drainTo(reports);
+    reports.forEach(report -> controller.acceptBrokerReport(report, nowMs));
+    if (epochChanged && view.epoch() != NOT_LEADER) {
+      controller.gainLeadership(view.epoch(), nowMs);
+    }
+    actingEpoch = view.epoch();
+  }
+
+  private void makeDecision() {
+    lastDecisionMs = IntervalTimer.getNowMs();
+    controller.makeDecision(shardStatistics.get(), System.currentTimeMillis(), lastDecisionMs);
+  }
+}

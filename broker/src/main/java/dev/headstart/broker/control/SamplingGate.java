@@ -1,0 +1,112 @@
+package dev.headstart.broker.control;
+
+import dev.headstart.autoscaler.admission.AdmissionGate;
+import dev.headstart.autoscaler.signal.TrafficSampler;
+import dev.headstart.broker.ingress.IngressGate;
+import dev.headstart.broker.ingress.OfferedBatch;
+import dev.headstart.broker.ingress.Refusal;
+import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.message.Utf8Slice;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Connects ingress to the detectors' sampler and to the admission gate. Thread-safe. */
+final class SamplingGate implements IngressGate {
+  private static final int MAX_TEXTS_PER_MATCH = 16;
+
+  /** Selects evenly spaced messages of one match, whose weights add up to its message count. */
+  private static final class MatchSelector {
+    final String match;
+    final byte[] utf8;
+    final int messageCount;
+    final int textCount;
+    int credit;
+
+    MatchSelector(String match, int messageCount) {
+      this.match = match;
+      this.messageCount = messageCount;
+      utf8 = match.getBytes(StandardCharsets.UTF_8);
+      textCount = Math.min(messageCount, MAX_TEXTS_PER_MATCH);
+      credit = ThreadLocalRandom.current().nextInt(messageCount);
+    }
+
+    boolean matchesName(Utf8Slice name) {
+      return Arrays.equals(
+          utf8,
+          0,
+          utf8.length,
+          name.getBytes(),
+          name.getOffset(),
+          name.getOffset() + name.getLength());
+    }
+
+    boolean selectNext() {
+      credit += textCount;
+      if (credit < messageCount) {
+        return false;
+      }
+      credit -= messageCount;
+      return true;
+    }
+  }
+
+  private final TrafficSampler sampler;
+  private final AdmissionGate admission;
+
+  SamplingGate(TrafficSampler sampler, AdmissionGate admission) {
+    this.sampler = sampler;
+    this.admission = admission;
+  }
+
+  @Override
+  public void sampleBatch(OfferedBatch batch) {
+    List<MatchSelector> selectors = new ArrayList<>();
+    batch
+        .getMessageCountsByMatch()
+        .forEach(
+            (match, count) -> {
+              if (selectors.size() < TrafficSampler.MAX_MATCH_COUNT) {
+                selectors.add(new MatchSelector(match, count));
+              } else {
+                sampler.offer(match, new byte[0], 0, 0, count);
+              }
+            });
+    for (byte[] block : batch.getMessageBlocks()) {
+      MessageCursor cursor = new MessageCursor(block);
+      while (cursor.next()) {
+        sampleMessage(cursor, selectors);
+      }
+    }
+  }
+
+  @Override
+  public Optional<Refusal> admitBatch(OfferedBatch batch) {
+    return admission
+        .admit(batch.getMessageCountsByMatch(), IntervalTimer.getNowMs())
+        .map(
+            refusal ->
+                new Refusal(
+                    Refusal.Reason.valueOf(refusal.reason().name()), refusal.retryAfterMs()));
+  }
+
+  private void sampleMessage(MessageCursor cursor, List<MatchSelector> selectors) {
+    for (MatchSelector selector : selectors) {
+      if (selector.matchesName(cursor.getMatch())) {
+        if (selector.selectNext()) {
+          Utf8Slice text = cursor.getText();
+          sampler.offer(
+              selector.match,
+              text.getBytes(),
+              text.getOffset(),
+              text.getLength(),
+              (double) selector.messageCount / selector.textCount);
+        }
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.headstart.broker.control.controller;
+
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.WorkerReport;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The latest report of each agent. Not thread-safe. */
+final class AgentTable {
+  /** An agent that has not reported for this long is unreachable: its workers are not counted. */
+  static final long REPORT_TIMEOUT_MS = 4000;
+
+  /** After this long without a report, the agent's workers are removed from the intent. */
+  static final long EXPIRY_MS = 30_000;
+
+  /** One agent's latest report, with its workers indexed by id. */
+  record Entry(AgentReport report, Map<String, WorkerReport> workers, long receivedMs) {
+    boolean isReachable(long nowMs) {
+      return nowMs - receivedMs <= REPORT_TIMEOUT_MS;
+    }
+  }
+
+  private final Map<String, Entry> entries = new LinkedHashMap<>();
+
+  /** Stores {@code report} unless a later one of the same incarnation is already stored. */
+  void acceptReport(AgentReport report, long nowMs) {
+    Entry previous = entries.get(report.agentId());
+    if (previous != null
+        && previous.report().incarnation() == report.incarnation()
+        && previous.report().sequence() >= report.sequence()) {
+      return;
+    }
+    Map<String, WorkerReport> workers = new HashMap<>();
+    report.workers().forEach(worker -> workers.put(worker.workerId(), worker));
+    entries.put(report.agentId(), new Entry(report, workers, nowMs));
+  }
+
+  void removeExpired(long nowMs) {
+    entries.values().removeIf(entry -> nowMs - entry.receivedMs() > EXPIRY_MS);
+  }
+
+  @Nullable Entry getEntry(String agentId) {
+    return entries.get(agentId);
+  }
+
+  Collection<Entry> getEntries() {
+    return entries.values();
+  }
+
+  boolean isReachable(String agentId, long nowMs) {
+    Entry entry = entries.get(agentId);
+    return entry != null && entry.isReachable(nowMs);
+  }
+
+  List<AgentReport> getReachableReports(long nowMs) {
+    return entries.values().stream()
+        .filter(entry -> entry.isReachable(nowMs))
+        .map(Entry::report)
+        .toList();
+  }
+}

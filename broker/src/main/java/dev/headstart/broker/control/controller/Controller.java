@@ -1,0 +1,239 @@
+package dev.headstart.broker.control.controller;
+
+import dev.headstart.autoscaler.Autoscaler;
+import dev.headstart.autoscaler.AutoscalerState;
+import dev.headstart.autoscaler.Decision;
+import dev.headstart.autoscaler.Observation;
+import dev.headstart.broker.control.state.ControlState;
+import dev.headstart.broker.control.state.ControllerCheckpoint;
+import dev.headstart.broker.control.state.RecordedEvent;
+import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.FleetStatus;
+import dev.headstart.core.control.LoadStatus;
+import dev.headstart.core.message.MatchEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives the autoscaler: observe, decide, commit the intent, and only then command the agents.
+ *
+ * <p>Every replica of the control group runs one. On a follower it is a standby, which observes and
+ * decides but has no effects, so that it has detector baselines, worker rates and the agents'
+ * reports at the moment it is elected.
+ *
+ * <p>The class does no I/O and reads no clock. One thread makes all calls. Every timeout uses the
+ * monotonic {@code nowMs}; the wall clock only labels decisions and evaluates schedules and pins.
+ */
+public final class Controller {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+  /** A longer gap between decisions means that this process was paused. */
+  private static final long MAX_DECISION_GAP_MS = 2000;
+
+  private final int brokerId;
+  private final int shardCount;
+  private final ControllerOutput output;
+  private final HeadstartConfig config;
+  private Autoscaler autoscaler;
+  private final CostMeter cost;
+  private final StatusCalculator status;
+  private final AgentTable agents = new AgentTable();
+  private final FleetTracker fleetTracker = new FleetTracker(agents);
+  private final WorkerHealth workerHealth = new WorkerHealth();
+  private final LoadMeter load = new LoadMeter();
+  private final List<BrokerReport> newReports = new ArrayList<>();
+  private ControlState state = ControlState.INITIAL;
+  private @Nullable Leadership leadership;
+  private long handledEventCount;
+  private long lastDecisionMs;
+
+  /** Since when this process has been in a position to hear from the agents. */
+  private long listeningSinceMs;
+
+  public Controller(int brokerId, HeadstartConfig config, ControllerOutput output, long nowMs) {
+    this.brokerId = brokerId;
+    this.output = output;
+    this.config = config;
+    shardCount = config.cluster().shards();
+    autoscaler = new Autoscaler(config.autoscaler(), config.admission(), AutoscalerState.INITIAL);
+    cost = new CostMeter(config.prices());
+    status = new StatusCalculator(config.autoscaler());
+    lastDecisionMs = nowMs;
+    listeningSinceMs = nowMs;
+  }
+
+  /** Takes over. The last {@link #acceptState} must include every entry of earlier epochs. */
+  public void gainLeadership(long epoch, long nowMs) {
+    LOG.info(
+        "Broker {} is the controller of epoch {}, adopting {} workers",
+        brokerId,
+        epoch,
+        state.fleet().workers().size());
+    leadership = new Leadership(epoch, new AgentCommander(epoch, state, agents, output, nowMs));
+    autoscaler =
+        new Autoscaler(config.autoscaler(), config.admission(), state.checkpoint().autoscaler());
+    handledEventCount = state.checkpoint().handledEventCount();
+    listeningSinceMs = nowMs;
+  }
+
+  public void loseLeadership() {
+    if (leadership != null) {
+      LOG.info("Broker {} is no longer the controller of epoch {}", brokerId, leadership.epoch);
+      leadership = null;
+    }
+  }
+
+  /** Accepts the latest replicated state. Intermediate states may be skipped. */
+  public void acceptState(ControlState next, long nowMs) {
+    ControlState previous = state;
+    state = next;
+    if (next.version() == previous.version()) {
+      return;
+    }
+    if (leadership == null) {
+      cost.setTotal(next.checkpoint().cost());
+      return;
+    }
+    leadership.acceptCommit(next, nowMs);
+    DecisionLogger.logDecisions(
+        next.decisions()
+            .getLastItems(next.decisions().totalCount() - previous.decisions().totalCount()));
+  }
+
+  public void acceptAgentReport(AgentReport report, long nowMs) {
+    agents.acceptReport(report, nowMs);
+    if (leadership != null) {
+      leadership.commander.acceptReport(report, nowMs);
+    }
+  }
+
+  public void acceptBrokerReport(BrokerReport report, long nowMs) {
+    newReports.add(report);
+    load.acceptReport(report.admission(), nowMs);
+    if (report.dispatch() != null) {
+      workerHealth.acceptReport(report.brokerId(), report.dispatch(), nowMs);
+    }
+  }
+
+  /** Returns whether a match event awaits a decision, which should then be made at once. */
+  public boolean hasUnhandledEvents() {
+    return leadership != null && state.events().totalCount() > handledEventCount;
+  }
+
+  /** Makes one decision. Call it at least every {@link TrafficDigest#INTERVAL_MS}. */
+  public void makeDecision(List<ShardStatistics> shards, long wallClockMs, long nowMs) {
+    long elapsedMs = nowMs - lastDecisionMs;
+    lastDecisionMs = nowMs;
+    if (elapsedMs > MAX_DECISION_GAP_MS) {
+      listeningSinceMs = nowMs;
+    }
+    agents.removeExpired(nowMs);
+    Leadership acting = leadership;
+    FleetView fleet =
+        fleetTracker.createView(
+            state.fleet(),
+            agent ->
+                acting == null
+                    || !acting.commander.isReconciled(nowMs)
+                    || agent.epoch() == acting.epoch,
+            nowMs);
+    cost.addInterval(fleet.counts(), Math.min(elapsedMs, MAX_DECISION_GAP_MS));
+    Decision decision =
+        autoscaler.decide(createObservation(fleet, shards, wallClockMs, nowMs), nowMs);
+    List<String> unhealthyIds = workerHealth.selectReplacements(fleet.workers(), nowMs);
+    LoadStatus loadStatus = load.measureLoad(decision.inputs(), shards, nowMs);
+    FleetStatus fleetStatus = status.describeFleet(state.fleet(), fleet, decision, nowMs);
+    if (acting == null) {
+      return;
+    }
+    if (decision.stateChanged()) {
+      acting.requestCheckpoint();
+    }
+    // Dropped actions are not lost: the planner derives them again from the unchanged fleet.
+    if (acting.canPropose(nowMs)) {
+      proposeChange(
+          acting,
+          new ProposalBuilder(acting.epoch, decision, fleet, wallClockMs),
+          fleet,
+          unhealthyIds,
+          nowMs);
+    }
+    acting.commander.pollAgents(nowMs);
+    output.publishUpdate(
+        new ControllerUpdate(
+            acting.commander.getStatus(brokerId),
+            decision.phase(),
+            decision.inputs().ceiling(),
+            decision.outlook(),
+            fleet.counts(),
+            loadStatus,
+            fleetStatus,
+            cost.getTotal(),
+            StatusCalculator.describeMatches(decision),
+            StatusCalculator.describeEvents(state),
+            StatusCalculator.describeSignals(state)));
+  }
+
+  private Observation createObservation(
+      FleetView fleet, List<ShardStatistics> shards, long wallClockMs, long nowMs) {
+    List<MatchEvent> events = List.of();
+    if (hasUnhandledEvents()) {
+      events =
+          state.events().getLastItems(state.events().totalCount() - handledEventCount).stream()
+              .map(RecordedEvent::event)
+              .toList();
+      handledEventCount = state.events().totalCount();
+    }
+    // Workers whose agents have had no time to report are not replaced by cold starts.
+    boolean launchesAllowed =
+        fleet.complete() || nowMs - listeningSinceMs > AgentTable.REPORT_TIMEOUT_MS;
+    Observation observation =
+        new Observation(
+            newReports.stream().map(BrokerReport::digest).filter(Objects::nonNull).toList(),
+            events,
+            fleet.workers(),
+            launchesAllowed ? fleet.countFreeSlots() : 0,
+            newReports.stream()
+                .map(BrokerReport::dispatch)
+                .filter(Objects::nonNull)
+                .flatMap(dispatch -> dispatch.workers().stream())
+                .toList(),
+            LoadMeter.readBacklog(shards, shardCount),
+            newReports.stream()
+                .mapToDouble(report -> report.admission().capacityRefusedCount())
+                .sum(),
+            state.settings(),
+            wallClockMs);
+    newReports.clear();
+    return observation;
+  }
+
+  private void proposeChange(
+      Leadership acting,
+      ProposalBuilder proposal,
+      FleetView fleet,
+      List<String> unhealthyIds,
+      long nowMs) {
+    proposal.addFailures(fleet.exitedIds(), "the workers exited or failed to start");
+    proposal.addFailures(unhealthyIds, "the workers are unresponsive, failing or too slow");
+    if (nowMs - listeningSinceMs > AgentTable.EXPIRY_MS) {
+      proposal.addFailures(fleet.expiredIds(), "the workers' agents have stopped reporting");
+    }
+    if (proposal.changesFleet()
+        || acting.isCheckpointDue(nowMs)
+        || handledEventCount > state.checkpoint().handledEventCount()) {
+      acting.recordProposal(nowMs);
+      output.appendProposal(
+          proposal.buildProposal(
+              state.version(),
+              new ControllerCheckpoint(
+                  autoscaler.getState(nowMs), cost.getTotal(), handledEventCount)));
+    }
+  }
+}

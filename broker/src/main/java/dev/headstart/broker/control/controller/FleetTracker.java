@@ -1,0 +1,123 @@
+package dev.headstart.broker.control.controller;
+
+import dev.headstart.autoscaler.pool.PoolState;
+import dev.headstart.autoscaler.pool.PoolWorker;
+import dev.headstart.broker.control.state.FleetIntent;
+import dev.headstart.broker.control.state.WorkerAssignment;
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.WorkerReport;
+import dev.headstart.core.control.WorkerState;
+import dev.headstart.core.control.WorkerTarget;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Builds each {@link FleetView}, and remembers when each worker changed state. Not thread-safe. */
+final class FleetTracker {
+  private final AgentTable agents;
+  private Map<String, PoolWorker> previousWorkers = Map.of();
+
+  FleetTracker(AgentTable agents) {
+    this.agents = agents;
+  }
+
+  /**
+   * Joins {@code intent} with the reports of the reachable agents that {@code isUsable} accepts.
+   */
+  FleetView createView(FleetIntent intent, Predicate<AgentReport> isUsable, long nowMs) {
+    List<AgentReport> usableAgents =
+        agents.getReachableReports(nowMs).stream().filter(isUsable).toList();
+    Map<String, Integer> freeSlots = countFreeSlots(usableAgents, intent);
+    Map<String, PoolWorker> workers = new LinkedHashMap<>();
+    Set<String> unscoredIds = new HashSet<>();
+    List<String> exitedIds = new ArrayList<>();
+    List<String> expiredIds = new ArrayList<>();
+    for (WorkerAssignment assignment : intent.workers().values()) {
+      String workerId = assignment.intent().workerId();
+      AgentTable.Entry agent = agents.getEntry(assignment.agentId());
+      if (agent == null) {
+        expiredIds.add(workerId);
+      } else if (freeSlots.containsKey(assignment.agentId())) {
+        WorkerReport report = agent.workers().get(workerId);
+        boolean launchApplied =
+            !assignment.intent().launchPosition().isAfter(agent.report().position());
+        if (report == null ? launchApplied : report.state() == WorkerState.STOPPING) {
+          exitedIds.add(workerId);
+          continue;
+        }
+        PoolState state =
+            report == null
+                ? PoolState.STARTING
+                : getPoolState(assignment.intent().target(), report.state());
+        PoolWorker previous = previousWorkers.get(workerId);
+        workers.put(
+            workerId,
+            previous != null && previous.state() == state
+                ? previous
+                : new PoolWorker(workerId, state, nowMs));
+        if (report == null || !report.scored()) {
+          unscoredIds.add(workerId);
+        }
+      }
+    }
+    previousWorkers = workers;
+    return new FleetView(
+        List.copyOf(workers.values()),
+        usableAgents,
+        freeSlots,
+        unscoredIds,
+        exitedIds,
+        expiredIds,
+        workers.size() + exitedIds.size() == intent.workers().size(),
+        countBilledWorkers());
+  }
+
+  /** The planner sees a committed action as done, whether or not the agent has received it. */
+  private static PoolState getPoolState(WorkerTarget target, WorkerState reported) {
+    if (target == WorkerTarget.WARM) {
+      return PoolState.WARM;
+    }
+    return switch (reported) {
+      case STARTING -> PoolState.STARTING;
+      case HOT -> PoolState.HOT;
+      default -> PoolState.RESUMING;
+    };
+  }
+
+  private static Map<String, Integer> countFreeSlots(
+      List<AgentReport> usableAgents, FleetIntent intent) {
+    Map<String, Integer> freeSlots = new LinkedHashMap<>();
+    for (AgentReport agent : usableAgents) {
+      long releasedCount =
+          agent.workers().stream()
+              .filter(worker -> !intent.workers().containsKey(worker.workerId()))
+              .count();
+      freeSlots.put(agent.agentId(), (int) Math.max(0, agent.slots() - releasedCount));
+    }
+    for (WorkerAssignment assignment : intent.workers().values()) {
+      freeSlots.computeIfPresent(assignment.agentId(), (agentId, count) -> Math.max(0, count - 1));
+    }
+    return freeSlots;
+  }
+
+  private ClusterStatus.Workers countBilledWorkers() {
+    int hot = 0;
+    int starting = 0;
+    int warm = 0;
+    for (AgentTable.Entry agent : agents.getEntries()) {
+      for (WorkerReport worker : agent.report().workers()) {
+        switch (worker.state()) {
+          case HOT, SUSPENDING, STOPPING -> hot++;
+          case STARTING, RESUMING -> starting++;
+          case WARM -> warm++;
+        }
+      }
+    }
+    return new ClusterStatus.Workers(hot, starting, warm);
+  }
+}

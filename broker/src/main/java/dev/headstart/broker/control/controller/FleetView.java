@@ -1,0 +1,40 @@
+package dev.headstart.broker.control.controller;
+
+import dev.headstart.autoscaler.pool.PoolState;
+import dev.headstart.autoscaler.pool.PoolWorker;
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.ClusterStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The committed intent joined with the agents' reports, at one moment.
+ *
+ * @param workers the workers that the autoscaler may count on
+ * @param agents the agents that are reachable and, under an acting controller, fenced
+ * @param freeSlots the slots of those agents that are neither in use nor promised, by agent id
+ * @param unscoredIds workers that may not be suspended, because they have not scored a task yet
+ * @param exitedIds intended workers that their agent no longer runs
+ * @param expiredIds intended workers whose agent has not reported for {@link AgentTable#EXPIRY_MS}
+ * @param complete whether the agent of every intended worker is in {@code agents}
+ * @param counts the billed pool sizes, from the last report of every agent
+ */
+record FleetView(
+    List<PoolWorker> workers,
+    List<AgentReport> agents,
+    Map<String, Integer> freeSlots,
+    Set<String> unscoredIds,
+    List<String> exitedIds,
+    List<String> expiredIds,
+    boolean complete,
+    ClusterStatus.Workers counts) {
+
+  int countFreeSlots() {
+    return freeSlots.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  long countWorkers(PoolState state) {
+    return workers.stream().filter(worker -> worker.state() == state).count();
+  }
+}

@@ -1,0 +1,82 @@
+package dev.headstart.broker.control.controller;
+
+import dev.headstart.autoscaler.DecisionInputs;
+import dev.headstart.autoscaler.admission.AdmissionReport;
+import dev.headstart.autoscaler.feedback.BacklogReading;
+import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.core.control.LoadStatus;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/** Measures cluster-wide rates from the brokers' reports and the shards' counters. */
+final class LoadMeter {
+  private static final long WINDOW_MS = 1100;
+
+  private record Interval(AdmissionReport report, long receivedMs) {}
+
+  private record ScoredSample(long timeMs, long scoredCount) {}
+
+  private final Deque<Interval> intervals = new ArrayDeque<>();
+  private final Map<Integer, Deque<ScoredSample>> samplesByShard = new HashMap<>();
+
+  /** Returns the backlog, which is unknown until each of {@code shardCount} shards has reported. */
+  static BacklogReading readBacklog(List<ShardStatistics> shards, int shardCount) {
+    return new BacklogReading(
+        (double) shards.stream().mapToLong(ShardStatistics::getBacklog).sum(),
+        shards.stream().mapToLong(ShardStatistics::oldestUnscoredAgeMs).max().orElse(0),
+        shards.size() < shardCount
+            ? BacklogReading.UNKNOWN.readingAgeMs()
+            : shards.stream().mapToLong(ShardStatistics::ageMs).max().orElse(0));
+  }
+
+  void acceptReport(AdmissionReport report, long nowMs) {
+    intervals.addLast(new Interval(report, nowMs));
+  }
+
+  LoadStatus measureLoad(DecisionInputs inputs, List<ShardStatistics> shards, long nowMs) {
+    intervals.removeIf(interval -> nowMs - interval.receivedMs() > WINDOW_MS);
+    long p99Ms = shards.stream().mapToLong(ShardStatistics::latencyP99Ms).max().orElse(0);
+    return new LoadStatus(
+        inputs.offeredRate(),
+        sumRates(AdmissionReport::admittedCount),
+        sumRates(report -> report.ceilingRefusedCount() + report.capacityRefusedCount()),
+        shards.stream().mapToDouble(shard -> measureScoredRate(shard, nowMs)).sum(),
+        inputs.hotCapacity(),
+        inputs.targetHotCapacity(),
+        Math.round(inputs.backlogCount()),
+        p99Ms == 0 ? null : Double.valueOf((double) p99Ms));
+  }
+
+  private double sumRates(ToDoubleFunction<AdmissionReport> count) {
+    Map<String, Long> durationsMs = new HashMap<>();
+    intervals.forEach(
+        interval ->
+            durationsMs.merge(
+                interval.report().brokerId(), interval.report().durationMs(), Long::sum));
+    return intervals.stream()
+        .map(Interval::report)
+        .mapToDouble(
+            report ->
+                1000
+                    * count.applyAsDouble(report)
+                    / durationsMs.getOrDefault(report.brokerId(), 1L))
+        .sum();
+  }
+
+  private double measureScoredRate(ShardStatistics shard, long nowMs) {
+    Deque<ScoredSample> samples =
+        samplesByShard.computeIfAbsent(shard.shard(), unused -> new ArrayDeque<>());
+    ScoredSample latest = new ScoredSample(nowMs - shard.ageMs(), shard.scoredCount());
+    samples.removeIf(sample -> nowMs - sample.timeMs() > WINDOW_MS);
+    samples.addLast(latest);
+    ScoredSample oldest = samples.getFirst();
+    long durationMs = latest.timeMs() - oldest.timeMs();
+    return durationMs <= 0
+        ? 0
+        : 1000.0 * Math.max(0, latest.scoredCount() - oldest.scoredCount()) / durationMs;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.headstart.broker.control.controller;
+
+import dev.headstart.autoscaler.Decision;
+import dev.headstart.autoscaler.pool.PoolAction;
+import dev.headstart.broker.control.state.ControlEntry;
+import dev.headstart.broker.control.state.ControllerCheckpoint;
+import dev.headstart.broker.control.state.FleetChange;
+import dev.headstart.core.Json;
+import dev.headstart.core.control.ScalingDecision;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/** Turns one autoscaler decision and the failed workers into a fleet change with its reasons. */
+final class ProposalBuilder {
+  private final long epoch;
+  private final Decision decision;
+  private final long wallClockMs;
+  private final List<ScalingDecision> explanations = new ArrayList<>();
+  private final FleetChange change =
+      new FleetChange(
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>());
+
+  ProposalBuilder(long epoch, Decision decision, FleetView fleet, long wallClockMs) {
+    this.epoch = epoch;
+    this.decision = decision;
+    this.wallClockMs = wallClockMs;
+    decision.actions().forEach(action -> addAction(action, fleet));
+  }
+
+  void addFailures(List<String> workerIds, String reason) {
+    change.failedIds().addAll(workerIds);
+    addExplanation(new ScalingDecision.Actions(0, 0, 0, workerIds.size()), reason);
+  }
+
+  boolean changesFleet() {
+    return !explanations.isEmpty();
+  }
+
+  ControlEntry.Proposal buildProposal(long baseVersion, ControllerCheckpoint checkpoint) {
+    return new ControlEntry.Proposal(epoch, baseVersion, change, explanations, checkpoint);
+  }
+
+  private void addAction(PoolAction action, FleetView fleet) {
+    ScalingDecision.Actions counts =
+        switch (action.type()) {
+          case LAUNCH -> {
+            List<String> agentIds = selectAgents(action.count(), fleet.freeSlots());
+            change.launchAgentIds().addAll(agentIds);
+            yield new ScalingDecision.Actions(agentIds.size(), 0, 0, 0);
+          }
+          case RESUME -> {
+            change.resumeIds().addAll(action.workerIds());
+            yield new ScalingDecision.Actions(0, action.count(), 0, 0);
+          }
+          case SUSPEND -> {
+            List<String> workerIds =
+                action.workerIds().stream()
+                    .filter(id -> !fleet.unscoredIds().contains(id))
+                    .toList();
+            change.suspendIds().addAll(workerIds);
+            yield new ScalingDecision.Actions(0, 0, workerIds.size(), 0);
+          }
+          case TERMINATE -> {
+            change.terminateIds().addAll(action.workerIds());
+            yield new ScalingDecision.Actions(0, 0, 0, action.count());
+          }
+        };
+    addExplanation(counts, action.reason());
+  }
+
+  /** Places each worker on the agent with the most free slots, which spreads the fleet. */
+  private static List<String> selectAgents(int count, Map<String, Integer> freeSlots) {
+    Queue<Map.Entry<String, Integer>> candidates =
+        new PriorityQueue<>(
+            Map.Entry.<String, Integer>comparingByValue()
+                .reversed()
+                .thenComparing(Map.Entry.comparingByKey()));
+    candidates.addAll(freeSlots.entrySet());
+    List<String> agentIds = new ArrayList<>();
+    while (agentIds.size() < count && !candidates.isEmpty()) {
+      Map.Entry<String, Integer> agent = candidates.remove();
+      if (agent.getValue() > 0) {
+        agentIds.add(agent.getKey());
+        candidates.add(Map.entry(agent.getKey(), agent.getValue() - 1));
+      }
+    }
+    return agentIds;
+  }
+
+  private void addExplanation(ScalingDecision.Actions actions, String reason) {
+    if (actions.equals(ScalingDecision.Actions.NONE)) {
+      return;
+    }
+    Map<String, Double> inputs = new LinkedHashMap<>();
+    Json.MAPPER
+        .valueToTree(decision.inputs())
+        .forEachEntry((name, value) -> inputs.put(name, Math.rint(value.asDouble())));
+    explanations.add(
+        new ScalingDecision(
+            epoch,
+            0,
+            wallClockMs,
+            StatusCalculator.formatName(decision.phase()),
+            actions,
+            inputs,
+            decision.limits(),
+            reason));
+  }
+}

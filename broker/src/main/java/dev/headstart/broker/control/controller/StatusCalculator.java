@@ -1,0 +1,122 @@
+package dev.headstart.broker.control.controller;
+
+import dev.headstart.autoscaler.Decision;
+import dev.headstart.autoscaler.DecisionInputs;
+import dev.headstart.autoscaler.forecast.MatchForecast;
+import dev.headstart.autoscaler.pool.PoolAction;
+import dev.headstart.autoscaler.pool.PoolState;
+import dev.headstart.autoscaler.signal.SignalKind;
+import dev.headstart.broker.control.state.ControlState;
+import dev.headstart.broker.control.state.FleetIntent;
+import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.FleetStatus;
+import dev.headstart.core.control.MatchStatus;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Derives the published status figures from a decision and the fleet. Not thread-safe. */
+public final class StatusCalculator {
+  private static final int MAX_MATCHES = 16;
+  private static final int MAX_EVENTS = 20;
+
+  /** Launched workers that are bound for the warm pool have been suspended after this long. */
+  private static final long WARM_UP_TIMEOUT_MS = 20_000;
+
+  private final AutoscalerConfig config;
+  private long warmUpDeadlineMs = Long.MIN_VALUE;
+
+  StatusCalculator(AutoscalerConfig config) {
+    this.config = config;
+  }
+
+  /** Returns the name of {@code value} as it appears in JSON. */
+  public static String formatName(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  FleetStatus describeFleet(FleetIntent intent, FleetView fleet, Decision decision, long nowMs) {
+    DecisionInputs inputs = decision.inputs();
+    int slotCount = fleet.agents().stream().mapToInt(AgentReport::slots).sum();
+    return new FleetStatus(
+        fleet.agents().size(),
+        slotCount,
+        inputs.workerRate(),
+        isReserveComplete(fleet, decision, nowMs),
+        Math.min(slotCount, config.maxWorkers()) * inputs.workerRate() >= inputs.ceiling(),
+        intent.coldStarts(),
+        intent.resumes(),
+        intent.failedWorkers(),
+        fleet.agents().stream().mapToLong(AgentReport::rejectedCommands).sum());
+  }
+
+  static List<MatchStatus> describeMatches(Decision decision) {
+    return decision.matches().stream()
+        .map(
+            match ->
+                new MatchStatus(
+                    match.match(),
+                    match.signals().rate(),
+                    getSignalStrengths(match),
+                    !match.alertSignals().isEmpty()))
+        .sorted(
+            Comparator.comparing(MatchStatus::alert)
+                .thenComparingDouble(MatchStatus::offeredRate)
+                .reversed())
+        .limit(MAX_MATCHES)
+        .sorted(Comparator.comparing(MatchStatus::match))
+        .toList();
+  }
+
+  static List<ClusterStatus.Event> describeEvents(ControlState state) {
+    return state.events().getLastItems(MAX_EVENTS).stream()
+        .map(
+            recorded ->
+                new ClusterStatus.Event(
+                    recorded.timeMs(),
+                    recorded.event().match(),
+                    recorded.event().event().getWireName(),
+                    recorded.event().player()))
+        .toList();
+  }
+
+  static List<ClusterStatus.SignalRecord> describeSignals(ControlState state) {
+    return state.checkpoint().autoscaler().signalOutcomes().stream()
+        .map(
+            outcome ->
+                new ClusterStatus.SignalRecord(
+                    formatName(outcome.signal()),
+                    outcome.hitCount(),
+                    outcome.falseAlarmCount(),
+                    outcome.totalLeadMs()))
+        .toList();
+  }
+
+  private static Map<String, Double> getSignalStrengths(MatchForecast match) {
+    Map<String, Double> strengths = new LinkedHashMap<>();
+    strengths.put(formatName(SignalKind.SENTIMENT), match.signals().sentimentStrength());
+    strengths.put(formatName(SignalKind.KEYWORD), match.signals().keywordStrength());
+    strengths.put(
+        formatName(SignalKind.EVENT), match.alertSignals().contains(SignalKind.EVENT) ? 1.0 : 0.0);
+    return strengths;
+  }
+
+  private boolean isReserveComplete(FleetView fleet, Decision decision, long nowMs) {
+    if (fleet.countWorkers(PoolState.STARTING) > 0
+        || decision.actions().stream()
+            .anyMatch(action -> action.type() == PoolAction.Type.LAUNCH)) {
+      warmUpDeadlineMs = nowMs + WARM_UP_TIMEOUT_MS;
+      return false;
+    }
+    double targetHotCount =
+        Math.max(
+            config.minWorkers(),
+            Math.ceil(decision.inputs().targetHotCapacity() / decision.inputs().workerRate()));
+    return fleet.countWorkers(PoolState.HOT) > 0
+        && (nowMs >= warmUpDeadlineMs || fleet.counts().hot() <= targetHotCount);
+  }
+}

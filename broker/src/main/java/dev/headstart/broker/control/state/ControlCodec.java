@@ -1,0 +1,37 @@
+package dev.headstart.broker.control.state;
+
+import dev.headstart.core.Json;
+import dev.headstart.core.io.CorruptDataException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+
+/**
+ * The stored form of control entries and snapshots: one version byte, then JSON. The replication
+ * layer adds the checksums.
+ */
+public final class ControlCodec {
+  private static final byte FORMAT_VERSION = 1;
+
+  private ControlCodec() {}
+
+  public static byte[] encodeValue(Object value) {
+    byte[] json = Json.encode(value);
+    byte[] bytes = new byte[json.length + 1];
+    bytes[0] = FORMAT_VERSION;
+    System.arraycopy(json, 0, bytes, 1, json.length);
+    return bytes;
+  }
+
+  /** Decodes {@code bytes}, or throws {@link CorruptDataException}. */
+  public static <T> T decodeValue(byte[] bytes, Class<T> type) {
+    if (bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
+      throw new CorruptDataException(
+          type.getSimpleName() + " does not have format version " + FORMAT_VERSION);
+    }
+    try {
+      return Json.decode(Arrays.copyOfRange(bytes, 1, bytes.length), type);
+    } catch (UncheckedIOException e) {
+      throw new CorruptDataException("cannot decode " + type.getSimpleName(), e);
+    }
+  }
+}
