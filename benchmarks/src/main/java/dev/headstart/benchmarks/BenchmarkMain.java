@@ -1,0 +1,33 @@
+package dev.headstart.benchmarks;
+
+import dev.headstart.benchmarks.stage.StagesCommand;
+import dev.headstart.cli.Main;
+import dev.headstart.core.config.Rate;
+import dev.headstart.core.config.Units;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code bin/benchmark} command. Each benchmark prints its figure last. */
+@Command(
+    name = "benchmark",
+    description = "Runs one benchmark on this machine.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      StagesCommand.class,
+    })
+public final class BenchmarkMain {
+  private BenchmarkMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new BenchmarkMain())
+            .registerConverter(Duration.class, Units::parseDuration)
+            .registerConverter(Rate.class, Units::parseRate)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionExceptionHandler(Main.createCommandLine().getExecutionExceptionHandler())
+            .execute(arguments));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.headstart.benchmarks.stage;
+
+import dev.headstart.broker.ingress.ParsedBatch;
+import dev.headstart.core.Json;
+import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.config.LimitsConfig;
+import dev.headstart.core.message.Lz4Blocks;
+import dev.headstart.workload.trace.MessageLine;
+import dev.headstart.workload.trace.TraceLine;
+import dev.headstart.workload.trace.TraceReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+
+/** Batches with 80% on one key; enough of them that the branch predictor cannot learn the texts. */
+@State(Scope.Thread)
+public class SampleBatches {
+  static final int MESSAGE_COUNT = 1000;
+  private static final int BATCH_COUNT = 64;
+
+  /** One batch in each form that it takes in a broker. */
+  @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
+  record Batch(
+      byte[] body, ParsedBatch parsed, List<byte[]> blocks, List<byte[]> compressedBlocks) {}
+
+  private record Message(String match, String player, String id, String text) {}
+
+  @Param("")
+  public String textsFile = "";
+
+  private final List<Batch> batches = new ArrayList<>();
+  private int batchIndex;
+
+  @Setup
+  public void createBatches() {
+    List<String> texts = new ArrayList<>();
+    try (TraceReader trace = TraceReader.open(Path.of(textsFile))) {
+      for (TraceLine line = trace.readLine(); line != null; line = trace.readLine()) {
+        if (line instanceof MessageLine message) {
+          texts.add(message.text());
+        }
+      }
+    }
+    SplittableRandom random = new SplittableRandom(1);
+    while (batches.size() < BATCH_COUNT) {
+      StringBuilder lines = new StringBuilder();
+      for (int index = 0; index < MESSAGE_COUNT; index++) {
+        boolean hotKey = random.nextDouble() < 0.8;
+        Message message =
+            new Message(
+                "m" + (hotKey ? 1 : random.nextInt(1, 4)),
+                "p" + (hotKey ? 9 : random.nextInt(1, 23)),
+                "a" + (10_000_000 + batches.size() * MESSAGE_COUNT + index),
+                texts.get(random.nextInt(texts.size())));
+        lines.append(Json.MAPPER.valueToTree(message).toString()).append('\n');
+      }
+      byte[] body = lines.toString().getBytes(StandardCharsets.UTF_8);
+      ParsedBatch parsed = parseBody(body);
+      List<byte[]> blocks = parsed.getMessageBlocks();
+      batches.add(
+          new Batch(body, parsed, blocks, blocks.stream().map(Lz4Blocks::compress).toList()));
+    }
+  }
+
+  Batch getNextBatch() {
+    batchIndex = (batchIndex + 1) % BATCH_COUNT;
+    return batches.get(batchIndex);
+  }
+
+  static ParsedBatch parseBody(byte[] body) {
+    return ParsedBatch.parseBody(body, LimitsConfig.DEFAULTS, ClusterConfig.DEFAULTS.shards());
+  }
+}
