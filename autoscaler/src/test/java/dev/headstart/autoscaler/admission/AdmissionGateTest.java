@@ -1,0 +1,151 @@
+package dev.headstart.autoscaler.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.headstart.core.Json;
+import dev.headstart.core.config.AdmissionConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class AdmissionGateTest {
+  private static final double CEILING = 600_000;
+  private static final int BATCH_SIZE = 200;
+
+  /** Offers batches of one match to one broker at a constant rate. */
+  private static final class Source {
+    final int brokerIndex;
+    final String match;
+    final double rate;
+    double dueCount;
+    double admittedCount;
+    double refusedCount;
+
+    Source(int brokerIndex, String match, double rate) {
+      this.brokerIndex = brokerIndex;
+      this.match = match;
+      this.rate = rate;
+    }
+  }
+
+  /** Gates that report at staggered times, with unlimited scoring capacity and no controller. */
+  private static final class Cluster {
+    final List<AdmissionGate> gates = new ArrayList<>();
+    long nowMs;
+
+    Cluster(int brokerCount) {
+      IntStream.range(0, brokerCount).forEach(index -> gates.add(createGate("b" + index)));
+    }
+
+    void offerLoad(int seconds, List<Source> sources) {
+      for (Source source : sources) {
+        source.admittedCount = 0;
+        source.refusedCount = 0;
+      }
+      for (long endMs = nowMs + seconds * 1000L; nowMs < endMs; ) {
+        nowMs += 10;
+        for (Source source : sources) {
+          for (source.dueCount += source.rate / 100;
+              source.dueCount >= BATCH_SIZE;
+              source.dueCount -= BATCH_SIZE) {
+            if (gates
+                .get(source.brokerIndex)
+                .admit(Map.of(source.match, BATCH_SIZE), nowMs)
+                .isEmpty()) {
+              source.admittedCount += BATCH_SIZE;
+            } else {
+              source.refusedCount += BATCH_SIZE;
+            }
+          }
+        }
+        for (int index = 0; index < gates.size(); index++) {
+          if (nowMs % 250 == index * 40L) {
+            AdmissionReport report =
+                Json.decode(
+                    Json.encode(gates.get(index).createReport(0, 100_000, nowMs)),
+                    AdmissionReport.class);
+            gates.forEach(gate -> gate.acceptPeerReport(report, nowMs));
+          }
+        }
+      }
+    }
+  }
+
+  private static AdmissionGate createGate(String brokerId) {
+    return new AdmissionGate(brokerId, AdmissionConfig.DEFAULTS, 1000, 0);
+  }
+
+  @Property(seed = "16", tries = 25)
+  void admitsTheCeilingAndSparesAQuietMatchForAnySpread(
+      @ForAll long seed, @ForAll @IntRange(min = 3, max = 6) int brokerCount) {
+    Random random = new Random(seed);
+    Source quiet = new Source(random.nextInt(brokerCount), "quiet", 20_000);
+    List<Source> sources = new ArrayList<>(List.of(quiet));
+    int sourceCount = 1 + random.nextInt(6);
+    double rate = CEILING * (1.3 + 2 * random.nextDouble()) / sourceCount;
+    IntStream.range(0, sourceCount)
+        .forEach(unused -> sources.add(new Source(random.nextInt(brokerCount), "burst", rate)));
+    Cluster cluster = new Cluster(brokerCount);
+    cluster.offerLoad(5, List.of(quiet));
+    cluster.offerLoad(10, sources);
+    assertThat(quiet.refusedCount).isZero();
+
+    cluster.offerLoad(10, sources);
+    assertThat(sources.stream().mapToDouble(source -> source.admittedCount).sum())
+        .isCloseTo(10 * CEILING, withinPercentage(3));
+    assertThat(quiet.refusedCount).isZero();
+  }
+
+  @Test
+  void refusesNothingWhenADeadBrokersLoadCatchesUpOnAnIdleBroker() {
+    Cluster cluster = new Cluster(3);
+    cluster.offerLoad(20, List.of(new Source(2, "m1", CEILING)));
+    cluster.gates.remove(2);
+    cluster.offerLoad(1, List.of());
+    Source catchUp = new Source(0, "m1", 2 * CEILING);
+    Source steady = new Source(0, "m1", CEILING);
+    cluster.offerLoad(1, List.of(catchUp));
+    cluster.offerLoad(20, List.of(steady));
+    assertThat(catchUp.refusedCount + steady.refusedCount).isZero();
+  }
+
+  @Test
+  void appliesACeilingChangedAtRunTime() {
+    Cluster cluster = new Cluster(3);
+    cluster.gates.forEach(gate -> gate.setCeiling(10_000));
+    Source source = new Source(0, "m1", 40_000);
+    cluster.offerLoad(10, List.of(source));
+    assertThat(source.admittedCount).isCloseTo(120_000, withinPercentage(3));
+  }
+
+  @Test
+  void refusesForCapacityUnlessResumingWorkersArriveWithinTheDeadline() {
+    AdmissionGate gate = createGate("b1");
+    gate.createReport(100_000, 44, 250);
+    assertThat(gate.admit(Map.of("m1", 100), 250).map(Refusal::reason))
+        .contains(Refusal.Reason.CAPACITY);
+
+    gate.acceptOutlook(
+        new CapacityOutlook(1000, 44, List.of(new CapacityOutlook.Arrival(1000, 500_000))), 250);
+    assertThat(gate.admit(Map.of("m1", 100), 250)).isEmpty();
+
+    gate.createReport(100_000, 44, 5000);
+    assertThat(gate.admit(Map.of("m1", 100), 5000).map(Refusal::reason))
+        .contains(Refusal.Reason.CAPACITY);
+  }
+
+  @Test
+  void admitsOneBatchThatIsLargerThanTheDeadlineAllows() {
+    AdmissionGate gate = createGate("b1");
+    gate.createReport(0, 2, 250);
+    assertThat(gate.admit(Map.of("m1", 10_000), 250)).isEmpty();
+    assertThat(gate.admit(Map.of("m1", 10_000), 251)).isPresent();
+  }
+}

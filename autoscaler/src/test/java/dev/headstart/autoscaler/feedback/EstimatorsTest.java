@@ -1,0 +1,70 @@
+package dev.headstart.autoscaler.feedback;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.headstart.autoscaler.pool.PoolState;
+import dev.headstart.autoscaler.pool.PoolWorker;
+import dev.headstart.core.config.AutoscalerConfig;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class EstimatorsTest {
+  private static List<PoolWorker> createWorkers(int count, PoolState state, long sinceMs) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> new PoolWorker("w" + index, state, sinceMs))
+        .toList();
+  }
+
+  @Test
+  void assumesTheMeasuredMeanForUnmeasuredWorkers() {
+    WorkerRateEstimator estimator = new WorkerRateEstimator(1000);
+    estimator.addReports(
+        List.of(new WorkerThroughput("w0", 1000, 2000), new WorkerThroughput("w1", 900, 1000)),
+        createWorkers(3, PoolState.HOT, 0));
+    assertThat(estimator.getRate("w0")).isEqualTo(500);
+    assertThat(estimator.getRate("w2")).isEqualTo(700);
+  }
+
+  @Test
+  void learnsNoRateFromSingleMessages() {
+    WorkerRateEstimator estimator = new WorkerRateEstimator(1000);
+    estimator.addReports(
+        Collections.nCopies(500, new WorkerThroughput("w0", 1, 20)),
+        createWorkers(1, PoolState.HOT, 0));
+    assertThat(estimator.getRate("w0")).isEqualTo(1000);
+  }
+
+  @Test
+  void learnsTheResumeDelayAndFailureShare() {
+    DelayEstimator estimator =
+        new DelayEstimator(LearnedValues.fromConfig(AutoscalerConfig.DEFAULTS));
+    estimator.observeWorkers(createWorkers(500, PoolState.RESUMING, 1000), 0);
+    estimator.observeWorkers(createWorkers(475, PoolState.HOT, 16_000), 0);
+    assertThat(estimator.getResumeMs()).isEqualTo(15_000);
+    assertThat(estimator.getColdStartMs()).isEqualTo(60_000);
+    assertThat(estimator.getResumeFailureShare()).isCloseTo(0.05, within(0.01));
+  }
+
+  @Test
+  void ignoresStartsThatBeganUnderThePreviousController() {
+    DelayEstimator estimator =
+        new DelayEstimator(LearnedValues.fromConfig(AutoscalerConfig.DEFAULTS));
+    estimator.observeWorkers(createWorkers(10, PoolState.STARTING, 0), 0);
+    estimator.observeWorkers(createWorkers(10, PoolState.HOT, 2000), 0);
+    assertThat(estimator.getColdStartMs()).isEqualTo(60_000);
+  }
+
+  @Test
+  void shortensTheRampAtOnceAndNeverExceedsTheConfiguredOne() {
+    RampEstimator estimator = new RampEstimator(10_000, 10_000);
+    estimator.recordRise(0.2, 5000);
+    assertThat(estimator.getRampMs()).isEqualTo(10_000);
+    estimator.recordRise(1, 5000);
+    assertThat(estimator.getRampMs()).isEqualTo(5000);
+    estimator.recordRise(0.2, 5000);
+    assertThat(estimator.getRampMs()).isEqualTo(6000);
+  }
+}

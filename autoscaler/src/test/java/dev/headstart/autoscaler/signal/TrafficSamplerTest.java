@@ -1,0 +1,75 @@
+package dev.headstart.autoscaler.signal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.headstart.core.Json;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class TrafficSamplerTest {
+  private static void offerText(TrafficSampler sampler, String match, String text, double weight) {
+    byte[] utf8 = ("##" + text).getBytes(StandardCharsets.UTF_8);
+    sampler.offer(match, utf8, 2, utf8.length - 2, weight);
+  }
+
+  @Property(seed = "12", tries = 30)
+  void countsEveryMessageInABoundedDigest(
+      @ForAll @IntRange(min = 1, max = 500) int matchCount,
+      @ForAll @IntRange(min = 1, max = 20_000) int offerCount) {
+    TrafficSampler sampler = new TrafficSampler("b1");
+    for (int index = 0; index < offerCount; index++) {
+      offerText(sampler, "m" + index % matchCount, "text " + index, 3);
+    }
+    List<MatchDigest> matches = sampler.drain(250).matches();
+    List<TextSample> samples = matches.stream().flatMap(match -> match.samples().stream()).toList();
+
+    assertThat(matches).hasSizeLessThanOrEqualTo(TrafficSampler.MAX_MATCH_COUNT + 1);
+    assertThat(samples).hasSizeLessThanOrEqualTo(TrafficSampler.MAX_SAMPLES_PER_DIGEST);
+    assertThat(matches.stream().mapToDouble(MatchDigest::messageCount).sum())
+        .isEqualTo(3.0 * offerCount);
+    assertThat(samples.stream().mapToDouble(TextSample::weight).sum()).isEqualTo(3.0 * offerCount);
+    assertThat(sampler.drain(250).matches()).isEmpty();
+  }
+
+  @Test
+  void samplesTextsInProportionToTheirWeight() {
+    TrafficSampler sampler = new TrafficSampler("b1");
+    double heavyWeight = 0;
+    for (int interval = 0; interval < 200; interval++) {
+      for (int index = 0; index < 1000; index++) {
+        offerText(
+            sampler, "m1", index % 10 == 0 ? "heavy" : "light " + index, index % 10 == 0 ? 9 : 1);
+      }
+      heavyWeight +=
+          sampler.drain(250).matches().get(0).samples().stream()
+              .filter(sample -> sample.tokens().contains("heavy"))
+              .mapToDouble(TextSample::weight)
+              .sum();
+    }
+    assertThat(heavyWeight).isCloseTo(200 * 900, withinPercentage(5));
+  }
+
+  @Test
+  void mergesCopiesOfOneTextAcrossBrokersAfterJsonEncoding() {
+    List<MatchDigest> digests = new ArrayList<>();
+    for (String brokerId : List.of("b1", "b2")) {
+      TrafficSampler sampler = new TrafficSampler(brokerId);
+      offerText(sampler, "m1", "great goal", 100);
+      digests.addAll(Json.decode(Json.encode(sampler.drain(250)), TrafficDigest.class).matches());
+    }
+    assertThat(digests.get(0).merge(digests.get(1)).samples())
+        .singleElement()
+        .satisfies(
+            sample -> {
+              assertThat(sample.weight()).isEqualTo(200);
+              assertThat(sample.sentiment()).isPositive();
+              assertThat(sample.tokens()).containsExactly("great", "goal");
+            });
+  }
+}
