@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ public final class Workload {
   private final List<EventLine> events;
   private final Optional<GroundTruth> truth;
   private final Supplier<TraceExpander> expanders;
+  private final Executor executor;
   private final double openingRate;
   private @Nullable List<Interval> intervalsWithoutTexts;
 
@@ -36,7 +39,9 @@ public final class Workload {
       int durationS,
       List<EventLine> events,
       Optional<GroundTruth> truth,
-      Supplier<TraceExpander> expanders) {
+      Supplier<TraceExpander> expanders,
+      Executor executor) {
+    this.executor = executor;
     this.name = name;
     this.scale = scale;
     this.durationS = durationS;
@@ -58,9 +63,11 @@ public final class Workload {
         summary.durationS(),
         summary.events(),
         GroundTruth.readBeside(file),
-        () -> TraceExpander.open(file, summary, scale));
+        () -> TraceExpander.open(file, summary, scale),
+        ForkJoinPool.commonPool());
   }
 
+  /** Generates lines on the calling thread, because many seeds run in parallel. */
   public static Workload fromPlan(TracePlan plan, double scale) {
     return new Workload(
         plan.getTruth().scenario(),
@@ -68,7 +75,8 @@ public final class Workload {
         plan.getDurationS(),
         plan.getEvents(),
         Optional.of(plan.getTruth()),
-        () -> new TraceExpander(plan.openLines(), Map.of(), scale));
+        () -> new TraceExpander(plan.openLines(), Map.of(), scale),
+        Runnable::run);
   }
 
   /** Streams the trace through the samplers, in bounded memory. */
@@ -92,10 +100,7 @@ public final class Workload {
 
   private void readIntervals(int endS, boolean withTexts, Consumer<Interval> consumer) {
     try (TraceExpander expander = expanders.get()) {
-      IntervalReader reader = new IntervalReader(expander, withTexts);
-      for (long startMs = 0; startMs < endS * 1000L; startMs += Interval.DURATION_MS) {
-        consumer.accept(reader.readInterval(startMs));
-      }
+      new IntervalReader(expander, withTexts, executor).readIntervals(endS * 1000L, consumer);
     }
   }
 

@@ -7,9 +7,9 @@ final class ScenarioScripts {
   private ScenarioScripts() {}
 
   static void addDemo(PlanBuilder plan) {
-    plan.addDecoy(DecoyKind.NEAR_MISS, 0, 30);
+    plan.addDecoy(DecoyKind.NEAR_MISS, 0, 16);
     plan.addBurst(
-        plan.drawCeilingGoal(0, 115, Warning.TEXT_AND_EVENT, 40)
+        plan.drawCeilingGoal(0, 140, Warning.TEXT_AND_EVENT, 35)
             .setDecay(2, 15)
             .setHotKeyShare(0.8));
   }

@@ -9,12 +9,14 @@ import java.util.List;
 /**
  * Finds bursts in a trace that has no ground truth, for signal statistics only: the contract of
  * such a trace is judged by minutes. A burst is at least 10 consecutive seconds at twice the
- * match's median rate of the previous five minutes.
+ * match's median rate of the previous five minutes. Its warning may lie in the 90 s before its
+ * onset.
  */
 final class BurstFinder {
   private static final int BASELINE_S = 300;
   private static final int MIN_HISTORY_S = 15;
   private static final int MIN_DURATION_S = 10;
+  private static final long MAX_LEAD_MS = 90_000;
   private static final double BURST_RATIO = 2;
   private static final double ONSET_RATIO = 1.25;
 
@@ -41,7 +43,7 @@ final class BurstFinder {
               new GroundTruth.Burst(
                   match,
                   "unknown",
-                  onsetMs,
+                  Math.max(0, onsetMs - MAX_LEAD_MS),
                   onsetMs,
                   peakS * 1000L,
                   (double) totalRates[peakS],

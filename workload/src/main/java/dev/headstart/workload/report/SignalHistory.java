@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Signal levels by second, and the firings derived from them. Not thread-safe. */
 final class SignalHistory {
   private static final int MIN_GAP_BETWEEN_FIRINGS_S = 10;
-  private static final long MAX_LEAD_MS = 120_000;
+
   private static final long DECAY_MS = 60_000;
 
   private final Map<Integer, Map<String, Double>> levelsBySecond = new HashMap<>();
@@ -50,7 +50,8 @@ final class SignalHistory {
     for (Map.Entry<String, BitSet> entry : firingSecondsByMatch.entrySet()) {
       for (long firingMs : listFiringTimesMs(entry.getValue())) {
         Optional<GroundTruth.Burst> next =
-            findPeak(bursts, entry.getKey(), firingMs, firingMs + MAX_LEAD_MS);
+            findPeak(bursts, entry.getKey(), firingMs, Long.MAX_VALUE)
+                .filter(burst -> firingMs / 1000 >= burst.warningMs() / 1000);
         if (next.isPresent()) {
           hitCount++;
           firingCount++;

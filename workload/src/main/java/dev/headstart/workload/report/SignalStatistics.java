@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * How well one signal predicted bursts.
  *
  * @param firings the times the signal began to fire, outside the minute after a burst's peak
- * @param hits firings that the same match's burst peak followed within 120 s
+ * @param hits firings between the warning and the peak of a burst in the same match
  * @param burstsWarned bursts that had at least one hit
  * @param medianLeadToOnsetS from a burst's first hit to its onset; negative if the signal was later
  */

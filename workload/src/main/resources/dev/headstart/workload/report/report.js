@@ -126,9 +126,11 @@ function appendTimelines() {
 }
 
 function appendTables() {
-  const burstSource = data.parameters.ground_truth ? "the ground truth" : "the offered rate";
+  const hitInterval = data.parameters.ground_truth
+    ? "between a burst's injected warning and its peak"
+    : "between 90 s before a burst's onset and its peak; bursts are inferred from the offered rate";
   appendTable(appendSection("Signal hit rate and lead time",
-    `A hit is a firing at most 120 s before a burst's peak in the same match. Bursts come from ${burstSource}.`),
+    `A hit is a firing in the same match ${hitInterval}.`),
   data.signals, {
     Signal: (entry) => entry.signal,
     Firings: (entry) => entry.firings,
