@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.leader;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.NotLeaderException;
 import dev.headstart.broker.replication.ReplicatedGroup;
 import dev.headstart.broker.shard.Registration;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * which advances the log clock. Thread-safe; no method blocks.
  */
 final class EntryBatcher implements AutoCloseable {
-  private static final int MAX_ENTRIES_IN_FLIGHT = 4;
+  static final int MAX_ENTRIES_IN_FLIGHT = 4;
   private static final int TARGET_ENTRY_BYTES = 2 << 20;
   private static final long MAX_QUEUED_BYTES = 64L << 20;
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
@@ -43,7 +45,8 @@ final class EntryBatcher implements AutoCloseable {
     }
   }
 
-  private final ReplicatedGroup group;
+  private final GroupId group;
+  private final Function<LogEntry, CompletableFuture<byte[]>> appendToLog;
   private final StorageConfig config;
   private final LongSupplier clockMs;
   private final LongSupplier scoredCount;
@@ -55,12 +58,17 @@ final class EntryBatcher implements AutoCloseable {
   private volatile boolean isClosed;
 
   EntryBatcher(
-      ReplicatedGroup group, StorageConfig config, LongSupplier clockMs, LongSupplier scoredCount) {
+      GroupId group,
+      Function<LogEntry, CompletableFuture<byte[]>> appendToLog,
+      StorageConfig config,
+      LongSupplier clockMs,
+      LongSupplier scoredCount) {
     this.group = group;
+    this.appendToLog = appendToLog;
     this.config = config;
     this.clockMs = clockMs;
     this.scoredCount = scoredCount;
-    thread = new Thread(this::runLoop, group.getId() + "-batcher");
+    thread = new Thread(this::runLoop, group + "-batcher");
     thread.setDaemon(true);
     thread.start();
   }
@@ -70,12 +78,12 @@ final class EntryBatcher implements AutoCloseable {
     Submission submission = new Submission(command);
     synchronized (this) {
       if (isClosed) {
-        return failedFuture(new NotLeaderException(group.getId()));
+        return failedFuture(new NotLeaderException(group));
       }
       if (queuedBytes > MAX_QUEUED_BYTES) {
         return failedFuture(
             new ShardUnavailableException(
-                group.getId() + " has " + queuedBytes + " bytes queued for its log"));
+                group + " has " + queuedBytes + " bytes queued for its log"));
       }
       wakeIfIdle();
       queue.add(submission);
@@ -98,7 +106,7 @@ final class EntryBatcher implements AutoCloseable {
       queue.clear();
     }
     LockSupport.unpark(thread);
-    failAll(abandoned, new NotLeaderException(group.getId()));
+    failAll(abandoned, new NotLeaderException(group));
   }
 
   private void wakeIfIdle() {
@@ -156,8 +164,8 @@ final class EntryBatcher implements AutoCloseable {
             clockMs.getAsLong(),
             LogEntry.Settings.from(config),
             submissions.stream().map(Submission::command).toList());
-    group
-        .append(entry.encode(), config.operationTimeout())
+    appendToLog
+        .apply(entry)
         .whenComplete((results, failure) -> completeEntry(submissions, results, failure));
   }
 

@@ -49,7 +49,13 @@ public final class ShardLeader implements AutoCloseable {
     long lastClockMs = state.getClockMs();
     clockMs = () -> lastClockMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastApplyNs);
     reservations = new KeyReservations(state.getKeys(), config);
-    batcher = new EntryBatcher(group, config, clockMs, state::getScoredCount);
+    batcher =
+        new EntryBatcher(
+            group.getId(),
+            entry -> group.append(entry.encode(), config.operationTimeout()),
+            config,
+            clockMs,
+            state::getScoredCount);
     Feed feed = dispatcher.openFeed(state.getScoredCount(), batcher::addScores);
     feedWriter = new FeedWriter(group.getId(), state, feed, repairer, latency);
   }

@@ -1,0 +1,123 @@
+package dev.headstart.broker.shard.leader;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.ShardBlock;
+import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.broker.shard.state.BatchCodec;
+import dev.headstart.broker.shard.state.LogEntry;
+import dev.headstart.broker.shard.state.ShardCommand;
+import dev.headstart.core.config.StorageConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class EntryBatcherTest {
+  private record Proposal(LogEntry entry, CompletableFuture<byte[]> result) {
+    /** Answers each command with its index as the latest sequence. */
+    void commit() {
+      BinaryWriter writer = new BinaryWriter(0);
+      for (int i = 0; i < entry.commands().size(); i++) {
+        BatchCodec.writeRegistration(new Registration(Registration.Outcome.NEW, i), writer);
+      }
+      result.complete(writer.toByteArray());
+    }
+  }
+
+  private final ArrayBlockingQueue<Proposal> proposals = new ArrayBlockingQueue<>(100);
+  private final AtomicLong scoredCount = new AtomicLong();
+  private final EntryBatcher batcher =
+      new EntryBatcher(
+          GroupId.ofShard(0), this::appendEntry, StorageConfig.DEFAULTS, () -> 0, scoredCount::get);
+
+  @AfterEach
+  void closeBatcher() {
+    batcher.close();
+  }
+
+  @Test
+  void commandsThatArriveWhileTheLogIsBusyShareOneEntry() throws Exception {
+    List<Proposal> inFlight = fillPipeline();
+    List<CompletableFuture<Registration>> results =
+        IntStream.range(0, 50).mapToObj(i -> submitAppend(100)).toList();
+    batcher.addScores(0, new float[] {1});
+    batcher.addScores(1, new float[] {0, -1});
+    inFlight.get(0).commit();
+
+    Proposal shared = takeProposal();
+    assertThat(shared.entry().commands()).hasSize(51);
+    assertThat(((ShardCommand.Scores) shared.entry().commands().get(50)).scores())
+        .containsExactly(1, 0, -1);
+    shared.commit();
+    assertThat(results.get(37).get(30, TimeUnit.SECONDS).latestSequence()).isEqualTo(37);
+  }
+
+  @Test
+  void uncommittedScoresAreProposedAgainAfterAFailedEntry() throws Exception {
+    List<Proposal> inFlight = new ArrayList<>();
+    for (int offset = 0; offset < 3; offset++) {
+      batcher.addScores(offset, new float[] {offset / 4f});
+      inFlight.add(takeProposal());
+    }
+    scoredCount.set(1);
+    inFlight.get(0).commit();
+    inFlight.get(2).commit();
+    inFlight.get(1).result().completeExceptionally(new TimeoutException());
+
+    ShardCommand.Scores repeated = (ShardCommand.Scores) takeProposal().entry().commands().get(0);
+    assertThat(repeated.firstOffset()).isEqualTo(1);
+    assertThat(repeated.scores()).containsExactly(0.25f, 0.5f);
+  }
+
+  @Test
+  void queueIsBoundedAndFailsWhenLeadershipEnds() throws Exception {
+    fillPipeline();
+    List<CompletableFuture<Registration>> results =
+        IntStream.range(0, 10).mapToObj(i -> submitAppend(8 << 20)).toList();
+    assertThat(results.get(0)).isNotDone();
+    assertThat(results.get(9)).isCompletedExceptionally();
+    batcher.close();
+    assertThat(results).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(submitAppend(1)).isCompletedExceptionally();
+  }
+
+  private List<Proposal> fillPipeline() throws InterruptedException {
+    List<Proposal> inFlight = new ArrayList<>();
+    while (inFlight.size() < EntryBatcher.MAX_ENTRIES_IN_FLIGHT) {
+      assertThat(submitAppend(1)).isNotDone();
+      inFlight.add(takeProposal());
+    }
+    return inFlight;
+  }
+
+  private CompletableFuture<Registration> submitAppend(int lengthBytes) {
+    return batcher.submit(
+        new ShardCommand.Append(
+            new BatchId("a", 1, 1), List.of(new ShardBlock.Chunk(1, new byte[lengthBytes]))));
+  }
+
+  private Proposal takeProposal() throws InterruptedException {
+    return requireNonNull(proposals.poll(30, TimeUnit.SECONDS), "no entry was proposed");
+  }
+
+  private CompletableFuture<byte[]> appendEntry(LogEntry entry) {
+    Proposal proposal = new Proposal(entry, new CompletableFuture<>());
+    if (entry.commands().isEmpty()) {
+      proposal.commit();
+    } else {
+      proposals.add(proposal);
+    }
+    return proposal.result();
+  }
+}

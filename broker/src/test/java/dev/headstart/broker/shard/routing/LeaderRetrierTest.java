@@ -1,0 +1,95 @@
+package dev.headstart.broker.shard.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.broker.shard.ShardUnavailableException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class LeaderRetrierTest {
+  private record Attempt(int brokerId, CompletableFuture<String> response) {}
+
+  private final List<Attempt> attempts = new ArrayList<>();
+  private Integer leaderId = 0;
+  private long nowNs;
+  private final LeaderRetrier retrier =
+      new LeaderRetrier(shard -> Optional.ofNullable(leaderId), () -> nowNs);
+
+  @Test
+  void leavesAFrozenLeaderAsSoonAsItsSuccessorIsKnown() {
+    CompletableFuture<String> result = startCall();
+    advanceClock(300);
+    assertThat(attempts).hasSize(1);
+    leaderId = 2;
+    advanceClock(1);
+    assertThat(attempts).map(Attempt::brokerId).containsExactly(0, 2);
+
+    attempts.get(0).response().completeExceptionally(new IOException("closed"));
+    advanceClock(100);
+    assertThat(attempts).hasSize(2);
+    attempts.get(1).response().complete("saved");
+    assertThat(result).isCompletedWithValue("saved");
+  }
+
+  @Test
+  void buffersDuringAnElectionAndRetriesAFailedAttempt() {
+    leaderId = null;
+    CompletableFuture<String> result = startCall();
+    advanceClock(500);
+    assertThat(attempts).isEmpty();
+    leaderId = 1;
+    advanceClock(10);
+    attempts.get(0).response().completeExceptionally(new IOException("not ready"));
+    advanceClock(10);
+    assertThat(attempts).hasSize(1);
+    advanceClock(20);
+    attempts.get(1).response().complete("saved");
+    assertThat(result).isCompletedWithValue("saved");
+  }
+
+  @Test
+  void sendsNothingAfterTheTimeoutEvenIfTheProcessWasPaused() {
+    CompletableFuture<String> result = startCall();
+    attempts.get(0).response().completeExceptionally(new IOException("connection refused"));
+    leaderId = 1;
+    advanceClock(90_000);
+    assertThat(attempts).hasSize(1);
+    assertThatThrownBy(() -> result.getNow(""))
+        .hasCauseInstanceOf(ShardUnavailableException.class)
+        .hasMessageContaining("connection refused");
+  }
+
+  @Test
+  void refusalFailsPendingAndNewCalls() {
+    CompletableFuture<String> pending = startCall();
+    retrier.setRefusalReason("partitioned");
+    advanceClock(1);
+    assertThat(pending).isCompletedExceptionally();
+    assertThat(startCall()).isCompletedExceptionally();
+    retrier.setRefusalReason(null);
+    assertThat(startCall()).isNotDone();
+  }
+
+  private CompletableFuture<String> startCall() {
+    return retrier.call(
+        0,
+        Duration.ofSeconds(3),
+        brokerId -> {
+          Attempt attempt = new Attempt(brokerId, new CompletableFuture<>());
+          attempts.add(attempt);
+          return attempt.response();
+        });
+  }
+
+  private void advanceClock(long elapsedMs) {
+    nowNs += TimeUnit.MILLISECONDS.toNanos(elapsedMs);
+    retrier.checkCalls();
+  }
+}

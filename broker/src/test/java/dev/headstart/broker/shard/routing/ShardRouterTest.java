@@ -1,0 +1,242 @@
+package dev.headstart.broker.shard.routing;
+
+import static dev.headstart.broker.http.TestServer.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.broker.replication.InMemoryGroup;
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.OffsetExpiredException;
+import dev.headstart.broker.shard.OffsetRange;
+import dev.headstart.broker.shard.PlayerSummary;
+import dev.headstart.broker.shard.ScoredRecords;
+import dev.headstart.broker.shard.ShardBlock;
+import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.ShardModel;
+import dev.headstart.broker.shard.ShardService;
+import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.broker.shard.StateLimit;
+import dev.headstart.core.config.HeadstartConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ShardRouterTest {
+  private static final HeadstartConfig CONFIG =
+      HeadstartConfig.DEFAULTS
+          .with("storage.min_free_disk", "0B")
+          .with("storage.cache_size", "8KiB")
+          .with("storage.max_keys_per_shard", "50");
+
+  @TempDir Path directory;
+  private final Random random = new Random(1);
+  private final ShardModel model = new ShardModel();
+  private TwoBrokerCluster cluster;
+
+  @BeforeEach
+  void startCluster() {
+    cluster = new TwoBrokerCluster(directory, CONFIG);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void concurrentAttemptsThroughLeaderChangesAndRestartsAppearOnce() throws Exception {
+    InMemoryGroup group = cluster.getGroup(0);
+    for (int sequence = 0; sequence < 40; sequence++) {
+      BatchId batch = new BatchId("producer", sequence, sequence);
+      List<ShardFixtures.Message> messages =
+          ShardFixtures.createMessages(random, 1 + random.nextInt(200), 5);
+      CompletableFuture<Void> attempts =
+          CompletableFuture.allOf(
+              saveBatch(cluster.leader, batch, messages),
+              saveBatch(cluster.remote, batch, messages));
+      Thread.sleep(random.nextInt(20));
+      switch (random.nextInt(4)) {
+        case 0 -> group.takeSnapshot();
+        case 1 -> group.restart();
+        case 2 -> {
+          group.loseLeadership();
+          group.gainLeadership();
+        }
+        default -> {}
+      }
+      attempts.get();
+    }
+    assertOutputFollowsModel(cluster.leader);
+    assertOutputFollowsModel(cluster.remote);
+    assertThat(cluster.remote.findLatestBatch("producer").get())
+        .contains(new BatchId("producer", 39, 39))
+        .isEqualTo(cluster.leader.findLatestBatchLocally("producer"));
+    assertThat(cluster.remote.findLatestBatchLocally("producer")).isEmpty();
+  }
+
+  @Test
+  void newLeaderResumesScoringInsideABlock() throws Exception {
+    cluster.dispatcher.setLimitOffset(30);
+    saveMessages(1, 100);
+    waitUntil(
+        () ->
+            cluster.remote.getStatistics().stream()
+                .anyMatch(shard -> shard.getBacklog() == 70 && shard.oldestUnscoredAgeMs() > 0));
+    cluster.getGroup(0).loseLeadership();
+    cluster.dispatcher.setLimitOffset(Long.MAX_VALUE);
+    cluster.getGroup(0).gainLeadership();
+    assertOutputFollowsModel(cluster.remote);
+  }
+
+  @Test
+  void supersededAppendIsNeverAcknowledged() throws Exception {
+    BatchId delayed = new BatchId("producer", 1, 1);
+    assertThat(cluster.remote.register(delayed).get().isAccepted()).isTrue();
+    saveMessages(2, 5);
+    ShardBlock block = ShardFixtures.encodeBlock(0, ShardFixtures.createMessages(random, 3, 5));
+    assertThatThrownBy(() -> cluster.remote.append(delayed, block).get())
+        .hasCauseInstanceOf(ShardUnavailableException.class);
+    assertOutputFollowsModel(cluster.remote);
+  }
+
+  @Test
+  void readIsEmptyOnlyWhenALeaderConfirmsIt() throws Exception {
+    assertThat(cluster.remote.read(0, 0, 1000, Duration.ofMillis(10)).get().isEmpty()).isTrue();
+    cluster.getGroup(0).loseLeadership();
+    CompletableFuture<ScoredRecords> read = cluster.leader.read(0, 0, 1000, Duration.ofMillis(10));
+    assertThatThrownBy(() -> read.get(200, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    cluster.getGroup(0).gainLeadership();
+    assertThat(read.get().isEmpty()).isTrue();
+  }
+
+  @Test
+  void waitingReadCompletesWhenAScoreCommits() throws Exception {
+    CompletableFuture<ScoredRecords> read = cluster.remote.read(0, 1, 1000, Duration.ofMinutes(5));
+    saveMessages(1, 1);
+    assertOutputFollowsModel(cluster.leader);
+    assertThat(read).isNotDone();
+    saveMessages(2, 1);
+    assertThat(read.get().getNextOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void damagedRecordIsNotServedUntilItIsRepaired() throws Exception {
+    saveMessages(1, 100);
+    assertOutputFollowsModel(cluster.leader);
+    cluster.getGroup(0).takeSnapshot();
+    cluster.getGroup(0).restart();
+    Path file = ShardFixtures.listFiles(directory.resolve("shard-0")).get(0);
+    ShardFixtures.flipByte(file, 500);
+    CompletableFuture<ScoredRecords> read = cluster.remote.read(0, 0, 1 << 20, Duration.ZERO);
+    assertThatThrownBy(() -> read.get(200, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    ShardFixtures.flipByte(file, 500);
+    assertThat(ShardFixtures.decodeOutput(read.get())).isEqualTo(model.getOutputs());
+  }
+
+  @Test
+  void shortenedRetentionExpiresTheOutputOfAnIdleShard() throws Exception {
+    saveMessages(1, 10);
+    cluster.remote.setRetention(Optional.of(Duration.ofSeconds(1))).get();
+    waitUntil(() -> cluster.remote.getOffsets(0).join().equals(new OffsetRange(10, 10)));
+    for (ShardService service : List.of(cluster.leader, cluster.remote)) {
+      assertThatThrownBy(() -> service.read(0, 9, 1000, Duration.ZERO).get())
+          .hasCauseInstanceOf(OffsetExpiredException.class);
+    }
+    cluster.getGroup(0).takeSnapshot();
+    assertThat(directory.resolve("shard-0")).isEmptyDirectory();
+  }
+
+  @Test
+  void keyLimitRefusesNewKeysAndKeepsAcceptingKnownOnes() throws Exception {
+    saveMessages(1, 200);
+    assertOutputFollowsModel(cluster.remote);
+    ShardBlock knownKeys = ShardFixtures.encodeBlock(0, model.getMessages());
+    ShardBlock manyKeys =
+        ShardFixtures.encodeBlock(0, ShardFixtures.createMessages(random, 100, 1000));
+    assertThat(cluster.remote.checkLimits(List.of(knownKeys, manyKeys)).get())
+        .contains(new StateLimit("storage.max_keys_per_shard", 50));
+    assertThat(cluster.remote.checkLimits(List.of(knownKeys)).get()).isEmpty();
+  }
+
+  @Test
+  void matchSummaryMergesAllShards() throws Exception {
+    List<String> players = Arrays.asList("b", null, "a");
+    for (int shard = 0; shard < players.size(); shard++) {
+      cluster
+          .remote
+          .append(
+              new BatchId("producer", 1, 1),
+              ShardFixtures.encodeBlock(
+                  shard, List.of(new ShardFixtures.Message("m1", players.get(shard), "goal"))))
+          .get();
+      cluster.remote.read(shard, 0, 1, Duration.ofSeconds(30)).get();
+    }
+    double score = TextHashDispatcher.computeScore("goal");
+    assertThat(cluster.remote.getMatchSummary("m1").get())
+        .containsExactly(
+            new PlayerSummary(null, 1, score),
+            new PlayerSummary("a", 1, score),
+            new PlayerSummary("b", 1, score));
+    assertThat(cluster.remote.getMatchSummary("m2").get()).isEmpty();
+  }
+
+  @Test
+  void diskWatermarkOfOneBrokerReachesTheOthers() throws Exception {
+    assertThat(cluster.remote.isDiskFull()).isFalse();
+    cluster.close();
+    cluster = new TwoBrokerCluster(directory, CONFIG.with("storage.min_free_disk", "100000TiB"));
+    assertThat(cluster.leader.isDiskFull()).isTrue();
+    waitUntil(cluster.remote::isDiskFull);
+  }
+
+  private void saveMessages(int sequence, int count) throws Exception {
+    saveBatch(
+            cluster.remote,
+            new BatchId("producer", sequence, sequence),
+            ShardFixtures.createMessages(random, count, 5))
+        .get();
+  }
+
+  private CompletableFuture<Void> saveBatch(
+      ShardService service, BatchId batch, List<ShardFixtures.Message> messages) {
+    model.append(batch, messages);
+    return service
+        .register(batch)
+        .thenCompose(
+            registration -> {
+              assertThat(registration.isAccepted()).isTrue();
+              return service.append(batch, ShardFixtures.encodeBlock(0, messages));
+            });
+  }
+
+  private void assertOutputFollowsModel(ShardService service) throws Exception {
+    int messageCount = model.getMessages().size();
+    for (int offset = 0; offset < messageCount; offset++) {
+      model.addScore(
+          offset, TextHashDispatcher.computeScore(model.getMessages().get(offset).text()));
+    }
+    List<ShardFixtures.Output> outputs = new ArrayList<>();
+    while (outputs.size() < messageCount) {
+      outputs.addAll(
+          ShardFixtures.decodeOutput(
+              service.read(0, outputs.size(), 10_000, Duration.ofSeconds(1)).get()));
+    }
+    assertThat(outputs).isEqualTo(model.getOutputs());
+    assertThat(service.getOffsets(0).get()).isEqualTo(new OffsetRange(0, messageCount));
+  }
+}

@@ -1,0 +1,75 @@
+package dev.headstart.broker.shard.routing;
+
+import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.InMemoryGroup;
+import dev.headstart.broker.replication.InMemoryReplication;
+import dev.headstart.broker.replication.Replication;
+import dev.headstart.broker.shard.ShardService;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.net.Transport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+
+/** A broker that leads every shard, and one without replicas that reaches it over loopback. */
+final class TwoBrokerCluster implements AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+
+  private final ResourceStack resources = new ResourceStack();
+  private final InMemoryReplication replication;
+  final TextHashDispatcher dispatcher = new TextHashDispatcher();
+  final ShardService leader;
+  final ShardService remote;
+
+  TwoBrokerCluster(Path directory, HeadstartConfig leaderConfig) {
+    BrokerContext leaderContext = createContext(0, directory, leaderConfig);
+    replication =
+        resources.add(
+            new InMemoryReplication(
+                leaderContext.address(), leaderConfig.cluster().shards(), directory));
+    leader = resources.add(ShardRouter.start(leaderContext, replication, dispatcher));
+    BrokerContext remoteContext =
+        createContext(1, directory, leaderConfig.with("storage.min_free_disk", "0B"));
+    remote =
+        resources.add(ShardRouter.start(remoteContext, createViewWithoutReplicas(), dispatcher));
+  }
+
+  InMemoryGroup getGroup(int shard) {
+    return replication.getGroup(GroupId.ofShard(shard));
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private BrokerContext createContext(int brokerId, Path directory, HeadstartConfig baseConfig) {
+    HeadstartConfig config =
+        baseConfig
+            .with("node.data_directory", directory.toString())
+            .with("storage.operation_timeout", "30s");
+    Transport transport = resources.add(Transport.createForBroker(config.security(), 1));
+    MessageHandlers handlers = new MessageHandlers();
+    int internalPort = resources.add(transport.listen(HOST, 0, handlers)).getPort();
+    int portOffset = new BrokerAddress(0, HOST, 1).getInternalPort() - 1;
+    return new BrokerContext(
+        config,
+        new BrokerAddress(brokerId, HOST, internalPort - portOffset),
+        transport,
+        handlers,
+        new SimpleMeterRegistry());
+  }
+
+  private Replication createViewWithoutReplicas() {
+    return (Replication)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Replication.class},
+            (proxy, method, arguments) ->
+                method.getName().equals("register") ? null : method.invoke(replication, arguments));
+  }
+}

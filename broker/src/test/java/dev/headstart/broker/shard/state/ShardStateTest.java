@@ -1,0 +1,177 @@
+package dev.headstart.broker.shard.state;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.OffsetRange;
+import dev.headstart.broker.shard.PlayerSummary;
+import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.segment.DamagedFileException;
+import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.broker.shard.segment.SegmentRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardStateTest {
+  private static final long RETENTION_MS = 8000;
+  private static final long MIN_STATE_RETENTION_MS = 12_000;
+  private static final ShardFixtures.Message GOAL = new ShardFixtures.Message("m1", "p9", "goal");
+
+  @TempDir Path directory;
+  private TestReplica replica;
+  private int maxProducers = 1000;
+
+  @BeforeEach
+  void openReplica() throws IOException {
+    replica = new TestReplica(directory, 0);
+  }
+
+  @Test
+  void registrationSeparatesRetriesFromConflicts() throws IOException {
+    assertThat(register(0, "a", 5, 1)).isEqualTo(new Registration(Registration.Outcome.NEW, 5));
+    assertThat(register(0, "a", 5, 1)).isEqualTo(new Registration(Registration.Outcome.RETRY, 5));
+    assertThat(register(0, "a", 5, 2))
+        .isEqualTo(new Registration(Registration.Outcome.CONFLICT, 5));
+    assertThat(register(0, "a", 9, 2)).isEqualTo(new Registration(Registration.Outcome.NEW, 9));
+    replica.takeSnapshot();
+    replica.restart();
+    assertThat(register(0, "a", 5, 1))
+        .isEqualTo(new Registration(Registration.Outcome.CONFLICT, 9));
+  }
+
+  @Test
+  void producerLimitRefusesOnlyNewProducersUntilOneExpires() throws IOException {
+    maxProducers = 2;
+    register(0, "a", 1, 1);
+    register(0, "b", 1, 1);
+    assertThat(register(1, "c", 1, 1).outcome()).isEqualTo(Registration.Outcome.PRODUCER_LIMIT);
+    assertThat(register(1, "a", 1, 1).outcome()).isEqualTo(Registration.Outcome.RETRY);
+    apply(MIN_STATE_RETENTION_MS);
+    assertThat(register(0, "c", 1, 1).outcome()).isEqualTo(Registration.Outcome.NEW);
+    assertThat(register(0, "a", 1, 1).outcome()).isEqualTo(Registration.Outcome.RETRY);
+  }
+
+  @Test
+  void unscoredMessagesOutlastTheRetention() throws IOException {
+    apply(0, createAppend("a", 1, List.of(GOAL, GOAL)), createScores(0, 0.5f));
+    apply(100 * RETENTION_MS);
+    replica.takeSnapshot();
+    replica.restart();
+    apply(100 * RETENTION_MS, createScores(1, 0.25f));
+    assertThat(replica.getState().getOffsets()).isEqualTo(new OffsetRange(1, 2));
+    assertThat(replica.readOutput(1, 1)).map(ShardFixtures.Output::message).containsExactly(GOAL);
+  }
+
+  @Test
+  void keyKeepsItsSequenceUntilItHasBeenIdleForTheStateRetention() throws IOException {
+    apply(0, createAppend("a", 1, List.of(GOAL)), createScores(0, 0.5f));
+    apply(MIN_STATE_RETENTION_MS - 1);
+    assertThat(replica.getState().getOffsets()).isEqualTo(new OffsetRange(1, 1));
+    assertThat(replica.getState().getKeys().summarizeMatch("m1"))
+        .containsExactly(new PlayerSummary("p9", 1, 0.5));
+    apply(MIN_STATE_RETENTION_MS);
+    assertThat(replica.getState().getKeys().getMatchCount()).isZero();
+  }
+
+  @Test
+  void retentionOverrideSurvivesARestartAndCanBeRemoved() throws IOException {
+    apply(
+        0,
+        createAppend("a", 1, List.of(GOAL)),
+        createScores(0, 0.5f),
+        new ShardCommand.SetRetention(10 * RETENTION_MS));
+    replica.takeSnapshot();
+    replica.restart();
+    apply(9 * RETENTION_MS);
+    assertThat(replica.getState().getOffsets().earliest()).isZero();
+    apply(9 * RETENTION_MS, new ShardCommand.SetRetention(0));
+    assertThat(StoredRecords.read(replica.getState(), 0, 1, SegmentLog::read).isExpired()).isTrue();
+  }
+
+  @Test
+  void scoresBeyondTheAdmittedMessagesAreIgnored() throws IOException {
+    apply(0, createScores(0, 0.5f));
+    assertThat(replica.getState().getScoredCount()).isZero();
+  }
+
+  @Test
+  void diskUseAndCheckpointSizeLevelOffWithEverNewProducersAndKeys() throws IOException {
+    List<Long> diskBytes = new ArrayList<>();
+    List<Integer> checkpointBytes = new ArrayList<>();
+    long offset = 0;
+    for (int period = 0; period < 12; period++) {
+      for (int step = 0; step < 80; step++, offset++) {
+        String name = Long.toString(10_000 + offset);
+        apply(
+            offset * RETENTION_MS / 80,
+            new ShardCommand.Register(new BatchId(name, 1, 1)),
+            createAppend(name, 1, List.of(new ShardFixtures.Message(name, "p", "goal"))),
+            createScores(offset, 0));
+      }
+      checkpointBytes.add(replica.takeSnapshot().checkpoint().length);
+      diskBytes.add(
+          ShardFixtures.listFiles(directory).stream()
+              .mapToLong(file -> file.toFile().length())
+              .sum());
+    }
+    assertThat(diskBytes.subList(2, 12)).containsOnly(diskBytes.get(1));
+    assertThat(checkpointBytes.subList(2, 12)).containsOnly(checkpointBytes.get(1));
+  }
+
+  @Test
+  void scoringADamagedBacklogWaitsForItsRepair() throws IOException {
+    apply(0, createAppend("a", 1, List.of(GOAL)));
+    replica.takeSnapshot();
+    replica.restart();
+    Path file = ShardFixtures.listFiles(directory).get(0);
+    ShardFixtures.flipByte(file, SegmentRecord.HEADER_BYTES + 6);
+    assertThatThrownBy(() -> apply(0, createScores(0, 0.5f)))
+        .isInstanceOf(DamagedFileException.class);
+
+    replica.setRepairFunction(
+        name -> {
+          try {
+            ShardFixtures.flipByte(directory.resolve(name), SegmentRecord.HEADER_BYTES + 6);
+            return completedFuture(null);
+          } catch (IOException e) {
+            return failedFuture(e);
+          }
+        });
+    replica.restart();
+    assertThat(replica.readOutput(0, 1))
+        .containsExactly(new ShardFixtures.Output(0, GOAL, 0.5f, 1, 0.5));
+  }
+
+  private Registration register(long clockMs, String producer, long sequence, long bodyHash)
+      throws IOException {
+    return apply(clockMs, new ShardCommand.Register(new BatchId(producer, sequence, bodyHash)))
+        .get(0);
+  }
+
+  private List<Registration> apply(long clockMs, ShardCommand... commands) throws IOException {
+    return replica.apply(
+        new LogEntry(
+            clockMs,
+            new LogEntry.Settings(RETENTION_MS, MIN_STATE_RETENTION_MS, 1 << 20, maxProducers),
+            List.of(commands)));
+  }
+
+  private static ShardCommand createAppend(
+      String producer, long sequence, List<ShardFixtures.Message> messages) {
+    return new ShardCommand.Append(
+        new BatchId(producer, sequence, 1), ShardFixtures.encodeBlock(0, messages).chunks());
+  }
+
+  private static ShardCommand createScores(long firstOffset, float... scores) {
+    return new ShardCommand.Scores(firstOffset, scores);
+  }
+}
