@@ -1,8 +1,15 @@
 package dev.headstart.broker;
 
+import dev.headstart.broker.control.ControlService;
+import dev.headstart.broker.dispatch.DispatchService;
 import dev.headstart.broker.http.HealthRoutes;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.http.HttpServer;
+import dev.headstart.broker.ingress.IngressRoutes;
+import dev.headstart.broker.membership.ClusterReplication;
+import dev.headstart.broker.membership.MembershipRoutes;
+import dev.headstart.broker.output.OutputRoutes;
+import dev.headstart.broker.shard.routing.ShardRouter;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
@@ -51,10 +58,24 @@ public final class Broker implements AutoCloseable {
     HttpRouter router = new HttpRouter();
     Map<String, BooleanSupplier> readinessChecks = new HashMap<>();
 
+    ClusterReplication replication =
+        resources.add(ClusterReplication.start(config, address, meters));
+    DispatchService dispatcher =
+        resources.add(DispatchService.start(context, replication::getBrokers));
+    ShardRouter shards = resources.add(ShardRouter.start(context, replication, dispatcher));
+    ControlService control =
+        resources.add(ControlService.start(context, replication, shards, dispatcher, router));
+    resources.add(replication); // State machines close before the services that they call.
+    IngressRoutes.registerRoutes(router, config.limits(), shards, control.getIngressGate(), meters);
+    OutputRoutes.registerRoutes(router, config.limits(), shards, meters);
+    MembershipRoutes.registerRoutes(router, replication.getAdmin());
+    readinessChecks.put("replicas", replication::isReady);
+
     resources.add(
         transport.listen(config.node().bindHost(), address.getInternalPort(), context.handlers()));
     HealthRoutes.registerRoutes(router, readinessChecks);
     resources.add(HttpServer.start(config, address.port(), router, meters));
+    resources.add(replication::handOverLeadership);
   }
 
   private static void checkBindHost(HeadstartConfig config) {

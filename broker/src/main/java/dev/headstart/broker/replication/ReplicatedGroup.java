@@ -47,7 +47,8 @@ public interface ReplicatedGroup {
   /**
    * Reports that a file of the state machine failed a checksum. Its snapshotted prefix is rewritten
    * in place from another replica, so open channels stay valid. If the damage lies beyond that
-   * prefix, the state machine is closed and rebuilt from the log. Repeated calls share one repair.
+   * prefix, the state machine is closed and restored from another replica's snapshot. Repeated
+   * calls share one repair.
    */
   CompletableFuture<Void> repairFile(String name);
 }

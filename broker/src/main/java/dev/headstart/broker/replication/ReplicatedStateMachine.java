@@ -2,6 +2,7 @@ package dev.headstart.broker.replication;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The deterministic state of one replica.
@@ -27,10 +28,11 @@ public interface ReplicatedStateMachine extends AutoCloseable {
   byte[] apply(long term, long index, ByteBuffer entry) throws IOException;
 
   /**
-   * Captures the state after the last applied entry. The listed bytes must have been written to the
-   * files; the caller syncs and checksums them on another thread.
+   * Captures the state after the last applied entry. The future completes once the listed bytes
+   * have been written to the files; the caller then syncs and checksums them. A failed future skips
+   * this snapshot.
    */
-  StateSnapshot takeSnapshot() throws IOException;
+  CompletableFuture<StateSnapshot> takeSnapshot();
 
   /** This replica leads in {@code term}, and has applied every entry of earlier terms. */
   default void onLeadershipGained(long term) {}

@@ -10,6 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.ratis.util.FileUtils;
 
 /** Makes a state machine's directory agree with the file list of a snapshot. */
 public final class StateFiles {
@@ -42,6 +43,17 @@ public final class StateFiles {
         Files.deleteIfExists(directory.resolve(file.name()));
       }
     }
+  }
+
+  public static void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      channel.force(false);
+    }
+  }
+
+  /** Deletes {@code directory} and its content, if it exists. */
+  public static void deleteRecursively(Path directory) throws IOException {
+    FileUtils.deleteFully(directory);
   }
 
   private static Map<String, Long> indexByName(List<FilePrefix> files) {

@@ -42,7 +42,7 @@ public final class InMemoryGroup implements ReplicatedGroup {
   public void takeSnapshot() {
     runAndWait(
         () -> {
-          StateSnapshot next = stateMachine.takeSnapshot();
+          StateSnapshot next = stateMachine.takeSnapshot().join();
           StateFiles.deleteDropped(directory, getSnapshotFiles(), next.files());
           snapshot = Optional.of(next);
           entriesAfterSnapshot.clear();

@@ -5,6 +5,7 @@ public record HeadstartConfig(
     ClusterConfig cluster,
     LimitsConfig limits,
     NodeConfig node,
+    ReplicationConfig replication,
     AutoscalerConfig autoscaler,
     AdmissionConfig admission,
     PricesConfig prices,

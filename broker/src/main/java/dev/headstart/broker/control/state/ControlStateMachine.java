@@ -6,6 +6,7 @@ import dev.headstart.core.control.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** One replica of the control log. It holds no files: a snapshot is the encoded state. */
 public final class ControlStateMachine implements ReplicatedStateMachine {
@@ -44,8 +45,9 @@ public final class ControlStateMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public StateSnapshot takeSnapshot() {
-    return new StateSnapshot(ControlCodec.encodeValue(state), List.of());
+  public CompletableFuture<StateSnapshot> takeSnapshot() {
+    return CompletableFuture.completedFuture(
+        new StateSnapshot(ControlCodec.encodeValue(state), List.of()));
   }
 
   @Override

@@ -79,8 +79,8 @@ public final class ShardReplica implements ReplicatedStateMachine {
   }
 
   @Override
-  public StateSnapshot takeSnapshot() {
-    return maintainer.supplyAfterWrite(state.captureSnapshot()).join();
+  public CompletableFuture<StateSnapshot> takeSnapshot() {
+    return maintainer.supplyAfterWrite(state.captureSnapshot());
   }
 
   @Override

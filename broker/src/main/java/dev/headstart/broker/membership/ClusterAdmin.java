@@ -1,0 +1,254 @@
+package dev.headstart.broker.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.headstart.broker.membership.Topology.MemberState;
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.peer.PeerLink;
+import dev.headstart.broker.replication.peer.PeerLinks;
+import dev.headstart.broker.replication.peer.ReplicationMessages;
+import dev.headstart.broker.replication.ratis.SerialExecutor;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.Json;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.ReplicationConfig;
+import dev.headstart.core.membership.ClusterLayout;
+import dev.headstart.core.membership.ClusterLayout.BrokerView;
+import dev.headstart.core.membership.ClusterLayout.GroupView;
+import dev.headstart.core.membership.RecoveryResult;
+import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.net.MessageType;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/**
+ * The operator's commands, which any broker accepts. They run one at a time on their own thread. A
+ * command that cannot be carried out fails with {@link InvalidInputException} and changes nothing.
+ */
+public final class ClusterAdmin {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  private final int selfId;
+  private final ReplicationConfig config;
+  private final TopologyStore topology;
+  private final ClusterObserver observer;
+  private final PeerLinks links;
+  private final LocalReplicas replicas;
+  private final MoveExecutor moves;
+  private final SerialExecutor executor;
+
+  ClusterAdmin(
+      int selfId,
+      ReplicationConfig config,
+      TopologyStore topology,
+      ClusterObserver observer,
+      PeerLinks links,
+      LocalReplicas replicas,
+      MoveExecutor moves,
+      SerialExecutor executor) {
+    this.selfId = selfId;
+    this.config = config;
+    this.topology = topology;
+    this.observer = observer;
+    this.links = links;
+    this.replicas = replicas;
+    this.moves = moves;
+    this.executor = executor;
+  }
+
+  void registerHandlers(MessageHandlers handlers) {
+    handlers.onJsonRequest(
+        ReplicationMessages.MOVE_GROUP, Move.class, (connection, move) -> startForcedMove(move));
+    handlers.onJsonRequest(
+        ReplicationMessages.RECOVER_GROUP,
+        RecoveryPlanner.Step.class,
+        (connection, step) -> startRecovery(step));
+  }
+
+  public CompletableFuture<ClusterLayout> describeLayout() {
+    return executor.submit(observer::describeLayout);
+  }
+
+  /** Adds a broker, or ends its drain. */
+  public CompletableFuture<ClusterLayout> addBroker(BrokerAddress address) {
+    return executor.submit(
+        () -> {
+          for (BrokerView other : observer.describeLayout().brokers()) {
+            boolean sameAddress =
+                other.host().equals(address.host()) && other.port() == address.port();
+            if (sameAddress != (other.id() == address.id())) {
+              throw new InvalidInputException(
+                  "broker "
+                      + other.id()
+                      + " already exists at "
+                      + other.host()
+                      + ":"
+                      + other.port());
+            }
+          }
+          return saveMember(address, MemberState.ACTIVE);
+        });
+  }
+
+  /**
+   * Makes the broker give up its leaderships, and its replicas as far as other brokers can take
+   * them.
+   */
+  public CompletableFuture<ClusterLayout> drainBroker(int brokerId) {
+    return executor.submit(
+        () ->
+            saveMember(
+                toAddress(getBroker(observer.describeLayout(), brokerId)), MemberState.DRAINING));
+  }
+
+  /** Removes a broker that holds no replica. */
+  public CompletableFuture<ClusterLayout> removeBroker(int brokerId) {
+    return executor.submit(
+        () -> {
+          ClusterLayout layout = observer.describeLayout();
+          List<String> groupNames =
+              layout.getGroupsOn(brokerId).stream().map(GroupView::name).toList();
+          if (!groupNames.isEmpty()) {
+            throw new InvalidInputException(
+                "broker " + brokerId + " still holds " + groupNames + "; drain it first");
+          }
+          return saveMember(toAddress(getBroker(layout, brokerId)), MemberState.REMOVED);
+        });
+  }
+
+  /**
+   * Starts making {@code toId} the leader of a shard, even during a burst. If it has no replica, it
+   * first takes over a follower's.
+   */
+  public CompletableFuture<ClusterLayout> moveShard(int shard, int toId) {
+    return executor.submit(
+        () -> {
+          ClusterLayout layout = observer.describeLayout();
+          GroupView group =
+              layout
+                  .findGroup(GroupId.ofShard(shard).toString())
+                  .orElseThrow(
+                      () -> new InvalidInputException("the cluster has no shard " + shard));
+          BrokerView target = getBroker(layout, toId);
+          Integer leaderId = group.leaderId();
+          if (leaderId == null) {
+            throw new IOException(group.name() + " has no leader");
+          }
+          if (leaderId != toId && !Objects.equals(group.incomingId(), toId)) {
+            Move move = new MovePlanner(layout, config).planForcedMove(group, leaderId, target);
+            runOnBroker(leaderId, ReplicationMessages.MOVE_GROUP, move, this::startForcedMove);
+          }
+          return observer.describeLayout();
+        });
+  }
+
+  /** Restarts every group that waits for lost replicas, from its most recent surviving log. */
+  public CompletableFuture<RecoveryResult> recoverGroups() {
+    return executor.submit(
+        () -> {
+          List<RecoveryResult.RecoveredGroup> recovered = new ArrayList<>();
+          for (RecoveryPlanner.Step step :
+              RecoveryPlanner.planRecovery(getTopology(), observer.collectReports())) {
+            for (int brokerId : step.brokerIds()) {
+              runOnBroker(brokerId, ReplicationMessages.RECOVER_GROUP, step, this::startRecovery);
+            }
+            recovered.add(
+                new RecoveryResult.RecoveredGroup(
+                    step.group().toString(),
+                    step.recovery().term(),
+                    step.recovery().lastEntry().index(),
+                    step.missingIds()));
+          }
+          return new RecoveryResult(recovered);
+        });
+  }
+
+  /** Answers once a leadership has moved, or once the copy of a replica has begun. */
+  private CompletableFuture<Boolean> startForcedMove(Move move) {
+    CompletableFuture<Void> moved = moves.startMove(move);
+    if (move.kind() == Move.Kind.LEADERSHIP || moved.isCompletedExceptionally()) {
+      return moved.thenApply(ignored -> true);
+    }
+    // The delay lets the new voter close its last gap, which would otherwise lengthen the pause.
+    var unused =
+        moved.thenComposeAsync(
+            ignored ->
+                moves.startMove(
+                    new Move(
+                        move.groupName(),
+                        Move.Kind.LEADERSHIP,
+                        selfId,
+                        move.toId(),
+                        move.reason())),
+            CompletableFuture.delayedExecutor(1, SECONDS, Runnable::run));
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /**
+   * The recovery is on disk before the group continues, so every returning replica learns of it.
+   */
+  private CompletableFuture<Boolean> startRecovery(RecoveryPlanner.Step step) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (!step.missingIds().isEmpty()) {
+            topology.update(known -> known.withRecovery(step.group(), step.recovery()));
+          }
+          try {
+            topology.save();
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+          replicas.getReplica(step.group()).requestRecovery(step.recovery());
+          return true;
+        });
+  }
+
+  private <T> void runOnBroker(
+      int brokerId,
+      MessageType type,
+      T command,
+      Function<T, CompletableFuture<Boolean>> localHandler)
+      throws IOException {
+    PeerLinks.awaitResponse(
+        brokerId == selfId
+            ? localHandler
+                .apply(command)
+                .thenApply(Json::encode)
+                .orTimeout(REQUEST_TIMEOUT.toMillis(), MILLISECONDS)
+            : links.request(
+                brokerId,
+                PeerLink::getPriorityConnection,
+                type,
+                Json.encode(command),
+                REQUEST_TIMEOUT));
+  }
+
+  private ClusterLayout saveMember(BrokerAddress address, MemberState state) throws IOException {
+    topology.merge(getTopology().withMember(address, state));
+    topology.save();
+    return observer.describeLayout();
+  }
+
+  private Topology getTopology() throws IOException {
+    return topology
+        .get()
+        .orElseThrow(() -> new IOException("broker " + selfId + " has not joined a cluster yet"));
+  }
+
+  private static BrokerView getBroker(ClusterLayout layout, int brokerId) {
+    return layout
+        .findBroker(brokerId)
+        .orElseThrow(() -> new InvalidInputException("the cluster has no broker " + brokerId));
+  }
+
+  private static BrokerAddress toAddress(BrokerView broker) {
+    return new BrokerAddress(broker.id(), broker.host(), broker.port());
+  }
+}

@@ -1,0 +1,244 @@
+package dev.headstart.broker.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.Replication;
+import dev.headstart.broker.replication.StateMachineFactory;
+import dev.headstart.broker.replication.peer.PeerLinks;
+import dev.headstart.broker.replication.ratis.RaftNode;
+import dev.headstart.broker.replication.ratis.SerialExecutor;
+import dev.headstart.broker.replication.replica.ReplicaContext;
+import dev.headstart.broker.replication.replica.ReplicaReport;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.net.Transport;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A broker's {@link Replication}. It has its own port and I/O threads, so neither message traffic
+ * nor a thousand workers that connect at once can delay a heartbeat.
+ */
+public final class ClusterReplication implements Replication, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterReplication.class);
+  private static final long POLL_INTERVAL_MS = 200;
+  private static final long HANDOVER_TIMEOUT_MS = 3000;
+
+  private final ResourceStack resources;
+  private final int brokerId;
+  private final ReportExchange exchange;
+  private final LocalReplicas replicas;
+  private final ClusterObserver observer;
+  private final MembershipLoop loop;
+  private final ClusterAdmin admin;
+
+  private ClusterReplication(
+      HeadstartConfig config, BrokerAddress address, MeterRegistry meters, ResourceStack resources)
+      throws IOException {
+    this.resources = resources;
+    brokerId = address.id();
+    Path directory = config.node().dataDirectory().toAbsolutePath().resolve("replicas");
+    TopologyStore topology =
+        new TopologyStore(directory.resolve("topology"), config.cluster().shards());
+    Transport transport =
+        resources.add(
+            Transport.createForBroker(
+                config.security(), Math.min(4, Runtime.getRuntime().availableProcessors())));
+    PeerLinks links = resources.add(new PeerLinks(transport));
+    ScheduledExecutorService timer = startScheduler("replication-timer", resources);
+    SerialExecutor reportExecutor = resources.add(new SerialExecutor("replication-report"));
+    exchange = new ReportExchange(address, config.cluster().brokers(), topology, links);
+    replicas =
+        resources.add(
+            new LocalReplicas(
+                new ReplicaContext(
+                    brokerId,
+                    config.replication(),
+                    directory,
+                    links,
+                    exchange,
+                    timer,
+                    meters,
+                    exchange::announceChange),
+                topology,
+                exchange));
+    MoveExecutor moves = new MoveExecutor(replicas);
+    observer =
+        new ClusterObserver(
+            brokerId,
+            MachineIds.resolveMachineId(config, brokerId),
+            topology,
+            exchange,
+            replicas,
+            moves);
+    loop = new MembershipLoop(config, brokerId, topology, replicas, observer, moves);
+    admin =
+        new ClusterAdmin(
+            brokerId,
+            config.replication(),
+            topology,
+            observer,
+            links,
+            replicas,
+            moves,
+            resources.add(new SerialExecutor("replication-admin")));
+
+    MessageHandlers handlers = new MessageHandlers();
+    exchange.registerHandlers(handlers, () -> reportExecutor.submit(observer::createOwnReport));
+    replicas.registerHandlers(handlers);
+    admin.registerHandlers(handlers);
+    resources.add(transport.listen(config.node().bindHost(), address.getRaftPort(), handlers));
+    var unusedPolls =
+        timer.scheduleWithFixedDelay(exchange::pollBrokers, 0, POLL_INTERVAL_MS, MILLISECONDS);
+    var unusedSteps =
+        startScheduler("membership", resources)
+            .scheduleWithFixedDelay(loop::runStep, 0, POLL_INTERVAL_MS, MILLISECONDS);
+  }
+
+  public static ClusterReplication start(
+      HeadstartConfig config, BrokerAddress address, MeterRegistry meters) throws IOException {
+    ResourceStack resources = new ResourceStack();
+    try {
+      ClusterReplication replication = new ClusterReplication(config, address, meters, resources);
+      replication.registerGauges(meters, GroupId.CONTROL);
+      IntStream.range(0, config.cluster().shards())
+          .forEach(shard -> replication.registerGauges(meters, GroupId.ofShard(shard)));
+      return replication;
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  public ClusterAdmin getAdmin() {
+    return admin;
+  }
+
+  @Override
+  public void register(GroupId.Kind kind, StateMachineFactory factory) {
+    replicas.registerFactory(kind, factory);
+  }
+
+  @Override
+  public Optional<Integer> getLeaderId(GroupId group) {
+    Optional<RaftNode> local = replicas.findNode(group);
+    long localTerm = local.map(RaftNode::getTerm).orElse(0L);
+    return exchange
+        .findRemoteLeader(group)
+        .filter(remote -> remote.getValue().getTerm() >= localTerm)
+        .map(Map.Entry::getKey)
+        .or(() -> local.filter(node -> node.isLeaderOfTerm(localTerm)).map(node -> brokerId));
+  }
+
+  @Override
+  public List<Integer> getReplicaIds(GroupId group) {
+    return exchange.getReplicaIds(group);
+  }
+
+  @Override
+  public List<BrokerAddress> getBrokers() {
+    return exchange.getBrokers();
+  }
+
+  @Override
+  public boolean isReachable(int brokerId) {
+    return exchange.isReachable(brokerId);
+  }
+
+  @Override
+  public boolean isReady() {
+    return loop.isReady();
+  }
+
+  @Override
+  public void setBurstSignal(BooleanSupplier burstExpected) {
+    loop.setBurstSignal(burstExpected);
+  }
+
+  @Override
+  public void setHighestEpochSource(LongSupplier highestEpoch) {
+    observer.setHighestEpochSource(highestEpoch);
+  }
+
+  /**
+   * Hands every leadership to another broker, so that stopping costs no election timeout. Blocks.
+   */
+  public void handOverLeadership() {
+    observer.markStopping();
+    exchange.announceChange();
+    CompletableFuture<?>[] handovers =
+        replicas.getNodes().stream()
+            .filter(RaftNode::isLeader)
+            .map(node -> node.getLeadership().resign())
+            .toArray(CompletableFuture<?>[]::new);
+    try {
+      CompletableFuture.allOf(handovers).orTimeout(HANDOVER_TIMEOUT_MS, MILLISECONDS).join();
+    } catch (CompletionException e) {
+      LOG.info("Stopping without a complete handover: {}", e.getMessage());
+    }
+  }
+
+  /** Stops without a handover, as a crash would. */
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private void registerGauges(MeterRegistry meters, GroupId group) {
+    Map<String, ToLongFunction<RaftNode>> gauges =
+        Map.of(
+            "term", RaftNode::getTerm,
+            "leader", node -> node.isLeader() ? 1 : 0,
+            "applied.index", node -> node.getAppliedPosition().index());
+    gauges.forEach(
+        (name, reader) ->
+            Gauge.builder(
+                    "headstart.replication." + name,
+                    () -> replicas.findNode(group).map(reader::applyAsLong).orElse(0L))
+                .tag("group", group.toString())
+                .register(meters));
+    Gauge.builder("headstart.replication.replicas.caught.up", () -> countCaughtUpReplicas(group))
+        .tag("group", group.toString())
+        .register(meters);
+  }
+
+  private long countCaughtUpReplicas(GroupId group) {
+    return replicas.findNode(group).filter(RaftNode::isCaughtUp).stream().count()
+        + exchange.getRecentReports().stream()
+            .flatMap(report -> report.findReplica(group).stream())
+            .filter(ReplicaReport::isCaughtUp)
+            .count();
+  }
+
+  private static ScheduledExecutorService startScheduler(
+      String threadName, ResourceStack resources) {
+    ScheduledExecutorService scheduler =
+        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory(threadName, true));
+    resources.add(
+        () -> {
+          scheduler.shutdown();
+          scheduler.awaitTermination(30, SECONDS);
+        });
+    return scheduler;
+  }
+}

@@ -1,0 +1,184 @@
+package dev.headstart.broker.membership;
+
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.StateFiles;
+import dev.headstart.broker.replication.StateMachineFactory;
+import dev.headstart.broker.replication.peer.ReplicationMessages;
+import dev.headstart.broker.replication.ratis.InboundRpc;
+import dev.headstart.broker.replication.ratis.RaftNode;
+import dev.headstart.broker.replication.ratis.SerialExecutor;
+import dev.headstart.broker.replication.replica.Recovery;
+import dev.headstart.broker.replication.replica.Replica;
+import dev.headstart.broker.replication.replica.ReplicaContext;
+import dev.headstart.broker.replication.replica.ReplicaReport;
+import dev.headstart.core.Json;
+import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.net.MessageHandlers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicas on this broker: starts those that the topology or a leader assigns to it, and
+ * deletes those that their group has dropped. Thread-safe; {@link #reconcile} runs on one thread
+ * and blocks.
+ */
+final class LocalReplicas implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
+
+  private final ReplicaContext context;
+  private final TopologyStore topology;
+  private final ReportExchange exchange;
+  private final SerialExecutor snapshotReader = new SerialExecutor("snapshot-reader");
+  private final Map<GroupId.Kind, StateMachineFactory> factories = new ConcurrentHashMap<>();
+  private final Map<GroupId, Replica> replicas = new ConcurrentHashMap<>();
+
+  LocalReplicas(ReplicaContext context, TopologyStore topology, ReportExchange exchange) {
+    this.context = context;
+    this.topology = topology;
+    this.exchange = exchange;
+  }
+
+  void registerFactory(GroupId.Kind kind, StateMachineFactory factory) {
+    factories.put(kind, factory);
+  }
+
+  void registerHandlers(MessageHandlers handlers) {
+    InboundRpc.registerHandlers(
+        handlers, group -> findNode(group).orElseThrow(() -> createAbsentFailure(group)));
+    handlers.onJsonMessage(
+        ReplicationMessages.REQUIRE_SNAPSHOT,
+        ReplicationMessages.SnapshotRequirement.class,
+        (connection, requirement) ->
+            Optional.ofNullable(replicas.get(requirement.group()))
+                .ifPresent(replica -> replica.requireSnapshot(requirement.minIndex())));
+    handlers.onRequest(
+        ReplicationMessages.FETCH_MANIFEST,
+        (connection, payload) ->
+            snapshotReader.submit(
+                () ->
+                    getReplica(Json.decode(payload, GroupId.class))
+                        .getSnapshots()
+                        .getLatest()
+                        .orElseThrow()
+                        .encode()));
+    handlers.onRequest(
+        ReplicationMessages.FETCH_CHUNK,
+        (connection, payload) -> {
+          var chunk = Json.decode(payload, ReplicationMessages.ChunkRequest.class);
+          return snapshotReader.submit(
+              () ->
+                  getReplica(chunk.group())
+                      .getSnapshots()
+                      .readChunk(chunk.name(), chunk.offsetBytes(), chunk.lengthBytes()));
+        });
+  }
+
+  Map<GroupId, Replica> getReplicas() {
+    return Collections.unmodifiableMap(replicas);
+  }
+
+  Replica getReplica(GroupId group) {
+    return Optional.ofNullable(replicas.get(group)).orElseThrow(() -> createAbsentFailure(group));
+  }
+
+  Optional<RaftNode> findNode(GroupId group) {
+    return Optional.ofNullable(replicas.get(group)).flatMap(Replica::findNode);
+  }
+
+  List<RaftNode> getNodes() {
+    return replicas.values().stream().flatMap(replica -> replica.findNode().stream()).toList();
+  }
+
+  /** Publishes committed member changes, saves the topology, and then acts on the saved copy. */
+  void reconcile() throws IOException {
+    publishMembers();
+    for (Topology.Placement placement :
+        topology.save().map(Topology::placements).orElse(List.of())) {
+      GroupId group = placement.group();
+      StateMachineFactory factory = factories.get(group.kind());
+      Optional<ReplicaReport> leader = exchange.findRemoteLeader(group).map(Map.Entry::getValue);
+      boolean isAssigned =
+          placement.replicaIds().contains(context.brokerId())
+              || leader.filter(this::includesSelf).isPresent();
+      if (isAssigned && factory != null) {
+        replicas.computeIfAbsent(group, key -> Replica.start(context, group, factory));
+      } else if (!isAssigned && leader.isPresent() && isDropped(placement, leader.get())) {
+        deleteReplica(group);
+      }
+    }
+  }
+
+  /** Copies the members that the local replicas have committed into the topology. */
+  void publishMembers() {
+    for (RaftNode node : getNodes()) {
+      node.getCommittedMembers()
+          .filter(members -> members.outgoingIds().isEmpty())
+          .ifPresent(
+              members ->
+                  topology.update(
+                      known ->
+                          known
+                                  .findPlacement(node.getId())
+                                  .filter(
+                                      placement ->
+                                          placement.version().isAtLeast(members.position()))
+                                  .isPresent()
+                              ? known
+                              : known.withPlacement(
+                                  new Topology.Placement(
+                                      node.getId(),
+                                      members.brokerIds(),
+                                      members.position(),
+                                      Recovery.NONE))));
+    }
+  }
+
+  @Override
+  public void close() {
+    replicas.values().forEach(Replica::close);
+    snapshotReader.close();
+  }
+
+  private boolean includesSelf(ReplicaReport leader) {
+    return Objects.equals(leader.incomingId(), context.brokerId())
+        || (leader.log() != null && leader.log().memberIds().contains(context.brokerId()));
+  }
+
+  /** A deposed leader, or a placement that has changed since it was saved, proves nothing. */
+  private boolean isDropped(Topology.Placement placement, ReplicaReport leader) {
+    return leader.getTerm() >= placement.version().term()
+        && leader.getTerm() >= findNode(placement.group()).map(RaftNode::getTerm).orElse(0L)
+        && !exchange.getReplicaIds(placement.group()).contains(context.brokerId());
+  }
+
+  private void deleteReplica(GroupId group) throws IOException {
+    Optional.ofNullable(replicas.remove(group)).ifPresent(Replica::close);
+    Path directory = context.getDirectory(group);
+    // The rename is atomic, so a crash cannot leave half a replica.
+    Path deleted = directory.resolveSibling(group + ".deleted");
+    StateFiles.deleteRecursively(deleted);
+    if (Files.exists(directory)) {
+      Files.move(directory, deleted);
+      DurableFiles.syncDirectory(context.directory());
+      StateFiles.deleteRecursively(deleted);
+      LOG.info(
+          "Deleted the replica of {}, which is now on brokers {}",
+          group,
+          exchange.getReplicaIds(group));
+    }
+  }
+
+  private IllegalStateException createAbsentFailure(GroupId group) {
+    return new IllegalStateException(
+        "broker " + context.brokerId() + " runs no replica of " + group);
+  }
+}

@@ -1,0 +1,230 @@
+package dev.headstart.broker.membership;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.peer.PeerLink;
+import dev.headstart.broker.replication.peer.PeerLinks;
+import dev.headstart.broker.replication.peer.ReplicationMessages;
+import dev.headstart.broker.replication.replica.GroupDirectory;
+import dev.headstart.broker.replication.replica.Recovery;
+import dev.headstart.broker.replication.replica.ReplicaReport;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.Json;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.net.MessageHandlers;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls every other broker for its {@link BrokerReport}, and exchanges topologies with it. This one
+ * mechanism finds leaders, detects failed brokers and feeds the rejoin guards. Thread-safe.
+ */
+final class ReportExchange implements GroupDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(ReportExchange.class);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+  private static final long MAX_REPORT_AGE_NS = SECONDS.toNanos(1);
+
+  private record Poll(BrokerAddress sender, @Nullable Topology topology) {}
+
+  /** A report, when it was requested, and since when the broker has answered without a gap. */
+  private record Answer(BrokerReport report, long requestedAtNs, long reachableSinceNs) {
+    boolean isRecent() {
+      return System.nanoTime() - requestedAtNs <= MAX_REPORT_AGE_NS;
+    }
+  }
+
+  private final BrokerAddress self;
+  private final List<BrokerAddress> configuredBrokers;
+  private final TopologyStore topology;
+  private final PeerLinks links;
+  private final long startedAtNs = System.nanoTime();
+  private final Map<Integer, Answer> answers = new ConcurrentHashMap<>();
+  private final Set<Integer> pollsInFlight = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> pollsRequested = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> rejectedIds = ConcurrentHashMap.newKeySet();
+
+  /** A broker's own announcement overrides the configuration, which overrides the topology. */
+  private final Map<Integer, BrokerAddress> addressOverrides = new ConcurrentHashMap<>();
+
+  ReportExchange(
+      BrokerAddress self,
+      List<BrokerAddress> configuredBrokers,
+      TopologyStore topology,
+      PeerLinks links) {
+    this.self = self;
+    this.configuredBrokers =
+        configuredBrokers.stream().sorted(Comparator.comparingInt(BrokerAddress::id)).toList();
+    this.topology = topology;
+    this.links = links;
+    configuredBrokers.forEach(address -> addressOverrides.put(address.id(), address));
+  }
+
+  void registerHandlers(
+      MessageHandlers handlers, Supplier<CompletableFuture<BrokerReport>> ownReport) {
+    handlers.onJsonRequest(
+        ReplicationMessages.EXCHANGE_REPORTS,
+        Poll.class,
+        (connection, poll) -> {
+          if (poll.sender().id() != self.id()
+              && mergeTopology(poll.sender().id(), poll.topology())) {
+            addressOverrides.put(poll.sender().id(), poll.sender());
+          }
+          return ownReport.get();
+        });
+    handlers.onJsonMessage(
+        ReplicationMessages.REPORT_CHANGED,
+        Integer.class,
+        (connection, brokerId) -> pollBroker(brokerId));
+  }
+
+  /** Returns the cluster's brokers; the configured ones until the topology is known. */
+  List<BrokerAddress> getBrokers() {
+    return topology
+        .get()
+        .map(
+            known ->
+                known.getCurrentMembers().stream()
+                    .map(
+                        member ->
+                            addressOverrides.getOrDefault(member.address().id(), member.address()))
+                    .toList())
+        .orElse(configuredBrokers);
+  }
+
+  void pollBrokers() {
+    List<BrokerAddress> peers =
+        getBrokers().stream().filter(broker -> broker.id() != self.id()).toList();
+    links.setAddresses(peers);
+    peers.forEach(peer -> pollBroker(peer.id()));
+  }
+
+  /** Makes the other brokers poll this one at once. */
+  void announceChange() {
+    getBrokers()
+        .forEach(
+            broker -> links.sendJson(broker.id(), ReplicationMessages.REPORT_CHANGED, self.id()));
+  }
+
+  /** Returns the reports of the other brokers that have answered within the last second. */
+  List<BrokerReport> getRecentReports() {
+    return answers.values().stream().filter(Answer::isRecent).map(Answer::report).toList();
+  }
+
+  boolean isReachable(int brokerId) {
+    Answer answer = answers.get(brokerId);
+    return brokerId == self.id() || (answer != null && answer.isRecent());
+  }
+
+  /** Returns how long the broker has been answering if {@code reachable}, and silent otherwise. */
+  Duration getReachabilityAge(int brokerId, boolean reachable) {
+    Answer answer = answers.get(brokerId);
+    long sinceNs =
+        answer == null
+            ? startedAtNs
+            : reachable ? answer.reachableSinceNs() : answer.requestedAtNs();
+    return Duration.ofNanos(System.nanoTime() - sinceNs);
+  }
+
+  @Override
+  public List<Integer> getReplicaIds(GroupId group) {
+    return findPlacement(group).map(Topology.Placement::replicaIds).orElse(List.of());
+  }
+
+  @Override
+  public Recovery getRecovery(GroupId group) {
+    return findPlacement(group).map(Topology.Placement::recovery).orElse(Recovery.NONE);
+  }
+
+  @Override
+  public Map<Integer, ReplicaReport> getPeerReports(GroupId group, long sinceNs) {
+    Map<Integer, ReplicaReport> reports = new TreeMap<>();
+    answers.forEach(
+        (brokerId, answer) -> {
+          if (answer.requestedAtNs() - sinceNs > 0) {
+            answer.report().findReplica(group).ifPresent(replica -> reports.put(brokerId, replica));
+          }
+        });
+    return reports;
+  }
+
+  /** Returns the reachable other broker that claims to lead {@code group} in the highest term. */
+  Optional<Map.Entry<Integer, ReplicaReport>> findRemoteLeader(GroupId group) {
+    return getPeerReports(group, System.nanoTime() - MAX_REPORT_AGE_NS).entrySet().stream()
+        .filter(peer -> peer.getValue().leader())
+        .max(Comparator.comparingLong(peer -> peer.getValue().getTerm()));
+  }
+
+  private Optional<Topology.Placement> findPlacement(GroupId group) {
+    return topology.get().flatMap(known -> known.findPlacement(group));
+  }
+
+  /** One poll per broker is in flight, so its reports arrive in order. */
+  private void pollBroker(int brokerId) {
+    pollsRequested.add(brokerId);
+    if (!pollsInFlight.add(brokerId)) {
+      return;
+    }
+    pollsRequested.remove(brokerId);
+    long requestedAtNs = System.nanoTime();
+    byte[] poll = Json.encode(new Poll(self, topology.get().orElse(null)));
+    var unused =
+        links
+            .request(
+                brokerId,
+                PeerLink::getPriorityConnection,
+                ReplicationMessages.EXCHANGE_REPORTS,
+                poll,
+                POLL_TIMEOUT)
+            .thenAccept(
+                reply ->
+                    recordAnswer(brokerId, Json.decode(reply, BrokerReport.class), requestedAtNs))
+            .whenComplete(
+                (result, failure) -> {
+                  if (failure != null && failure.getCause() instanceof TimeoutException) {
+                    links.findLink(brokerId).ifPresent(PeerLink::reconnect);
+                  }
+                  pollsInFlight.remove(brokerId);
+                  if (failure == null && pollsRequested.contains(brokerId)) {
+                    pollBroker(brokerId);
+                  }
+                });
+  }
+
+  private void recordAnswer(int brokerId, BrokerReport report, long requestedAtNs) {
+    if (report.brokerId() == brokerId && mergeTopology(brokerId, report.topology())) {
+      Answer previous = answers.get(brokerId);
+      long reachableSinceNs =
+          previous != null && previous.isRecent() ? previous.reachableSinceNs() : requestedAtNs;
+      answers.put(brokerId, new Answer(report, requestedAtNs, reachableSinceNs));
+    }
+  }
+
+  /** Returns false if the broker belongs to another cluster. */
+  private boolean mergeTopology(int brokerId, @Nullable Topology other) {
+    try {
+      if (other != null) {
+        topology.merge(other);
+      }
+      rejectedIds.remove(brokerId);
+      return true;
+    } catch (InvalidInputException e) {
+      if (rejectedIds.add(brokerId)) {
+        LOG.error("Ignoring broker {}: {}", brokerId, e.getMessage());
+      }
+      return false;
+    }
+  }
+}

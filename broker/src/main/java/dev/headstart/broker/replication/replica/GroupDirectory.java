@@ -1,0 +1,17 @@
+package dev.headstart.broker.replication.replica;
+
+import dev.headstart.broker.replication.GroupId;
+import java.util.List;
+import java.util.Map;
+
+/** What a replica knows about the rest of its group. Thread-safe; no method blocks. */
+public interface GroupDirectory {
+  /** Returns the latest committed members that this broker has heard of. */
+  List<Integer> getReplicaIds(GroupId group);
+
+  /** Returns the latest recovery, which is at least as recent as any report already returned. */
+  Recovery getRecovery(GroupId group);
+
+  /** Returns, by broker id, the other replicas' latest reports requested after {@code sinceNs}. */
+  Map<Integer, ReplicaReport> getPeerReports(GroupId group, long sinceNs);
+}

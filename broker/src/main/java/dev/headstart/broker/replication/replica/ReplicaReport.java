@@ -1,0 +1,31 @@
+package dev.headstart.broker.replication.replica;
+
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.guard.LogState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one replica, as its broker tells the others.
+ *
+ * @param log null while the replica is not running
+ * @param leaderAgeMs how long it has led, if {@code leader}
+ * @param incomingId the broker that this leader is adding to the group
+ * @param problem why the replica is not caught up; null if it is
+ */
+public record ReplicaReport(
+    GroupId group,
+    @Nullable LogState log,
+    long appliedIndex,
+    long snapshotIndex,
+    boolean leader,
+    long leaderAgeMs,
+    @Nullable Integer incomingId,
+    @Nullable String problem) {
+  public boolean isCaughtUp() {
+    return problem == null;
+  }
+
+  public long getTerm() {
+    return log == null ? 0 : log.term();
+  }
+}

@@ -1,0 +1,175 @@
+package dev.headstart.broker.replication.replica;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.ratis.RaftLogFiles;
+import dev.headstart.broker.replication.snapshot.RemoteSnapshotSource;
+import dev.headstart.broker.replication.snapshot.SnapshotFetcher;
+import dev.headstart.broker.replication.snapshot.SnapshotManifest;
+import dev.headstart.broker.replication.snapshot.SnapshotManifest.StoredFile;
+import dev.headstart.broker.replication.snapshot.SnapshotSource;
+import dev.headstart.broker.replication.snapshot.SnapshotStore;
+import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.io.DurableFiles;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's directory, and its repair from the other replicas. Methods block, and run on the
+ * replica's thread; the getters are thread-safe.
+ */
+final class ReplicaStorage {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
+  private static final int MARKER_FORMAT_VERSION = 1;
+  private static final long MAX_REPORT_AGE_NS = SECONDS.toNanos(2);
+
+  private final ReplicaContext context;
+  private final GroupId group;
+  private final Path directory;
+  private final Path caughtUpMarker;
+  private final RaftLogFiles logFiles;
+  private final SnapshotStore snapshots;
+  private final SnapshotFetcher fetcher;
+  private volatile boolean blank = true;
+
+  ReplicaStorage(ReplicaContext context, GroupId group, BooleanSupplier cancelled) {
+    this.context = context;
+    this.group = group;
+    directory = context.getDirectory(group);
+    caughtUpMarker = directory.resolve("caught-up");
+    logFiles = new RaftLogFiles(directory, group);
+    snapshots = new SnapshotStore(directory);
+    Counter fetchedBytes = context.getCounter("fetched.bytes", group);
+    fetcher =
+        new SnapshotFetcher(
+            snapshots, cancelled, byteCount -> fetchedBytes.increment((double) byteCount));
+  }
+
+  RaftLogFiles getLogFiles() {
+    return logFiles;
+  }
+
+  SnapshotStore getSnapshots() {
+    return snapshots;
+  }
+
+  /** True from the creation or the loss of this storage until {@link #markCaughtUp}. */
+  boolean isBlank() {
+    return blank;
+  }
+
+  void markCaughtUp() throws IOException {
+    if (blank) {
+      DurableFiles.write(caughtUpMarker, MARKER_FORMAT_VERSION, new byte[0]);
+      blank = false;
+    }
+  }
+
+  /** Completes a committed snapshot installation and loads the manifest. No node may be open. */
+  void load() throws IOException {
+    DurableFiles.createDirectories(snapshots.getStateDirectory());
+    try {
+      Optional<SnapshotManifest> staged = snapshots.readStaged();
+      if (staged.isPresent()) {
+        logFiles.discardUnlessContains(staged.get().position());
+        snapshots.installStaged(staged.get());
+        context.getCounter("snapshots.installed", group).increment();
+      }
+      snapshots.load();
+    } catch (CorruptDataException e) {
+      LOG.warn("Rebuilding {} from the other replicas: {}", group, e.getMessage());
+      Files.deleteIfExists(caughtUpMarker);
+      DurableFiles.syncDirectory(directory);
+      snapshots.deleteManifests();
+    }
+    blank = !Files.exists(caughtUpMarker);
+  }
+
+  /**
+   * Repairs the snapshot's damaged files, and returns the names of those that no replica could
+   * supply.
+   *
+   * @param verifyContent whether to read every file, or only to compare lengths
+   */
+  Set<String> repairFiles(boolean verifyContent) throws IOException {
+    Set<String> damagedNames = new HashSet<>();
+    for (StoredFile file : snapshots.getFiles()) {
+      boolean intact = verifyContent ? snapshots.isIntact(file) : snapshots.hasListedLength(file);
+      if (!intact && !repairInPlace(file)) {
+        damagedNames.add(file.name());
+      }
+    }
+    return damagedNames;
+  }
+
+  /** Returns false if no other replica has the bytes that {@code file} describes. */
+  boolean repairInPlace(StoredFile file) {
+    for (SnapshotSource source : listSources(0)) {
+      try {
+        fetcher.repairInPlace(source, file);
+        LOG.warn("Repaired {} of {} from {}", file.name(), group, source);
+        context.getCounter("files.repaired", group).increment();
+        return true;
+      } catch (IOException e) {
+        LOG.warn("Cannot repair {} of {} from {}: {}", file.name(), group, source, e.getMessage());
+      }
+    }
+    return false;
+  }
+
+  /** Stages another replica's snapshot that is not older than the local one or {@code minIndex}. */
+  Optional<SnapshotManifest> stageSnapshot(long minIndex, Set<String> damagedNames) {
+    long requiredIndex = Math.max(Math.max(0, minIndex), snapshots.getPosition().index());
+    for (SnapshotSource source : listSources(requiredIndex)) {
+      try {
+        SnapshotManifest manifest = fetcher.stageSnapshot(source, requiredIndex, damagedNames);
+        LOG.info(
+            "Fetched the snapshot of {} at index {} from {}",
+            group,
+            manifest.position().index(),
+            source);
+        return Optional.of(manifest);
+      } catch (IOException e) {
+        LOG.warn("Cannot fetch the snapshot of {} from {}: {}", group, source, e.getMessage());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Renames the directory, which leaves this replica blank. */
+  Path moveAside(String suffix) throws IOException {
+    Path target = Files.move(directory, directory.resolveSibling(group + "." + suffix));
+    DurableFiles.syncDirectory(context.directory());
+    return target;
+  }
+
+  /**
+   * Caught-up followers come first, so that a transfer does not load the leader's disk and link.
+   */
+  private List<? extends SnapshotSource> listSources(long minIndex) {
+    return context
+        .groups()
+        .getPeerReports(group, System.nanoTime() - MAX_REPORT_AGE_NS)
+        .entrySet()
+        .stream()
+        .filter(peer -> peer.getValue().snapshotIndex() >= minIndex)
+        .sorted(
+            Map.Entry.comparingByValue(
+                Comparator.comparing((ReplicaReport report) -> !report.isCaughtUp())
+                    .thenComparing(ReplicaReport::leader)))
+        .map(peer -> new RemoteSnapshotSource(context.links(), peer.getKey(), group))
+        .toList();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.headstart.broker.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.broker.replication.GroupId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test its own {@link TestCluster}. */
+@Timeout(300)
+abstract class ClusterTestBase {
+  static final GroupId SHARD = TestCluster.SHARD;
+
+  @TempDir Path directory;
+  TestCluster cluster;
+
+  @BeforeEach
+  void createCluster() {
+    cluster = new TestCluster(directory);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  /** Watches for many election timeouts. A slow machine can only make this check weaker. */
+  void assertNoLeaderEmerges() throws InterruptedException {
+    cluster.waitUntil("the old leader steps down", () -> cluster.findLeader().isEmpty());
+    for (int attempt = 0; attempt < 30; attempt++) {
+      assertThat(cluster.findLeader()).isEmpty();
+      Thread.sleep(50);
+    }
+  }
+
+  /** Returns the files of the broker's shard replica whose names start with {@code prefix}. */
+  List<Path> findShardFiles(int brokerId, String prefix) throws IOException {
+    try (Stream<Path> paths = Files.walk(cluster.getShardDirectory(brokerId))) {
+      return paths
+          .filter(path -> path.getFileName().toString().startsWith(prefix))
+          .sorted()
+          .toList();
+    }
+  }
+}

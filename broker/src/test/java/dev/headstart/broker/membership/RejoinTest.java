@@ -1,0 +1,131 @@
+package dev.headstart.broker.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.StateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RejoinTest extends ClusterTestBase {
+  /** Plain Ratis lets brokers 1 and 2 elect a leader here, which erases the last ten entries. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void forgetfulReplicaWaitsForTheOnlyOtherHolder(boolean restoresOldCopy) throws Exception {
+    cluster.startAll(3);
+    cluster.appendValues(10);
+    cluster.stopBroker(1);
+    Path oldCopy = copyDirectory(cluster.getDataDirectory(1));
+    cluster.startBroker(1);
+    cluster.awaitReady();
+    cluster.stopBroker(2);
+    cluster.appendValues(10);
+
+    cluster.stopBroker(1);
+    cluster.stopBroker(0);
+    StateFiles.deleteRecursively(cluster.getDataDirectory(1));
+    if (restoresOldCopy) {
+      Files.move(oldCopy, cluster.getDataDirectory(1));
+    }
+    cluster.startBroker(1);
+    cluster.startBroker(2);
+    cluster.awaitProblem(1, "waiting for the replicas on brokers [0]");
+    assertNoLeaderEmerges();
+    assertThat(cluster.getBroker(1).isReady()).isFalse();
+
+    cluster.startBroker(0);
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  @Test
+  void twoWipedBrokersDoNotFormANewClusterUntilRecovered() throws Exception {
+    cluster.startAll(3);
+    cluster.appendValues(40);
+    cluster.assertConsistent(0, 1, 2);
+    cluster.stopBroker(0);
+    cluster.stopBroker(1);
+    cluster.waitUntil(
+        "broker 2 misses the others",
+        () -> !cluster.getBroker(2).isReachable(0) && !cluster.getBroker(2).isReachable(1));
+    assertThatThrownBy(() -> cluster.getBroker(2).getAdmin().recoverGroups().join())
+        .hasMessageContaining("only [2] run");
+    for (int id = 0; id < 2; id++) {
+      StateFiles.deleteRecursively(cluster.getDataDirectory(id));
+      cluster.startBroker(id);
+    }
+    cluster.awaitProblem(0, "2 replicas have lost their disks");
+    assertNoLeaderEmerges();
+
+    recoverThrough(2);
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  @Test
+  void recoveryAbandonsTheEntriesOfABrokerThatReturnsLater() throws Exception {
+    cluster.startAll(3);
+    cluster.appendValues(9);
+    cluster.assertConsistent(0, 1, 2);
+    cluster.stopBroker(2);
+    cluster.appendValues(10);
+    cluster.assertConsistent(0, 1);
+    cluster.close();
+    StateFiles.deleteRecursively(cluster.getDataDirectory(1));
+    cluster.startBroker(1).setHighestEpochSource(() -> 5_000_000);
+    cluster.startBroker(2);
+
+    recoverThrough(2);
+    cluster.awaitReady();
+    cluster.keepAcknowledged(10);
+    cluster.assertConsistent(1, 2);
+    assertThat(cluster.describeGroup(2, GroupId.CONTROL).term()).isGreaterThan(5_000_000);
+
+    cluster.startBroker(0);
+    cluster.awaitReady();
+    cluster.assertConsistent(0, 1, 2);
+    assertThat(cluster.getShardDirectory(0).getParent())
+        .isDirectoryContaining("glob:**/shard-0.abandoned-*");
+  }
+
+  @Test
+  void recoveryOfAWorkingClusterOnlyRaisesTheEpoch() throws Exception {
+    cluster.startAll(3);
+    cluster.appendValues(5);
+    cluster.getBroker(0).setHighestEpochSource(() -> 700);
+    cluster.waitUntil(
+        "the epoch rises",
+        () -> {
+          recoverThrough(0);
+          return cluster.describeGroup(0, GroupId.CONTROL).term() > 700;
+        });
+    cluster.awaitReady();
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  private void recoverThrough(int brokerId) {
+    cluster.waitUntil(
+        "the recovery is accepted",
+        () ->
+            cluster
+                .getBroker(brokerId)
+                .getAdmin()
+                .recoverGroups()
+                .handle((result, failure) -> failure == null)
+                .join());
+  }
+
+  private Path copyDirectory(Path source) throws IOException {
+    Path target = directory.resolve("copy");
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+    return target;
+  }
+}

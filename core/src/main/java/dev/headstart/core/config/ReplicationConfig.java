@@ -1,0 +1,42 @@
+package dev.headstart.core.config;
+
+import static dev.headstart.core.config.ConfigChecks.require;
+import static dev.headstart.core.config.ConfigChecks.requirePositive;
+
+import java.time.Duration;
+
+/**
+ * The {@code replication} section.
+ *
+ * @param electionTimeout a follower that hears no leader starts an election after one to four times
+ *     this
+ * @param snapshotInterval the longest time between snapshots of a group that is being written
+ * @param snapshotLogSize the log growth that causes a snapshot before {@code snapshot_interval}
+ * @param replaceAfter how long a broker is unreachable before its replicas are rebuilt on a spare
+ * @param rebalanceAfter how long leaders and brokers must be stable before they are rebalanced
+ */
+public record ReplicationConfig(
+    Duration electionTimeout,
+    Duration snapshotInterval,
+    ByteSize snapshotLogSize,
+    Duration replaceAfter,
+    Duration rebalanceAfter) {
+  public static final ReplicationConfig DEFAULTS =
+      new ReplicationConfig(
+          Duration.ofMillis(150),
+          Duration.ofSeconds(10),
+          ByteSize.ofMebibytes(128),
+          Duration.ofMinutes(5),
+          Duration.ofSeconds(30));
+
+  public ReplicationConfig {
+    require(
+        electionTimeout.toMillis() >= 50 && electionTimeout.toMillis() <= 10_000,
+        "election_timeout",
+        "must be between 50ms and 10s");
+    requirePositive(snapshotInterval, "snapshot_interval");
+    require(snapshotLogSize.bytes() >= 64 << 10, "snapshot_log_size", "must be at least 64KiB");
+    requirePositive(replaceAfter, "replace_after");
+    requirePositive(rebalanceAfter, "rebalance_after");
+  }
+}

@@ -1,0 +1,70 @@
+package dev.headstart.core.membership;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One broker's view of the brokers and the replicated groups: the body of {@code GET
+ * /v1/admin/cluster}.
+ */
+public record ClusterLayout(List<BrokerView> brokers, List<GroupView> groups) {
+  /**
+   * One broker.
+   *
+   * @param machineId null while the broker is unreachable
+   * @param stableMs how long {@code reachable} has had its present value
+   * @param acceptsLeadership false while the broker shuts down, and after it was found slow
+   */
+  public record BrokerView(
+      int id,
+      String host,
+      int port,
+      @Nullable String machineId,
+      boolean draining,
+      boolean reachable,
+      long stableMs,
+      boolean acceptsLeadership) {}
+
+  /**
+   * One group.
+   *
+   * @param name {@code control} or {@code shard-N}
+   * @param incomingId the broker to which a replica is being copied
+   */
+  public record GroupView(
+      String name,
+      @Nullable Integer leaderId,
+      long term,
+      long leaderAgeMs,
+      @Nullable Integer incomingId,
+      List<ReplicaView> replicas) {
+    public List<Integer> getReplicaIds() {
+      return replicas.stream().map(ReplicaView::brokerId).toList();
+    }
+
+    public boolean isLedBy(int brokerId) {
+      return leaderId != null && leaderId == brokerId;
+    }
+  }
+
+  /**
+   * One replica.
+   *
+   * @param problem why the replica is not caught up; null if it is
+   */
+  public record ReplicaView(int brokerId, long appliedIndex, @Nullable String problem) {}
+
+  public Optional<BrokerView> findBroker(int brokerId) {
+    return brokers.stream().filter(broker -> broker.id() == brokerId).findFirst();
+  }
+
+  public Optional<GroupView> findGroup(String name) {
+    return groups.stream().filter(group -> group.name().equals(name)).findFirst();
+  }
+
+  /** Returns the groups that have a replica on the broker. */
+  public List<GroupView> getGroupsOn(int brokerId) {
+    return groups.stream().filter(group -> group.getReplicaIds().contains(brokerId)).toList();
+  }
+}
