@@ -22,7 +22,7 @@ import org.openjdk.jmh.annotations.State;
 @State(Scope.Thread)
 public class SampleBatches {
   static final int MESSAGE_COUNT = 1000;
-  private static final int BATCH_COUNT = 64;
+  static final int BATCH_COUNT = 64;
 
   /** One batch in each form that it takes in a broker. */
   @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
