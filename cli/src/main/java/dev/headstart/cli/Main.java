@@ -1,5 +1,8 @@
 package dev.headstart.cli;
 
+import dev.headstart.cli.client.ConsumeCommand;
+import dev.headstart.cli.client.ProduceCommand;
+import dev.headstart.cli.client.StatusCommand;
 import dev.headstart.cli.credentials.CredentialsCommand;
 import dev.headstart.cli.simulation.CompareCommand;
 import dev.headstart.cli.simulation.EvaluateCommand;
@@ -38,6 +41,9 @@ import picocli.CommandLine.TypeConversionException;
       WorkerNodeCommand.class,
 
       // Clients.
+      ProduceCommand.class,
+      ConsumeCommand.class,
+      StatusCommand.class,
 
       // Traces and simulation.
       GenerateCommand.class,

@@ -1,0 +1,105 @@
+package dev.headstart.cli.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.LoadStatus;
+import dev.headstart.core.control.MatchStatus;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Prints {@code GET /v1/status}. */
+@Command(name = "status", description = "Shows the controller, brokers, shards, workers and load.")
+public final class StatusCommand implements Callable<Integer> {
+  @Option(names = "--json", description = "Prints the whole status as JSON.")
+  boolean json;
+
+  @Mixin ClientOptions clientOptions = new ClientOptions();
+  @Spec @Nullable CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    if (json) {
+      requireNonNull(spec)
+          .commandLine()
+          .getOut()
+          .println(clientOptions.getJson("/v1/status", JsonNode.class).toPrettyString());
+    } else {
+      printStatus(clientOptions.getJson("/v1/status", ClusterStatus.class));
+    }
+    return 0;
+  }
+
+  private void printStatus(ClusterStatus status) {
+    ClusterStatus.Controller controller = status.controller();
+    if (controller == null) {
+      printRow("Controller", "none");
+    } else {
+      printRow(
+          "Controller",
+          "broker %d, epoch %d, policy %s, phase %s"
+              .formatted(
+                  controller.brokerId(), controller.epoch(), status.policy(), status.phase()));
+    }
+    ClusterStatus.Workers workers = status.workers();
+    printRow(
+        "Workers",
+        "%d hot, %d starting, %d warm; %d slots on %d agents"
+            .formatted(
+                workers.hot(),
+                workers.starting(),
+                workers.warm(),
+                status.fleet().slots(),
+                status.fleet().agents()));
+    LoadStatus load = status.load();
+    printRow(
+        "Load",
+        "%,.0f/s offered, %,.0f/s refused, backlog %,d; capacity %,.0f/s, ceiling %,.0f/s"
+            .formatted(
+                load.offeredRate(),
+                load.refusedRate(),
+                load.backlog(),
+                load.capacity(),
+                status.ceiling()));
+    printRow("Cost", "%,.0f core-seconds".formatted(status.cost().coreSeconds()));
+    for (ClusterStatus.Broker broker : status.brokers()) {
+      printRow(
+          "Broker " + broker.id(),
+          "%s, pid %s, %s"
+              .formatted(
+                  broker.url(),
+                  Objects.toString(broker.pid(), "unknown"),
+                  broker.healthy() ? "healthy" : "NOT REPORTING"));
+    }
+    for (ClusterStatus.Shard shard : status.shards()) {
+      printRow(
+          "Shard " + shard.id(),
+          "leader %s, replicas %s, backlog %,d"
+              .formatted(
+                  Objects.toString(shard.leader(), "none"), shard.replicas(), shard.backlog()));
+    }
+    for (MatchStatus match : status.matches()) {
+      printRow(
+          "Match",
+          "%s: %,.0f/s%s"
+              .formatted(match.match(), match.offeredRate(), match.alert() ? ", alert" : ""));
+    }
+    status.warnings().forEach(warning -> printRow("Warning", warning));
+  }
+
+  /** Match names come from producers, so control characters must not reach the terminal. */
+  private void printRow(String label, String value) {
+    requireNonNull(spec)
+        .commandLine()
+        .getOut()
+        .printf("%-11s %s%n", label, value.replaceAll("\\p{Cc}", "?"));
+  }
+}

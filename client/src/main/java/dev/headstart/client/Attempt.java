@@ -1,0 +1,152 @@
+package dev.headstart.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import org.apache.hc.client5.http.classic.HttpClient;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to one broker. One thread uses it; any thread may call {@link #checkTimeout} and
+ * {@link #close}, which unblock that thread by closing the socket. A socket timeout would not do:
+ * it does not cover a write to a frozen broker.
+ *
+ * <p>The timeout adapts to what the client's other requests observe. It is halved if other brokers
+ * acknowledge writes while this one does not, because then the fault is this broker's. For a write
+ * it is tripled while this broker acknowledges other writes, because resending to a cluster that is
+ * merely busy adds to its load.
+ */
+final class Attempt implements Closeable {
+  private static final int MAX_RESPONSE_BYTES = 64 << 20;
+
+  private final Endpoint endpoint;
+  private final HttpUriRequestBase httpRequest;
+  private final boolean write;
+  private final Consumer<Attempt> closeListener;
+  private volatile long waitStartNs = System.nanoTime();
+  private volatile long timeoutNs;
+  private volatile boolean waiting = true;
+  private volatile boolean timedOut;
+  private @Nullable ClassicHttpResponse response;
+  private InputStream body = InputStream.nullInputStream();
+
+  Attempt(
+      Endpoint endpoint,
+      Request request,
+      ClientConfig config,
+      Duration timeout,
+      Consumer<Attempt> closeListener) {
+    this.endpoint = endpoint;
+    this.closeListener = closeListener;
+    write = request.isWrite();
+    timeoutNs = timeout.toNanos();
+    httpRequest =
+        new HttpUriRequestBase(request.method(), URI.create(endpoint.getUrl() + request.target()));
+    httpRequest.setEntity(request.body());
+    String token = config.findToken(request.role());
+    if (token != null) {
+      httpRequest.setHeader("Authorization", "Bearer " + token);
+    }
+    if (config.compression()) {
+      httpRequest.setHeader("Accept-Encoding", "gzip");
+    }
+  }
+
+  /** Sends the request and returns the response's status. */
+  int sendRequest(HttpClient http) throws IOException {
+    try {
+      response = http.executeOpen(null, httpRequest, null);
+      if (response.getEntity() != null) {
+        InputStream content = response.getEntity().getContent();
+        body =
+            "gzip".equals(findHeader("Content-Encoding"))
+                ? new GZIPInputStream(content, 1 << 16)
+                : content;
+      }
+      return response.getCode();
+    } catch (IOException | IllegalStateException e) {
+      throw translateFailure(e);
+    }
+  }
+
+  Endpoint getEndpoint() {
+    return endpoint;
+  }
+
+  @Nullable String findHeader(String name) {
+    Header header = requireNonNull(response).getFirstHeader(name);
+    return header == null ? null : header.getValue();
+  }
+
+  /** Reads the whole body, which returns the connection to the pool. */
+  Response readResponse() throws IOException {
+    try {
+      return new Response(requireNonNull(response).getCode(), body.readNBytes(MAX_RESPONSE_BYTES));
+    } catch (IOException | IllegalStateException e) {
+      throw translateFailure(e);
+    }
+  }
+
+  /** Reads part of a streamed body. The time between two calls does not count as silence. */
+  int readBytes(byte[] buffer, int offset, int length, Duration timeout) throws IOException {
+    waitStartNs = System.nanoTime();
+    timeoutNs = timeout.toNanos();
+    waiting = true;
+    try {
+      return body.read(buffer, offset, length);
+    } catch (IOException | IllegalStateException e) {
+      throw translateFailure(e);
+    } finally {
+      suspendTimeout();
+    }
+  }
+
+  void suspendTimeout() {
+    waiting = false;
+  }
+
+  void checkTimeout(long nowNs, EndpointSet endpoints) {
+    if (!waiting || nowNs - waitStartNs < timeoutNs / 2) {
+      return;
+    }
+    long limitNs = timeoutNs;
+    if (endpoint.hasWriteSince(nowNs - limitNs / 2)) {
+      limitNs *= write ? 3 : 1;
+    } else if (endpoints.hasWriteSince(nowNs - limitNs / 4)) {
+      limitNs /= 2;
+    }
+    if (nowNs - waitStartNs >= limitNs) {
+      timedOut = true;
+      httpRequest.cancel();
+    }
+  }
+
+  /** The HTTP library reports some cancellations as {@link IllegalStateException}. */
+  private IOException translateFailure(Exception failure) {
+    if (timedOut) {
+      return new SocketTimeoutException(
+          "no response for "
+              + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - waitStartNs)
+              + " ms");
+    }
+    return failure instanceof IOException ioFailure ? ioFailure : new IOException(failure);
+  }
+
+  /** Closes the connection, unless the body was read to its end. */
+  @Override
+  public void close() {
+    httpRequest.cancel();
+    closeListener.accept(this);
+  }
+}

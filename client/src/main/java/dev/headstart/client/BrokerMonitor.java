@@ -1,0 +1,116 @@
+package dev.headstart.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the broker list current, and returns a suspected broker to use once its {@code /readyz}
+ * answers 200, so that no batch is spent on finding out. Runs on its own thread.
+ */
+final class BrokerMonitor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerMonitor.class);
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(5);
+  private static final long DISCOVERY_INTERVAL_MS = 10_000;
+  private static final long PROBE_INTERVAL_MS = 250;
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("(?i)localhost|127\\.[0-9.]+|\\[::1]");
+
+  private final HttpTransport transport;
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          task -> HttpTransport.createDaemon("headstart-monitor", task));
+
+  BrokerMonitor(HttpTransport transport) {
+    this.transport = transport;
+  }
+
+  /** Reads the broker list once, and then starts the periodic work. */
+  void start() throws IOException {
+    if (transport.config.discovery()) {
+      discoverBrokers();
+      scheduleTask(this::refreshBrokers, DISCOVERY_INTERVAL_MS);
+    }
+    scheduleTask(this::probeSuspectedBrokers, PROBE_INTERVAL_MS);
+  }
+
+  private void scheduleTask(Runnable task, long intervalMs) {
+    var unused =
+        executor.scheduleWithFixedDelay(task, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+  }
+
+  private void discoverBrokers() throws IOException {
+    ClientConfig config = transport.config;
+    Request request =
+        config.tokens().keySet().equals(Set.of(Role.PRODUCE))
+            ? Request.ofGet(Role.PRODUCE, "/v1/brokers")
+            : Request.ofGet(Role.CONSUME, "/v1/status");
+    Duration timeout = Collections.min(List.of(DISCOVERY_TIMEOUT, config.retryTimeout()));
+    // The first request of a JVM also loads the HTTP and TLS classes.
+    Response response =
+        new Failover(transport, 0, timeout)
+            .sendRequest(request, config.attemptTimeout().multipliedBy(2), () -> {});
+    List<URI> urls = new ArrayList<>();
+    for (JsonNode broker : response.getField("brokers")) {
+      try {
+        urls.add(ClientConfig.normalizeUrl(URI.create(broker.path("url").asText())));
+      } catch (IllegalArgumentException e) {
+        LOG.warn("Ignoring a listed broker: {}", e.getMessage());
+      }
+    }
+    urls.removeIf(url -> config.urls().stream().noneMatch(seed -> isUsableFrom(seed, url)));
+    if (!urls.isEmpty()) {
+      transport.endpoints.setMembers(urls);
+    }
+  }
+
+  /** A listed URL must not drop TLS, and a remote cluster's loopback address is not ours. */
+  private static boolean isUsableFrom(URI seed, URI listed) {
+    return seed.getScheme().equals(listed.getScheme()) && (isLoopback(seed) || !isLoopback(listed));
+  }
+
+  private static boolean isLoopback(URI url) {
+    return LOOPBACK_HOST.matcher(url.getHost()).matches();
+  }
+
+  private void refreshBrokers() {
+    try {
+      discoverBrokers();
+    } catch (IOException e) {
+      LOG.debug("Keeping the current broker list: {}", e.getMessage());
+    }
+  }
+
+  private void probeSuspectedBrokers() {
+    Request probe = Request.ofGet(Role.CONSUME, "/readyz");
+    for (Endpoint endpoint : transport.endpoints.listEndpoints()) {
+      try {
+        if (endpoint.claimProbe(System.nanoTime())
+            && transport
+                .sendRequest(endpoint, probe, transport.config.attemptTimeout())
+                .isSuccess()) {
+          endpoint.recordPassedProbe();
+        }
+      } catch (IOException e) {
+        LOG.debug("The probe of {} failed: {}", endpoint.getUrl(), e.getMessage());
+        endpoint.recordFailure(System.nanoTime());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+}

@@ -1,0 +1,119 @@
+package dev.headstart.client;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a {@link HeadstartClient}.
+ *
+ * @param urls at least one broker
+ * @param discovery whether to also use the brokers that the cluster lists
+ * @param tokens bearer tokens; a role without one uses the admin token, if there is one
+ * @param sslContext the trust for https; null for the JVM's default
+ * @param attemptTimeout the silence after which a request moves to another broker
+ * @param retryTimeout the time after which a request that keeps failing is reported to the caller
+ * @param compression gzip for batches and scores. It saves network bytes, and is off because it
+ *     costs CPU on both sides; turn it on when the link is the limit. See journal/replay-audit.md.
+ */
+public record ClientConfig(
+    List<URI> urls,
+    boolean discovery,
+    Map<Role, String> tokens,
+    @Nullable SSLContext sslContext,
+    Duration attemptTimeout,
+    Duration retryTimeout,
+    boolean compression) {
+
+  public ClientConfig {
+    if (urls.isEmpty()) {
+      throw new IllegalArgumentException("urls must name at least one broker");
+    }
+    if (attemptTimeout.toMillis() <= 0 || retryTimeout.toMillis() <= 0) {
+      throw new IllegalArgumentException("a timeout must be at least 1 ms");
+    }
+    urls = urls.stream().map(ClientConfig::normalizeUrl).distinct().toList();
+    tokens = Map.copyOf(tokens);
+  }
+
+  /** Returns the defaults: an attempt timeout of 600 ms and a retry timeout of 2 minutes. */
+  public static ClientConfig of(List<URI> urls) {
+    return new ClientConfig(
+        urls, true, Map.of(), null, Duration.ofMillis(600), Duration.ofMinutes(2), false);
+  }
+
+  public ClientConfig withBrokers(List<URI> newUrls, boolean newDiscovery) {
+    return new ClientConfig(
+        newUrls, newDiscovery, tokens, sslContext, attemptTimeout, retryTimeout, compression);
+  }
+
+  public ClientConfig withCredentials(Map<Role, String> newTokens, @Nullable SSLContext context) {
+    return new ClientConfig(
+        urls, discovery, newTokens, context, attemptTimeout, retryTimeout, compression);
+  }
+
+  public ClientConfig withAttemptTimeout(Duration timeout) {
+    return new ClientConfig(
+        urls, discovery, tokens, sslContext, timeout, retryTimeout, compression);
+  }
+
+  public ClientConfig withRetryTimeout(Duration timeout) {
+    return new ClientConfig(
+        urls, discovery, tokens, sslContext, attemptTimeout, timeout, compression);
+  }
+
+  public ClientConfig withCompression(boolean enabled) {
+    return new ClientConfig(
+        urls, discovery, tokens, sslContext, attemptTimeout, retryTimeout, enabled);
+  }
+
+  /** Returns a context that trusts only the certificate authority in {@code pem}. */
+  public static SSLContext createSslContext(byte[] pem)
+      throws GeneralSecurityException, IOException {
+    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    store.setCertificateEntry(
+        "authority",
+        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(pem)));
+    TrustManagerFactory trust =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(store);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return context;
+  }
+
+  @Nullable String findToken(Role role) {
+    return tokens.containsKey(role) ? tokens.get(role) : tokens.get(Role.ADMIN);
+  }
+
+  static URI normalizeUrl(URI url) {
+    String scheme = String.valueOf(url.getScheme()).toLowerCase(Locale.ROOT);
+    if (!scheme.matches("https?")
+        || url.getHost() == null
+        || url.getPort() > 65535
+        || url.getUserInfo() != null
+        || url.getQuery() != null
+        || !url.getPath().matches("/*")) {
+      throw new IllegalArgumentException(
+          "a broker URL must have the form http://HOST:PORT or https://HOST:PORT, found " + url);
+    }
+    return URI.create(scheme + "://" + url.getRawAuthority());
+  }
+
+  /** Omits the tokens. */
+  @Override
+  public String toString() {
+    return "ClientConfig" + urls;
+  }
+}

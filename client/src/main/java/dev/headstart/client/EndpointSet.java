@@ -1,0 +1,55 @@
+package dev.headstart.client;
+
+import java.net.URI;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The known brokers, and the choice among them. Thread-safe. */
+final class EndpointSet {
+  private final List<Endpoint> seeds;
+  private volatile List<Endpoint> members;
+
+  EndpointSet(List<URI> seedUrls) {
+    seeds = seedUrls.stream().map(Endpoint::new).toList();
+    members = seeds;
+  }
+
+  /** Replaces the member list. The seeds remain as a fallback, since one may be a proxy. */
+  synchronized void setMembers(List<URI> urls) {
+    Map<URI, Endpoint> known = new HashMap<>();
+    listEndpoints().forEach(endpoint -> known.put(endpoint.getUrl(), endpoint));
+    members = urls.stream().map(url -> known.computeIfAbsent(url, Endpoint::new)).toList();
+  }
+
+  List<URI> listMemberUrls() {
+    return members.stream().map(Endpoint::getUrl).toList();
+  }
+
+  List<Endpoint> listEndpoints() {
+    return Stream.concat(members.stream(), seeds.stream()).distinct().toList();
+  }
+
+  /**
+   * Spreads consecutive values of {@code affinity} evenly over the brokers that are not suspected.
+   * If all are suspected, returns the one whose last failure is the oldest.
+   */
+  Endpoint selectEndpoint(int affinity) {
+    for (List<Endpoint> group : List.of(members, seeds)) {
+      List<Endpoint> healthy = group.stream().filter(endpoint -> !endpoint.isSuspected()).toList();
+      if (!healthy.isEmpty()) {
+        return healthy.get(Math.floorMod(affinity, healthy.size()));
+      }
+    }
+    long nowNs = System.nanoTime();
+    return Collections.max(
+        listEndpoints(), Comparator.comparingLong(endpoint -> endpoint.getFailureAgeNs(nowNs)));
+  }
+
+  boolean hasWriteSince(long timeNs) {
+    return listEndpoints().stream().anyMatch(endpoint -> endpoint.hasWriteSince(timeNs));
+  }
+}

@@ -1,0 +1,101 @@
+package dev.headstart.client;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The retry state of one request: the next broker, its timeout, and the overall deadline. After
+ * each round over all brokers it pauses briefly; from the third round on the attempt timeout
+ * doubles, so that a slow link still succeeds. Not thread-safe.
+ */
+final class Failover {
+  private static final Logger LOG = LoggerFactory.getLogger(Failover.class);
+  private static final int MAX_DOUBLING_COUNT = 4;
+  private static final long ROUND_DELAY_MS = 25;
+
+  private final HttpTransport transport;
+  private final int affinity;
+  private final Duration retryTimeout;
+  private final long startNs = System.nanoTime();
+  private int roundCount;
+  private int failuresInRound;
+
+  Failover(HttpTransport transport, int affinity, Duration retryTimeout) {
+    this.transport = transport;
+    this.affinity = affinity;
+    this.retryTimeout = retryTimeout;
+  }
+
+  /** Repeats {@code request} until a broker gives an answer other than 408 or 5xx. */
+  Response sendRequest(Request request, Duration attemptTimeout, Runnable unknownOutcomeListener)
+      throws IOException {
+    while (true) {
+      Endpoint endpoint = selectEndpoint();
+      IOException failure;
+      try {
+        Response response = transport.sendRequest(endpoint, request, scaleTimeout(attemptTimeout));
+        if (!response.isUnavailable()) {
+          return response;
+        }
+        failure = response.toException();
+      } catch (IOException e) {
+        failure = e;
+      }
+      if (!(failure instanceof ConnectException || failure instanceof UnknownHostException)) {
+        unknownOutcomeListener.run();
+      }
+      recordFailure(endpoint, failure);
+    }
+  }
+
+  Endpoint selectEndpoint() throws IOException {
+    if (transport.isClosed() || Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("the client was closed or its thread was interrupted");
+    }
+    return transport.endpoints.selectEndpoint(affinity);
+  }
+
+  Duration scaleTimeout(Duration attemptTimeout) {
+    return attemptTimeout.multipliedBy(
+        1L << Math.min(Math.max(0, roundCount - 1), MAX_DOUBLING_COUNT));
+  }
+
+  /** Marks {@code endpoint} as suspected, and throws if the retry timeout has passed. */
+  void recordFailure(Endpoint endpoint, IOException failure) throws IOException {
+    String description = endpoint.getUrl() + ": " + failure.getMessage();
+    LOG.debug("An attempt failed at {}", description);
+    endpoint.recordFailure(System.nanoTime());
+    long delayMs = 0;
+    if (++failuresInRound >= transport.endpoints.listEndpoints().size()) {
+      failuresInRound = 0;
+      delayMs = ROUND_DELAY_MS << Math.min(roundCount++, MAX_DOUBLING_COUNT);
+    }
+    delayRetry(delayMs, description);
+  }
+
+  /** Sleeps for {@code delayMs}, or throws if that would pass the retry timeout. */
+  void delayRetry(long delayMs, String lastFailure) throws IOException {
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+    if (delayMs >= retryTimeout.toMillis() - elapsedMs) {
+      throw new IOException(
+          "no broker served the request in " + elapsedMs + " ms; last failure: " + lastFailure);
+    }
+    try {
+      Thread.sleep(delayMs);
+    } catch (InterruptedException e) {
+      throw restoreInterrupt();
+    }
+  }
+
+  /** Sets the thread's interrupt flag again and returns the exception to throw. */
+  static InterruptedIOException restoreInterrupt() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("the thread was interrupted");
+  }
+}

@@ -1,0 +1,97 @@
+package dev.headstart.client;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entry point of the Java client. Thread-safe. Use one per process: its producers and consumers
+ * share connections, and what one learns about a failed broker moves the others too.
+ */
+public final class HeadstartClient implements AutoCloseable {
+  private final HttpTransport transport;
+  private final BrokerMonitor monitor;
+  private final AtomicInteger nextAffinity =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 16));
+
+  private HeadstartClient(ClientConfig config) {
+    transport = new HttpTransport(config);
+    monitor = new BrokerMonitor(transport);
+  }
+
+  /** Creates a client. With discovery, it throws unless a broker answers within 5 seconds. */
+  public static HeadstartClient connect(ClientConfig config) throws IOException {
+    HeadstartClient client = new HeadstartClient(config);
+    try {
+      client.monitor.start();
+      return client;
+    } catch (IOException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  public List<URI> listBrokerUrls() {
+    return transport.endpoints.listMemberUrls();
+  }
+
+  /** Creates a producer with a new random id. Close it before this client. */
+  public Producer createProducer() {
+    return Producer.start(createBatchSender(UUID.randomUUID().toString()));
+  }
+
+  /** Creates a sender whose sequence starts at 1, so {@code producerId} must be unused. */
+  public BatchSender createBatchSender(String producerId) {
+    return new BatchSender(transport, producerId, nextAffinity.getAndIncrement());
+  }
+
+  /** Opens a stream. When this returns, the consumer's starting offsets are fixed. */
+  public ScoreConsumer openConsumer(Subscription subscription) throws IOException {
+    return ScoreConsumer.open(transport, subscription, nextAffinity.getAndIncrement());
+  }
+
+  /** Returns the JSON body of a GET that needs the consume role, such as {@code /v1/status}. */
+  public byte[] getJson(String target) throws IOException {
+    return requestJson(Role.CONSUME, "GET", target, null, transport.config.attemptTimeout());
+  }
+
+  /**
+   * Sends a request with failover and returns its JSON body. The request may be executed more than
+   * once, so it must be idempotent.
+   *
+   * @param target the encoded path and query
+   * @param attemptTimeout how long one broker may take to answer
+   * @throws RequestRejectedException if a broker answers with 3xx or 4xx
+   */
+  public byte[] requestJson(
+      Role role, String method, String target, byte @Nullable [] json, Duration attemptTimeout)
+      throws IOException {
+    Request request =
+        new Request(
+            role,
+            method,
+            target,
+            json == null ? null : new ByteArrayEntity(json, ContentType.APPLICATION_JSON));
+    Response response =
+        new Failover(transport, 0, transport.config.retryTimeout())
+            .sendRequest(request, attemptTimeout, () -> {});
+    if (!response.isSuccess()) {
+      throw response.toException();
+    }
+    return response.body;
+  }
+
+  /** Closes every connection; requests in progress fail. */
+  @Override
+  public void close() {
+    monitor.close();
+    transport.close();
+  }
+}

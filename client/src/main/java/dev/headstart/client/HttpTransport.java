@@ -1,0 +1,108 @@
+package dev.headstart.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.util.TimeValue;
+
+/** The connection pool, and the timer that enforces the attempts' timeouts. Thread-safe. */
+final class HttpTransport implements AutoCloseable {
+  private static final long CHECK_INTERVAL_MS = 20;
+  private static final int MAX_CONNECTIONS = 4096;
+
+  final ClientConfig config;
+  final EndpointSet endpoints;
+  private final CloseableHttpClient http;
+  private final Set<Attempt> attempts = ConcurrentHashMap.newKeySet();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(task -> createDaemon("headstart-timeouts", task));
+
+  HttpTransport(ClientConfig config) {
+    this.config = config;
+    endpoints = new EndpointSet(config.urls());
+    var pool =
+        PoolingHttpClientConnectionManagerBuilder.create()
+            .setMaxConnTotal(MAX_CONNECTIONS)
+            .setMaxConnPerRoute(MAX_CONNECTIONS)
+            .setDefaultConnectionConfig(
+                ConnectionConfig.custom()
+                    .setValidateAfterInactivity(TimeValue.ofMilliseconds(500))
+                    .build());
+    if (config.sslContext() != null) {
+      pool.setTlsSocketStrategy(new DefaultClientTlsStrategy(config.sslContext()));
+    }
+    http =
+        HttpClients.custom()
+            .setConnectionManager(pool.build())
+            .setDefaultRequestConfig(
+                RequestConfig.custom()
+                    .setProtocolUpgradeEnabled(false)
+                    .setAuthenticationEnabled(false)
+                    .build())
+            .disableAutomaticRetries()
+            .disableRedirectHandling()
+            .disableCookieManagement()
+            .disableContentCompression()
+            .build();
+    var unused =
+        timer.scheduleWithFixedDelay(
+            this::checkTimeouts, CHECK_INTERVAL_MS, CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  static Thread createDaemon(String name, Runnable task) {
+    Thread thread = new Thread(task, name);
+    thread.setDaemon(true);
+    return thread;
+  }
+
+  /** Makes one attempt and reads its whole response. */
+  Response sendRequest(Endpoint endpoint, Request request, Duration timeout) throws IOException {
+    try (Attempt attempt = createAttempt(endpoint, request, timeout)) {
+      startAttempt(attempt);
+      Response response = attempt.readResponse();
+      if (response.isSuccess() && request.method().equals("PUT")) {
+        endpoint.recordWrite(System.nanoTime());
+      }
+      return response;
+    }
+  }
+
+  /** Returns an attempt whose timeout is running. The caller must close it. */
+  Attempt createAttempt(Endpoint endpoint, Request request, Duration timeout) {
+    Attempt attempt = new Attempt(endpoint, request, config, timeout, attempts::remove);
+    attempts.add(attempt);
+    return attempt;
+  }
+
+  /** Sends the attempt's request and returns the response's status. */
+  int startAttempt(Attempt attempt) throws IOException {
+    return attempt.sendRequest(http);
+  }
+
+  boolean isClosed() {
+    return timer.isShutdown();
+  }
+
+  private void checkTimeouts() {
+    long nowNs = System.nanoTime();
+    attempts.forEach(attempt -> attempt.checkTimeout(nowNs, endpoints));
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    attempts.forEach(Attempt::close);
+    http.close(CloseMode.IMMEDIATE);
+  }
+}

@@ -1,0 +1,26 @@
+package dev.headstart.client;
+
+import java.io.IOException;
+
+/** A broker answered with a status that a retry cannot change, such as 400, 401 or 410. */
+public final class RequestRejectedException extends IOException {
+  private static final long serialVersionUID = 1L;
+
+  private final int status;
+  private final String detail;
+
+  RequestRejectedException(int status, String detail) {
+    super(detail + " (HTTP " + status + ")");
+    this.status = status;
+    this.detail = detail;
+  }
+
+  public int getStatus() {
+    return status;
+  }
+
+  /** Returns the broker's explanation. */
+  public String getDetail() {
+    return detail;
+  }
+}

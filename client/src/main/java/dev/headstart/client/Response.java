@@ -1,0 +1,41 @@
+package dev.headstart.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+
+/** A complete HTTP response. */
+final class Response {
+  static final ObjectMapper MAPPER = new ObjectMapper();
+
+  final int status;
+  final byte[] body;
+
+  Response(int status, byte[] body) {
+    this.status = status;
+    this.body = body;
+  }
+
+  boolean isSuccess() {
+    return status / 100 == 2;
+  }
+
+  /** Returns whether the broker could not serve the request, so that another one should. */
+  boolean isUnavailable() {
+    return status == 408 || status >= 500;
+  }
+
+  /** Returns a top-level field, which is a missing node if the body is not a JSON object. */
+  JsonNode getField(String name) {
+    try {
+      return MAPPER.readTree(body).path(name);
+    } catch (IOException e) {
+      return MAPPER.missingNode();
+    }
+  }
+
+  RequestRejectedException toException() {
+    return new RequestRejectedException(
+        status, getField("detail").asText("the response is not from a Headstart broker"));
+  }
+}

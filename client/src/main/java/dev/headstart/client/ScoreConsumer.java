@@ -1,0 +1,192 @@
+package dev.headstart.client;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads scored messages, each once and in offset order per shard. When its broker fails or goes
+ * silent, it resumes on another broker from its own offsets. One thread polls; any may close.
+ */
+public final class ScoreConsumer implements AutoCloseable {
+  private static final Pattern OFFSET_ENTRY = Pattern.compile("(\\d{1,9}):(\\d{1,18})");
+
+  private record OpenStream(Attempt attempt, ScoreDecoder decoder) {}
+
+  private final HttpTransport transport;
+  private final Subscription subscription;
+  private final int affinity;
+  private final Map<Integer, Long> nextOffsets = new TreeMap<>();
+  private final Map<Integer, Long> endOffsets = new TreeMap<>();
+  private volatile @Nullable OpenStream stream;
+  private volatile boolean finished;
+
+  private ScoreConsumer(HttpTransport transport, Subscription subscription, int affinity) {
+    this.transport = transport;
+    this.subscription = subscription;
+    this.affinity = affinity;
+  }
+
+  static ScoreConsumer open(HttpTransport transport, Subscription subscription, int affinity)
+      throws IOException {
+    ScoreConsumer consumer = new ScoreConsumer(transport, subscription, affinity);
+    Failover failover = consumer.createFailover();
+    while (consumer.stream == null) {
+      consumer.tryOpenStream(failover);
+    }
+    return consumer;
+  }
+
+  /**
+   * Waits for the next records. The result is empty after a keep-alive, which an idle broker sends
+   * about every 200 ms, and once the consumer {@link #isFinished}.
+   *
+   * @throws RequestRejectedException with status 410 if retention has removed the next offset
+   * @throws IOException if no broker serves the stream within the retry timeout
+   */
+  public List<ScoredMessage> pollMessages() throws IOException {
+    Failover failover = createFailover();
+    while (!finished) {
+      OpenStream current = stream;
+      if (current == null) {
+        tryOpenStream(failover);
+        continue;
+      }
+      List<ScoredMessage> messages;
+      try {
+        messages = current.decoder().readMessages();
+        if (messages == null && subscription.follow()) {
+          throw new EOFException("the broker ended the scores stream");
+        }
+      } catch (IOException e) {
+        closeStream();
+        if (!finished) {
+          failover.recordFailure(current.attempt().getEndpoint(), e);
+        }
+        continue;
+      }
+      if (messages != null) {
+        return advanceOffsets(messages);
+      }
+      nextOffsets.putAll(endOffsets);
+      finished = true;
+    }
+    closeStream();
+    return List.of();
+  }
+
+  /** Returns whether the consumer is closed, or has read everything with {@code follow} off. */
+  public boolean isFinished() {
+    return finished;
+  }
+
+  /** Returns each shard's offset after the records returned so far. */
+  public Map<Integer, Long> getNextOffsets() {
+    return new TreeMap<>(nextOffsets);
+  }
+
+  /** Returns the value of {@code from} that resumes after the records returned so far. */
+  public String formatPosition() {
+    return nextOffsets.entrySet().stream()
+        .map(entry -> entry.getKey() + ":" + entry.getValue())
+        .collect(Collectors.joining(","));
+  }
+
+  private List<ScoredMessage> advanceOffsets(List<ScoredMessage> messages) throws IOException {
+    if (!endOffsets.isEmpty()) {
+      // A stream that was reopened ends later than the first one would have.
+      messages.removeIf(
+          message -> message.offset() >= endOffsets.getOrDefault(message.shard(), 0L));
+    }
+    for (ScoredMessage message : messages) {
+      Long previous = nextOffsets.put(message.shard(), message.offset() + 1);
+      long expected = subscription.stripe().findNextOffset(previous == null ? 0 : previous);
+      if (subscription.match() == null
+          ? message.offset() != expected
+          : message.offset() < expected) {
+        close();
+        throw new OffsetSequenceException(message, expected);
+      }
+    }
+    return messages;
+  }
+
+  private void tryOpenStream(Failover failover) throws IOException {
+    Duration timeout = transport.config.attemptTimeout();
+    String target =
+        subscription.formatTarget(nextOffsets.isEmpty() ? subscription.from() : formatPosition());
+    Endpoint endpoint = failover.selectEndpoint();
+    Attempt attempt =
+        transport.createAttempt(
+            endpoint, Request.ofGet(Role.CONSUME, target), failover.scaleTimeout(timeout));
+    Response error;
+    try {
+      if (transport.startAttempt(attempt) == 200) {
+        attempt.suspendTimeout();
+        if (nextOffsets.isEmpty()) {
+          if (!subscription.follow()) {
+            endOffsets.putAll(parseOffsets(attempt, "Headstart-End-Offsets"));
+          }
+          nextOffsets.putAll(parseOffsets(attempt, "Headstart-Offsets"));
+        }
+        stream =
+            new OpenStream(
+                attempt,
+                new ScoreDecoder(
+                    (buffer, offset, length) ->
+                        attempt.readBytes(buffer, offset, length, timeout)));
+        return;
+      }
+      error = attempt.readResponse();
+    } catch (IOException e) {
+      attempt.close();
+      failover.recordFailure(endpoint, e);
+      return;
+    }
+    attempt.close();
+    if (!error.isUnavailable()) {
+      throw error.toException();
+    }
+    failover.recordFailure(endpoint, error.toException());
+  }
+
+  private static Map<Integer, Long> parseOffsets(Attempt attempt, String header)
+      throws IOException {
+    Map<Integer, Long> offsets = new HashMap<>();
+    Matcher entry = OFFSET_ENTRY.matcher(Objects.toString(attempt.findHeader(header), ""));
+    while (entry.find()) {
+      offsets.put(Integer.valueOf(entry.group(1)), Long.valueOf(entry.group(2)));
+    }
+    if (offsets.isEmpty()) {
+      throw new IOException("the response has no valid " + header + " header");
+    }
+    return offsets;
+  }
+
+  private Failover createFailover() {
+    return new Failover(transport, affinity, transport.config.retryTimeout());
+  }
+
+  private void closeStream() {
+    OpenStream current = stream;
+    stream = null;
+    if (current != null) {
+      current.attempt().close();
+    }
+  }
+
+  @Override
+  public void close() {
+    finished = true;
+    closeStream();
+  }
+}

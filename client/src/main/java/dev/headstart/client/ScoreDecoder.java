@@ -1,0 +1,105 @@
+package dev.headstart.client;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes a JSON Lines stream of scores. Only complete lines are decoded, so a connection that
+ * breaks in mid-line yields no partial record. Not thread-safe.
+ */
+final class ScoreDecoder {
+  private static final int MAX_LINE_BYTES = 8 << 20;
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
+
+  /** Reads as {@link java.io.InputStream#read(byte[], int, int)} does. */
+  @FunctionalInterface
+  interface ByteSource {
+    int readBytes(byte[] buffer, int offset, int length) throws IOException;
+  }
+
+  private final ByteSource source;
+  private byte[] buffer = new byte[128 << 10];
+  private int bufferedCount;
+
+  ScoreDecoder(ByteSource source) {
+    this.source = source;
+  }
+
+  /** Reads once and returns the records that this completed, or null at the end of the stream. */
+  @Nullable List<ScoredMessage> readMessages() throws IOException {
+    if (bufferedCount == buffer.length) {
+      if (bufferedCount >= MAX_LINE_BYTES) {
+        throw new IOException("a line of the scores stream exceeds " + MAX_LINE_BYTES + " bytes");
+      }
+      buffer = Arrays.copyOf(buffer, 2 * buffer.length);
+    }
+    int readCount = source.readBytes(buffer, bufferedCount, buffer.length - bufferedCount);
+    if (readCount < 0) {
+      if (bufferedCount > 0) {
+        throw new EOFException("the scores stream ended in mid-line");
+      }
+      return null;
+    }
+    bufferedCount += readCount;
+    int end = bufferedCount;
+    while (end > 0 && buffer[end - 1] != '\n') {
+      end--;
+    }
+    List<ScoredMessage> messages = new ArrayList<>(end / 128);
+    try (JsonParser parser = FACTORY.createParser(buffer, 0, end)) {
+      while (parser.nextToken() != null) {
+        messages.add(parseMessage(parser));
+      }
+    }
+    bufferedCount -= end;
+    System.arraycopy(buffer, end, buffer, 0, bufferedCount);
+    return messages;
+  }
+
+  private static ScoredMessage parseMessage(JsonParser parser) throws IOException {
+    int shard = -1;
+    long offset = -1;
+    long keySequence = -1;
+    String match = null;
+    String player = null;
+    String id = null;
+    String text = null;
+    String error = null;
+    Long timeMs = null;
+    Float score = null;
+    Double keyScore = null;
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      parser.nextToken();
+      switch (name) {
+        case "shard" -> shard = parser.getIntValue();
+        case "offset" -> offset = parser.getLongValue();
+        case "match" -> match = parser.getValueAsString();
+        case "player" -> player = parser.getValueAsString();
+        case "id" -> id = parser.getValueAsString();
+        case "time_ms" -> timeMs = parser.getLongValue();
+        case "text" -> text = parser.getValueAsString();
+        case "score" -> score = parser.getFloatValue();
+        case "error" -> error = parser.getValueAsString();
+        case "key_sequence" -> keySequence = parser.getLongValue();
+        case "key_score" -> keyScore = parser.getDoubleValue();
+        default -> {}
+      }
+      parser.skipChildren();
+    }
+    if (shard < 0 || offset < 0 || keySequence < 0 || match == null || text == null) {
+      throw new JsonParseException(
+          parser, "a record needs shard, offset, match, text and key_sequence");
+    }
+    return new ScoredMessage(
+        shard, offset, match, player, id, timeMs, text, score, error, keySequence, keyScore);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.headstart.client;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of {@code GET /v1/scores}.
+ *
+ * @param from {@code earliest}, {@code latest}, or next offsets such as {@code 0:18,1:43}
+ * @param shards the shards to read; empty for all
+ * @param match the only match to read; null for all
+ * @param follow false to end after everything that was scored when the consumer opened
+ */
+public record Subscription(
+    String from, List<Integer> shards, @Nullable String match, boolean follow, Stripe stripe) {
+  /** Follows every shard and match. */
+  public static Subscription startFrom(String from) {
+    return new Subscription(from, List.of(), null, true, Stripe.WHOLE_SHARD);
+  }
+
+  public Subscription withShards(List<Integer> newShards) {
+    return new Subscription(from, List.copyOf(newShards), match, follow, stripe);
+  }
+
+  public Subscription withMatch(@Nullable String newMatch) {
+    return new Subscription(from, shards, newMatch, follow, stripe);
+  }
+
+  public Subscription withFollow(boolean newFollow) {
+    return new Subscription(from, shards, match, newFollow, stripe);
+  }
+
+  public Subscription withStripe(Stripe newStripe) {
+    return new Subscription(from, shards, match, follow, newStripe);
+  }
+
+  String formatTarget(String position) {
+    StringBuilder target =
+        new StringBuilder("/v1/scores?from=").append(Request.encodeComponent(position));
+    if (!shards.isEmpty()) {
+      target
+          .append("&shard=")
+          .append(shards.stream().map(String::valueOf).collect(Collectors.joining(",")));
+    }
+    if (match != null) {
+      target.append("&match=").append(Request.encodeComponent(match));
+    }
+    if (stripe.count() > 1) {
+      target.append("&stripe=").append(stripe.index()).append('/').append(stripe.count());
+    }
+    return follow ? target.toString() : target + "&follow=false";
+  }
+}
