@@ -18,6 +18,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.headstart</groupId>
+      <artifactId>headstart-system-tests</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.headstart</groupId>
       <artifactId>headstart-cli</artifactId>
       <version>${project.version}</version>
     </dependency>

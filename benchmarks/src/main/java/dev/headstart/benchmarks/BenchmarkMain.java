@@ -1,5 +1,6 @@
 package dev.headstart.benchmarks;
 
+import dev.headstart.benchmarks.dispatch.DispatchCommand;
 import dev.headstart.benchmarks.stage.StagesCommand;
 import dev.headstart.cli.Main;
 import dev.headstart.core.config.Rate;
@@ -16,6 +17,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DispatchCommand.class,
       StagesCommand.class,
     })
 public final class BenchmarkMain {

@@ -1,8 +1,13 @@
 package dev.headstart.benchmarks;
 
 import dev.headstart.workload.generator.Scenario;
+import dev.headstart.workload.trace.MessageLine;
+import dev.headstart.workload.trace.TraceLine;
+import dev.headstart.workload.trace.TraceReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,5 +31,17 @@ public final class TextsOption {
     Path generated = directory.resolve("texts.jsonl");
     Scenario.HOT_KEY.createPlan(1).writeFiles(generated);
     return generated;
+  }
+
+  public static List<String> readTexts(Path traceFile) {
+    List<String> texts = new ArrayList<>();
+    try (TraceReader trace = TraceReader.open(traceFile)) {
+      for (TraceLine line = trace.readLine(); line != null; line = trace.readLine()) {
+        if (line instanceof MessageLine message) {
+          texts.add(message.text());
+        }
+      }
+    }
+    return texts;
   }
 }

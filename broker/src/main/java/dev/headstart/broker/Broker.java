@@ -70,6 +70,7 @@ public final class Broker implements AutoCloseable {
     OutputRoutes.registerRoutes(router, config.limits(), shards, meters);
     MembershipRoutes.registerRoutes(router, replication.getAdmin());
     readinessChecks.put("replicas", replication::isReady);
+    readinessChecks.put("workers", () -> !dispatcher.getStatistics().workers().isEmpty());
 
     resources.add(
         transport.listen(config.node().bindHost(), address.getInternalPort(), context.handlers()));

@@ -1,13 +1,11 @@
 package dev.headstart.benchmarks.stage;
 
+import dev.headstart.benchmarks.TextsOption;
 import dev.headstart.broker.ingress.ParsedBatch;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.message.Lz4Blocks;
-import dev.headstart.workload.trace.MessageLine;
-import dev.headstart.workload.trace.TraceLine;
-import dev.headstart.workload.trace.TraceReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,14 +37,7 @@ public class SampleBatches {
 
   @Setup
   public void createBatches() {
-    List<String> texts = new ArrayList<>();
-    try (TraceReader trace = TraceReader.open(Path.of(textsFile))) {
-      for (TraceLine line = trace.readLine(); line != null; line = trace.readLine()) {
-        if (line instanceof MessageLine message) {
-          texts.add(message.text());
-        }
-      }
-    }
+    List<String> texts = TextsOption.readTexts(Path.of(textsFile));
     SplittableRandom random = new SplittableRandom(1);
     while (batches.size() < BATCH_COUNT) {
       StringBuilder lines = new StringBuilder();

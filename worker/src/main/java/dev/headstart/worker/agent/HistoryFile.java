@@ -3,6 +3,7 @@ package dev.headstart.worker.agent;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.headstart.core.Json;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -80,7 +81,7 @@ final class HistoryFile {
   }
 
   private void truncatePartialLine() throws IOException {
-    try (java.io.RandomAccessFile content = new java.io.RandomAccessFile(file.toFile(), "rw")) {
+    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
       long length = content.length();
       for (; length > 0; length--) {
         content.seek(length - 1);

@@ -1,0 +1,87 @@
+package dev.headstart.broker.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PoisonMessageTest {
+  @ParameterizedTest
+  @CsvSource({"throw, 0, 200", "exit, 4, 300", "hang, 4, 2300"})
+  void reportsOneErrorAndQuarantinesReposts(String text, int expectedExits, long maxLatencyMs) {
+    SimulatedFleet fleet = new SimulatedFleet(20, 1000);
+    fleet.runLoad(10_000, 500);
+    fleet.offerMessages(20);
+    fleet.offerTexts(List.of(text));
+    fleet.runLoad(10_000, 3000);
+    fleet.offerTexts(Collections.nCopies(1000, text));
+    fleet.finishAllMessages();
+
+    assertThat(fleet.countDisconnectedWorkers()).isEqualTo(expectedExits);
+    assertThat(fleet.maxLatencyMs).isLessThan(maxLatencyMs);
+    assertThat(fleet.scheduler.getStatistics().failedMessages()).isEqualTo(1001);
+    assertThat(fleet.broadcastTexts).isEqualTo(expectedExits == 0 ? List.of() : List.of(text));
+    assertThat(fleet.getWorkersToReplace()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"exit", "hang"})
+  void withholdsRepostsBeforeTheVerdict(String text) {
+    SimulatedFleet fleet = new SimulatedFleet(40, 1000);
+    for (int repost = 0; repost < 40; repost++) {
+      fleet.offerTexts(List.of(text));
+      fleet.runLoad(10_000, 100);
+    }
+    fleet.finishAllMessages();
+
+    assertThat(fleet.countDisconnectedWorkers()).isLessThanOrEqualTo(10);
+  }
+
+  @Test
+  void appliesAnotherBrokersQuarantineUntilItExpires() {
+    SimulatedFleet fleet = new SimulatedFleet(1, 1000);
+    fleet.scheduler.quarantineText("throw", 0);
+    fleet.offerTexts(List.of("throw"));
+    fleet.finishAllMessages();
+    assertThat(fleet.workers.get(0).receivedMessages).isZero();
+
+    fleet.nowMs = Quarantine.DURATION_MS;
+    fleet.offerTexts(List.of("throw"));
+    fleet.finishAllMessages();
+    assertThat(fleet.workers.get(0).receivedMessages).isOne();
+  }
+
+  @Test
+  void blamesAFailingWorkerAndNotItsMessages() {
+    SimulatedFleet fleet = new SimulatedFleet(4, 1000);
+    fleet.workers.get(0).failsEveryText = true;
+    fleet.runLoad(1000, 1000);
+    fleet.finishAllMessages();
+
+    assertThat(fleet.getWorkersToReplace()).containsExactly("w0");
+  }
+
+  @Test
+  void doesNotCountTimeoutsOrReconnectionsAsFailures() {
+    SimulatedFleet fleet = new SimulatedFleet(0, 1000);
+    fleet.offerMessages(1);
+    for (int round = 0; round < 5; round++) {
+      SimulatedWorker worker = fleet.addWorker(10);
+      fleet.runLoad(0, 50);
+      worker.frozen = true;
+      fleet.runLoad(0, 7000);
+    }
+    SimulatedWorker partitioned = fleet.addWorker(10);
+    fleet.runLoad(0, 50);
+    partitioned.kill();
+    fleet.runLoad(0, 50);
+    fleet.connectWorker(partitioned.id, 10);
+    fleet.finishAllMessages();
+
+    assertThat(fleet.scheduler.getStatistics().failedMessages()).isZero();
+  }
+}

@@ -1,0 +1,95 @@
+package dev.headstart.broker.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.task.TaskProgress;
+import dev.headstart.core.task.TaskProtocol;
+import dev.headstart.core.task.TaskRequest;
+import dev.headstart.core.task.TaskResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** A worker in virtual time, connected to one scheduler. */
+final class SimulatedWorker implements WorkerLink {
+  private static final double ROUND_TRIP_MS = 3;
+  private static final double HANG_EXIT_MS = 1200;
+
+  final String id;
+  final Deque<TaskRequest> tasks = new ArrayDeque<>();
+  double ratePerSecond;
+  boolean frozen;
+  boolean failsEveryText;
+  boolean connected = true;
+  int receivedMessages;
+
+  private final TaskScheduler scheduler;
+  private int textIndex = -1;
+  private double textEndMs;
+
+  SimulatedWorker(String id, double ratePerSecond, TaskScheduler scheduler) {
+    this.id = id;
+    this.ratePerSecond = ratePerSecond;
+    this.scheduler = scheduler;
+  }
+
+  /** A text's first word names its fault, if it has one: throw, hang or exit. */
+  static float computeScore(String text) {
+    return text.startsWith("text") ? (text.hashCode() % 1000) / 1000f : Float.NaN;
+  }
+
+  @Override
+  public void sendTask(TaskRequest task) {
+    tasks.add(task);
+    receivedMessages += task.texts().getCount();
+    assertThat(tasks.size()).isLessThanOrEqualTo(TaskProtocol.MAX_CREDITS);
+  }
+
+  @Override
+  public void close() {
+    connected = false;
+  }
+
+  void kill() {
+    close();
+    scheduler.onDisconnect(this);
+  }
+
+  void advanceTo(long nowMs) {
+    if (frozen || !connected) {
+      return;
+    }
+    scheduler.onHeartbeat(this, nowMs);
+    while (connected && !tasks.isEmpty() && textEndMs <= nowMs) {
+      startNextText(tasks.element(), nowMs);
+    }
+  }
+
+  private void startNextText(TaskRequest task, long nowMs) {
+    if (textIndex >= 0 && task.texts().getText(textIndex).charAt(0) != 't') {
+      kill();
+    } else if (++textIndex == task.texts().getCount()) {
+      float[] scores = new float[textIndex];
+      for (int index = 0; index < scores.length; index++) {
+        scores[index] = failsEveryText ? Float.NaN : computeScore(task.texts().getText(index));
+      }
+      finishTask(scores, nowMs);
+    } else if (task.isolated()
+        && !scheduler.onProgress(this, new TaskProgress(task.attemptId(), textIndex))) {
+      finishTask(new float[0], nowMs);
+    } else {
+      double durationMs =
+          task.texts().getText(textIndex).startsWith("hang") ? HANG_EXIT_MS : 1000 / ratePerSecond;
+      textEndMs =
+          Math.max(textEndMs, nowMs - 1.0) + durationMs + (task.isolated() ? ROUND_TRIP_MS : 0);
+    }
+  }
+
+  private void finishTask(float[] scores, long nowMs) {
+    textIndex = -1;
+    long busyMicros = (long) (scores.length * 1e6 / ratePerSecond);
+    scheduler.onResult(
+        this,
+        new TaskResult(tasks.remove().attemptId(), 2, ratePerSecond, busyMicros, scores),
+        nowMs);
+  }
+}

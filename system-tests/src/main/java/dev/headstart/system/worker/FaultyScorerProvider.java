@@ -1,0 +1,59 @@
+package dev.headstart.system.worker;
+
+import dev.headstart.scorer.Scorer;
+import dev.headstart.scorer.ScorerProvider;
+import dev.headstart.scorer.Scorers;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The paced scorer, except that the texts of {@link Fault} make it misbehave. */
+public final class FaultyScorerProvider implements ScorerProvider {
+  private static final int SLOWDOWN_FACTOR = 20;
+
+  /** A misbehaviour. Only {@link #SLOW} outlasts the call: the worker stays 20 times slower. */
+  public enum Fault {
+    THROW,
+    NAN,
+    HANG,
+    EXIT,
+    SLOW;
+
+    private final String text = "fault:" + name();
+
+    public String getText() {
+      return text;
+    }
+  }
+
+  @Override
+  public String getName() {
+    return "faulty";
+  }
+
+  @Override
+  public Scorer create(Map<String, String> options) {
+    Scorer paced = Scorers.load("paced", options);
+    AtomicBoolean slow = new AtomicBoolean();
+    return texts -> {
+      if (texts.contains(Fault.THROW.getText())) {
+        throw new IllegalArgumentException("injected failure");
+      } else if (texts.contains(Fault.EXIT.getText())) {
+        Runtime.getRuntime().halt(134);
+      } else if (texts.contains(Fault.HANG.getText())) {
+        new Semaphore(0).acquireUninterruptibly();
+      } else if (texts.contains(Fault.SLOW.getText())) {
+        slow.set(true);
+      }
+      float[] scores = paced.score(texts);
+      for (int repeat = 1; slow.get() && repeat < SLOWDOWN_FACTOR; repeat++) {
+        scores = paced.score(texts);
+      }
+      if (texts.contains(Fault.NAN.getText())) {
+        Arrays.fill(scores, Float.NaN);
+      }
+      return scores;
+    };
+  }
+}

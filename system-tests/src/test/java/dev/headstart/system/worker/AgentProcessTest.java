@@ -1,0 +1,151 @@
+package dev.headstart.system.worker;
+
+import static dev.headstart.system.worker.WorkerTestbed.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.core.Json;
+import dev.headstart.core.config.ConfigLoader;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.WorkerState;
+import dev.headstart.core.control.WorkerTarget;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The life cycle of real workers under a real agent, with both provisioners. */
+@EnabledOnOs(OS.LINUX)
+class AgentProcessTest {
+  private static final HeadstartConfig CONFIG =
+      HeadstartConfig.DEFAULTS
+          .with("worker.scorer", "paced")
+          .with("agent.slots", "2")
+          .with("agent.id", "a");
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void workersDieWithAKilledAgentWhoseFenceSurvives(boolean suspended) throws IOException {
+    try (WorkerTestbed testbed = new WorkerTestbed(directory, CONFIG)) {
+      testbed.sendCommand(5, 0, 2, suspended ? WorkerTarget.WARM : WorkerTarget.HOT);
+      testbed.waitForWorkers(2, suspended ? WorkerState.WARM : WorkerState.HOT);
+      List<ProcessHandle> workers = testbed.getWorkerProcesses();
+      waitUntil(
+          "the kernel's states match",
+          () -> workers.stream().allMatch(worker -> (readState(worker.pid()) == 'T') == suspended));
+      List<ProcessHandle> children = testbed.getAgent().getProcess().children().toList();
+
+      testbed.getAgent().kill();
+      waitUntil(
+          "every child has ended",
+          () -> children.stream().allMatch(child -> readState(child.pid()) == 'Z'));
+      testbed.startAgent();
+      testbed.sendCommand(4, 2, 4, WorkerTarget.HOT);
+      waitUntil("the command is rejected", () -> testbed.getReport().rejectedCommands() == 1);
+
+      assertThat(workers).hasSize(2);
+      assertThat(testbed.getReport().workers()).isEmpty();
+    }
+    assertThat(directory.resolve("agent/history.jsonl"))
+        .content()
+        .contains("\"accepted\":true", "\"reason\":\"stale_epoch\"", "\"event\":\"spawn\"");
+  }
+
+  @Test
+  void refusesToStartWithAnUnknownScorer() {
+    assertThatThrownBy(
+            () -> new WorkerTestbed(directory, CONFIG.with("worker.scorer", "absent")).close())
+        .hasMessageContaining("a worker cannot start: unknown scorer 'absent'");
+  }
+
+  @Test
+  void exampleCommandsRunTheWholeLifeCycle() throws IOException {
+    try (WorkerTestbed testbed =
+        new WorkerTestbed(
+            directory, configureCommands("exec \"$JAVA\" dev.headstart.cli.Main \"$@\""))) {
+      testbed.sendCommand(1, 0, 2, WorkerTarget.WARM);
+      testbed.waitForWorkers(2, WorkerState.WARM);
+      long firstPid = readPid("w0");
+      long secondPid = readPid("w1");
+      waitUntil("w0 is stopped", () -> readState(firstPid) == 'T');
+
+      testbed.sendCommand(1, 0, 1, WorkerTarget.HOT);
+      FeedLoad load = new FeedLoad(testbed.getNodes().get(1), (offset, scores) -> {});
+      load.offerTexts(Collections.nCopies(200, "goal"));
+      load.waitUntilScored();
+      assertThat(load.getErrorOffsets()).isEmpty();
+      waitUntil("w1 has ended", () -> readState(secondPid) == 'Z');
+
+      testbed.sendCommand(1, 0, 1, WorkerTarget.WARM);
+      testbed.waitForWorkers(1, WorkerState.WARM);
+      testbed.getAgent().kill();
+      testbed.startAgent();
+      waitUntil("the orphan has ended", () -> readState(firstPid) == 'Z');
+    }
+  }
+
+  @Test
+  void terminatesAnInstanceThatNeverBoots() throws IOException {
+    HeadstartConfig config =
+        configureCommands("for second in $(seq 300); do sleep 1; done")
+            .with("agent.assignment_timeout", "5s");
+    try (WorkerTestbed testbed = new WorkerTestbed(directory, config)) {
+      testbed.sendCommand(1, 0, 1, WorkerTarget.HOT);
+      testbed.waitForWorkers(1, WorkerState.STARTING);
+      long pid = readPid("w0");
+      testbed.getNodes().forEach(DispatchNode::close);
+
+      waitUntil("the instance has ended", () -> readState(pid) == 'Z');
+    }
+    assertThat(directory.resolve("agent/history.jsonl")).content().contains("assignment_timeout");
+  }
+
+  /** Uses the example script, with {@code launcherBody} in the place of bin/headstart. */
+  private HeadstartConfig configureCommands(String launcherBody) throws IOException {
+    Path launcher =
+        Files.writeString(directory.resolve("launcher"), "#!/bin/sh\n" + launcherBody + "\n");
+    assertThat(launcher.toFile().setExecutable(true)).isTrue();
+    Map<String, List<String>> commands = new HashMap<>();
+    for (String verb : List.of("launch", "suspend", "resume", "terminate", "list")) {
+      commands.put(
+          verb,
+          List.of(
+              "env",
+              "HEADSTART=" + launcher,
+              "JAVA=" + System.getProperty("java.home") + "/bin/java",
+              "WORKER_CONFIG=" + directory.resolve("headstart.yaml"),
+              "INSTANCE_DIRECTORY=" + directory,
+              "../examples/provisioner/local-processes.sh",
+              verb));
+    }
+    return ConfigLoader.parseYaml(
+        Json.MAPPER.writeValueAsString(Map.of("provisioner", commands)), CONFIG);
+  }
+
+  private long readPid(String workerId) throws IOException {
+    Path file = directory.resolve("a." + workerId + ".pid");
+    waitUntil(file + " is written", () -> file.toFile().length() > 0);
+    return Long.parseLong(Files.readString(file).strip());
+  }
+
+  /** Returns the kernel's state letter, with Z also for a process that has been reaped. */
+  private static char readState(long pid) {
+    try {
+      String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
+      return stat.charAt(stat.lastIndexOf(')') + 2);
+    } catch (IOException e) {
+      return 'Z';
+    }
+  }
+}

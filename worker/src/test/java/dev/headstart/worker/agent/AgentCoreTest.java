@@ -1,0 +1,252 @@
+package dev.headstart.worker.agent;
+
+import static dev.headstart.core.control.WorkerTarget.HOT;
+import static dev.headstart.core.control.WorkerTarget.WARM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.config.AgentConfig;
+import dev.headstart.core.control.AgentCommand;
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.WorkerIntent;
+import dev.headstart.core.control.WorkerReport;
+import dev.headstart.core.control.WorkerState;
+import dev.headstart.core.control.WorkerTarget;
+import dev.headstart.worker.process.WorkerDirective;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AgentCoreTest implements FenceStore {
+  private final FakeDriver driver = new FakeDriver();
+  private final List<AgentEvent> history = new ArrayList<>();
+  private final List<AgentReport> replies = new ArrayList<>();
+  private Fence fence = Fence.INITIAL;
+  private boolean diskFull;
+  private AgentCore core = createCore();
+  private long nowMs;
+
+  @Test
+  void appliesTheColdStartAndResumeDelays() {
+    sendCommand(1, 1, HOT);
+    assertStateAfter(59_900, WorkerState.STARTING);
+    assertStateAfter(300, WorkerState.HOT);
+    sendCommand(1, 2, WARM);
+    assertStateAfter(600_000, WorkerState.WARM);
+    sendCommand(2, 3, HOT);
+    assertStateAfter(9_900, WorkerState.RESUMING);
+    assertStateAfter(300, WorkerState.HOT);
+    sendCommand(2, 4);
+    assertStateAfter(0, WorkerState.STOPPING);
+    assertStateAfter(200);
+
+    assertThat(driver.calls)
+        .containsExactly("launch w0", "suspend w0", "resume w0", "terminate w0");
+  }
+
+  @Test
+  void rejectsStaleCommandsAlsoAfterARestart() {
+    sendCommand(5, 9);
+    core = createCore();
+    sendCommand(4, 10, HOT);
+    sendCommand(5, 8, HOT);
+
+    assertThat(driver.calls).isEmpty();
+    assertThat(history).extracting("reason").containsExactly(null, "stale_epoch", "stale_position");
+    assertThat(replies).extracting(AgentReport::rejectedCommands).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void actsOnlyAfterTheFenceIsSaved() {
+    diskFull = true;
+    sendCommand(1, 1, HOT);
+    assertThat(driver.calls).isEmpty();
+
+    diskFull = false;
+    sendCommand(1, 1, HOT);
+    assertThat(driver.calls).containsExactly("launch w0");
+  }
+
+  @Test
+  void rejectsAWorkerIdThatIsAPath() {
+    LogPosition position = new LogPosition(1, 1);
+    core.onCommand(
+        new AgentCommand(1, position, List.of(new WorkerIntent("../w", HOT, position))),
+        replies::add,
+        0);
+
+    assertThat(history).extracting("reason").containsExactly("invalid_worker_id");
+  }
+
+  @Test
+  void launchesEachIdOnceAndWithinItsSlots() {
+    sendCommand(1, 1, HOT, HOT, HOT);
+    core.onWorkerExit("w0", "exit_code 137");
+    sendCommand(1, 1, HOT, HOT, HOT);
+    sendCommand(2, 2, HOT, HOT, HOT);
+
+    assertThat(driver.calls).containsExactly("launch w0", "launch w1");
+  }
+
+  @Test
+  void suspendsWithoutTrafficAfterWaitingForALiveTask() {
+    driver.trafficPresent = false;
+    sendCommand(1, 1, WARM);
+
+    assertStateAfter(61_000, WorkerState.HOT);
+    assertStateAfter(ManagedWorker.LIVE_TASK_TIMEOUT_MS, WorkerState.WARM);
+  }
+
+  @Test
+  void releasesAWorkerThatNeverStarts() {
+    driver.silentIds.add("w0");
+    sendCommand(1, 1, HOT);
+
+    assertStateAfter(114_000, WorkerState.STARTING);
+    assertStateAfter(2_000);
+    assertThat(driver.workers).isEmpty();
+  }
+
+  @Test
+  void releasesAHotWorkerThatLosesEveryBroker() {
+    startHotWorker();
+    assertStateAfter(600_000, WorkerState.HOT);
+    driver.brokersReachable = false;
+
+    assertStateAfter(114_000, WorkerState.HOT);
+    assertStateAfter(2_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void terminatesAFrozenWorker(boolean draining) {
+    startHotWorker();
+    driver.silentIds.add("w0");
+    sendCommand(1, 2, draining ? WARM : HOT);
+
+    assertStateAfter(10_200);
+    assertThat(driver.calls).containsExactly("launch w0", "terminate w0");
+  }
+
+  @Test
+  void keepsHotWorkersAfterItsOwnPause() {
+    startHotWorker();
+    nowMs += 300_000;
+    core.runCycle(nowMs);
+
+    assertStateAfter(20_000, WorkerState.HOT);
+  }
+
+  @Test
+  void cancelsASuspensionWithoutTheResumeDelay() {
+    startHotWorker();
+    sendCommand(1, 2, WARM);
+    sendCommand(1, 3, HOT);
+
+    assertStateAfter(300, WorkerState.HOT);
+    assertThat(driver.calls).containsExactly("launch w0");
+  }
+
+  @Test
+  void terminatesAfterAFailedCallUntilItSucceeds() {
+    driver.failingVerbs.addAll(List.of("launch", "terminate"));
+    sendCommand(1, 1, HOT);
+    assertStateAfter(5_000, WorkerState.STOPPING);
+
+    driver.failingVerbs.clear();
+    assertStateAfter(1_100);
+  }
+
+  @Test
+  void terminatesOrphansAndForgetsMissingWorkers() {
+    startHotWorker();
+    driver.workers.put("orphan", new WorkerDirective(3, true));
+    driver.workers.remove("w0");
+
+    assertStateAfter(InventoryPoller.INTERVAL_MS);
+    assertThat(history)
+        .filteredOn(AgentEvent.Transition.class::isInstance)
+        .extracting("reason")
+        .contains("orphan", "missing");
+    assertThat(driver.workers).isEmpty();
+  }
+
+  @Property(seed = "5", tries = 100)
+  void convergesOnTheLastCommand(@ForAll Random random) {
+    WorkerTarget target = HOT;
+    for (int index = 1; index < 30; index++) {
+      target = random.nextBoolean() ? HOT : WARM;
+      sendCommand(1, index, target);
+      advanceTime(random.nextInt(random.nextBoolean() ? 300 : 20_000));
+    }
+
+    assertStateAfter(75_000, target == HOT ? WorkerState.HOT : WorkerState.WARM);
+  }
+
+  @Override
+  public Fence getFence() {
+    return fence;
+  }
+
+  @Override
+  public void saveFence(Fence next) throws IOException {
+    if (diskFull) {
+      throw new IOException("No space left on device");
+    }
+    fence = next;
+  }
+
+  private AgentCore createCore() {
+    AgentConfig config =
+        new AgentConfig(
+            Optional.empty(),
+            Optional.of(2),
+            Duration.ofSeconds(60),
+            Duration.ofSeconds(10),
+            AgentConfig.DEFAULTS.assignmentTimeout());
+    return new AgentCore(
+        new AgentSettings("a", 1, config, Duration.ofSeconds(10)),
+        this,
+        driver,
+        report -> {},
+        history::add);
+  }
+
+  private void startHotWorker() {
+    sendCommand(1, 1, HOT);
+    assertStateAfter(61_000, WorkerState.HOT);
+  }
+
+  private void sendCommand(long epoch, long index, WorkerTarget... targets) {
+    List<WorkerIntent> intents =
+        IntStream.range(0, targets.length)
+            .mapToObj(slot -> new WorkerIntent("w" + slot, targets[slot], new LogPosition(1, 1)))
+            .toList();
+    core.onCommand(
+        new AgentCommand(epoch, new LogPosition(epoch, index), intents), replies::add, nowMs);
+  }
+
+  private void advanceTime(long durationMs) {
+    for (long endMs = nowMs + durationMs; nowMs < endMs; ) {
+      nowMs += 100;
+      driver.reportStatuses(core, nowMs);
+      core.runCycle(nowMs);
+    }
+  }
+
+  private void assertStateAfter(long durationMs, WorkerState... expected) {
+    advanceTime(durationMs);
+    assertThat(core.createReport().workers())
+        .extracting(WorkerReport::state)
+        .containsExactly(expected);
+  }
+}

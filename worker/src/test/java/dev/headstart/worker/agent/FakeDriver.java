@@ -1,0 +1,86 @@
+package dev.headstart.worker.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.worker.process.WorkerDirective;
+import dev.headstart.worker.process.WorkerStatus;
+import dev.headstart.worker.provision.WorkerDriver;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Workers in memory that obey directives at once, unless they are suspended or silent. */
+final class FakeDriver implements WorkerDriver {
+  final List<String> calls = new ArrayList<>();
+  final Map<String, WorkerDirective> workers = new LinkedHashMap<>();
+  final Set<String> silentIds = new HashSet<>();
+  final Set<String> failingVerbs = new HashSet<>();
+  boolean brokersReachable = true;
+  boolean trafficPresent = true;
+
+  void reportStatuses(AgentCore core, long nowMs) {
+    workers.forEach(
+        (id, directive) -> {
+          if (!silentIds.contains(id)) {
+            core.onWorkerStatus(
+                id,
+                new WorkerStatus(
+                    directive.sequence(),
+                    directive.active() && brokersReachable,
+                    trafficPresent && directive.sequence() > 0),
+                nowMs);
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> launch(String workerId) {
+    return recordCall(
+        "launch", workerId, () -> workers.put(workerId, new WorkerDirective(0, false)));
+  }
+
+  @Override
+  public CompletableFuture<Void> suspend(String workerId) {
+    assertThat(workers.get(workerId).active()).as("active at suspension").isFalse();
+    return recordCall("suspend", workerId, () -> silentIds.add(workerId));
+  }
+
+  @Override
+  public CompletableFuture<Void> resume(String workerId) {
+    return recordCall("resume", workerId, () -> silentIds.remove(workerId));
+  }
+
+  @Override
+  public CompletableFuture<Void> terminate(String workerId) {
+    return recordCall("terminate", workerId, () -> workers.remove(workerId));
+  }
+
+  @Override
+  public CompletableFuture<Set<String>> list() {
+    return CompletableFuture.completedFuture(Set.copyOf(workers.keySet()));
+  }
+
+  @Override
+  public void sendDirective(String workerId, WorkerDirective directive) {
+    if (!silentIds.contains(workerId)) {
+      workers.replace(workerId, directive);
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  private CompletableFuture<Void> recordCall(String verb, String workerId, Runnable effect) {
+    calls.add(verb + " " + workerId);
+    if (failingVerbs.contains(verb)) {
+      return CompletableFuture.failedFuture(new IOException(verb + " failed"));
+    }
+    effect.run();
+    return CompletableFuture.completedFuture(null);
+  }
+}

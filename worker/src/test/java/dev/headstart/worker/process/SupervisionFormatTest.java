@@ -1,0 +1,55 @@
+package dev.headstart.worker.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.config.Rate;
+import dev.headstart.core.config.SecurityConfig;
+import dev.headstart.core.config.WorkerConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SupervisionFormatTest {
+  @Property(seed = "4", tries = 200)
+  void statusIsFoundAfterOtherOutputOnly(@ForAll String output, @ForAll boolean assigned) {
+    WorkerStatus status = new WorkerStatus(12, assigned, !assigned);
+
+    assertThat(WorkerStatus.parse(output + status.format())).contains(status);
+    assertThat(WorkerStatus.parse(output + status.format() + "]")).isEmpty();
+    assertThat(WorkerStatus.parse(output)).isEmpty();
+    assertThat(WorkerDirective.parse(output)).isEmpty();
+  }
+
+  @Test
+  void instanceIdSplitsAtTheLastDot() {
+    assertThat(InstanceId.parse("eu.west.w-1")).contains(new InstanceId("eu.west", "w-1"));
+    assertThat(List.of("w1", ".w1", "a.", "a.-rf", "a.x/y"))
+        .allMatch(text -> InstanceId.parse(text).isEmpty());
+  }
+
+  @Test
+  void settingsSurviveTheirFile(@TempDir Path directory) throws IOException {
+    WorkerSettings settings =
+        new WorkerSettings(
+            new WorkerConfig(
+                "custom",
+                Optional.of(Path.of("a b/c.jar")),
+                Map.of("k=1", " ⚽\nscorer=x"),
+                Optional.of(new Rate(62.5)),
+                Duration.ofMillis(1500),
+                List.of()),
+            new SecurityConfig(Optional.of(directory), false),
+            ClusterConfig.DEFAULTS.brokers());
+    settings.writeFile(directory.resolve("settings"));
+
+    assertThat(WorkerSettings.readFile(directory.resolve("settings"))).isEqualTo(settings);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.headstart.worker.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.net.Connection;
+import dev.headstart.core.task.TaskRequest;
+import dev.headstart.core.task.TextBatch;
+import java.lang.reflect.Proxy;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TaskQueueTest {
+  private final TaskQueue queue = new TaskQueue();
+  private final Connection first = createConnection();
+  private final Connection second = createConnection();
+
+  @Test
+  void withholdsTheSecondCreditWhileOtherBrokersHaveWorkQueued() {
+    queue.addTask(first, createTask(1, false, 50));
+    queue.addTask(second, createTask(2, false, 5));
+
+    assertThat(queue.computeCredits(first, 1000)).isEqualTo(2);
+    assertThat(queue.computeCredits(second, 1000)).isEqualTo(1);
+  }
+
+  @Test
+  void takesReissuedTasksFirst() throws InterruptedException {
+    queue.addTask(first, createTask(1, false, 50));
+    queue.addTask(second, createTask(2, true, 5));
+
+    assertThat(queue.takeTask().task().attemptId()).isEqualTo(2);
+  }
+
+  private static TaskRequest createTask(long attemptId, boolean isolated, int textCount) {
+    TextBatch.Builder texts = new TextBatch.Builder();
+    IntStream.range(0, textCount).forEach(index -> texts.append(new byte[0], 0, 0));
+    return new TaskRequest(attemptId, isolated, texts.build());
+  }
+
+  /** The queue calls only {@code equals} on a connection. */
+  private static Connection createConnection() {
+    return (Connection)
+        Proxy.newProxyInstance(
+            Connection.class.getClassLoader(),
+            new Class<?>[] {Connection.class},
+            (proxy, method, arguments) -> proxy == arguments[0]);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.headstart.worker.provision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.ProvisionerConfig;
+import dev.headstart.core.config.SecurityConfig;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.worker.process.BrokerLinks;
+import dev.headstart.worker.process.WorkerStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class CommandProvisionerTest implements WorkerListener {
+  @TempDir Path directory;
+  private final ResourceStack resources = new ResourceStack();
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  @Test
+  void batchesInstancesAndRetriesThrottledCalls() throws Exception {
+    CommandProvisioner provisioner =
+        createProvisioner(
+            "launch) [ $(wc -l <calls) -gt 5 ] || exit 75; echo $# >>sizes; printf '%s\\n' \"$@\" >>instances",
+            30);
+    List<String> workerIds = IntStream.range(0, 10).mapToObj(index -> "w" + index).toList();
+    workerIds.stream().map(provisioner::launch).toList().forEach(CompletableFuture::join);
+
+    assertThat(readLines("sizes")).containsExactly("4", "4", "2");
+    assertThat(readLines("instances"))
+        .containsExactlyInAnyOrderElementsOf(workerIds.stream().map(id -> "a." + id).toList());
+  }
+
+  @Test
+  void failsOnlyTheBadInstanceOfABatch() {
+    CommandProvisioner provisioner =
+        createProvisioner("resume) case \"$*\" in *bad*) echo no capacity >&2; exit 1;; esac", 30);
+    CompletableFuture<Void> bad = provisioner.resume("bad");
+    provisioner.resume("good").join();
+
+    assertThatThrownBy(bad::join)
+        .hasMessageContaining("provisioner.resume exited with code 1: no capacity");
+  }
+
+  @Test
+  void listsOnlyItsOwnInstances() {
+    CommandProvisioner provisioner =
+        createProvisioner("list) printf 'a.w1\\r\\n\\n a.w2 \\na.b.w3\\nb.w4\\ndatabase\\n'", 30);
+
+    assertThat(provisioner.list().join()).containsExactlyInAnyOrder("w1", "w2");
+  }
+
+  @Test
+  void terminatesDuringAndAfterARunningLaunch() throws Exception {
+    CommandProvisioner provisioner =
+        createProvisioner(
+            "launch) until grep -q terminate calls; do sleep 0.05; done; echo created >>calls", 30);
+    CompletableFuture<Void> launch = provisioner.launch("w1");
+    while (!readLines("calls").contains("launch a.w1")) {
+      Thread.sleep(10);
+    }
+    provisioner.terminate("w1").join();
+
+    assertThat(launch).isCancelled();
+    assertThat(readLines("calls"))
+        .containsExactly("list", "launch a.w1", "terminate a.w1", "created", "terminate a.w1");
+  }
+
+  @Test
+  void terminatesEveryInstanceOnClose() throws IOException {
+    createProvisioner("launch) true", 30).launch("w1").join();
+    resources.close();
+
+    assertThat(readLines("calls")).containsExactly("list", "launch a.w1", "terminate a.w1");
+  }
+
+  @Test
+  void refusesToStartWhenListExceedsItsTimeout() {
+    assertThatThrownBy(() -> createProvisioner("list) sleep 600", 1))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("provisioner.list timed out after 1000 ms");
+  }
+
+  @Override
+  public void onProcessStart(String workerId, long pid) {}
+
+  @Override
+  public void onStatus(String workerId, WorkerStatus status) {}
+
+  @Override
+  public void onExit(String workerId, int exitCode) {}
+
+  /** Every verb appends its call to a file; {@code verbCase} is one case of a shell script. */
+  private CommandProvisioner createProvisioner(String verbCase, int timeoutSeconds) {
+    String script =
+        "cd \"$0\"; echo \"$*\" >>calls; verb=$1; shift; case $verb in " + verbCase + ";; esac";
+    Function<String, List<String>> command =
+        verb -> List.of("/bin/sh", "-c", script, directory.toString(), verb);
+    ProvisionerConfig config =
+        new ProvisionerConfig(
+            command.apply("launch"),
+            command.apply("suspend"),
+            command.apply("resume"),
+            command.apply("terminate"),
+            command.apply("list"),
+            Duration.ofSeconds(timeoutSeconds),
+            4,
+            1);
+    return resources.add(
+        new CommandProvisioner(
+            "a", config, resources.add(new BrokerLinks(SecurityConfig.DEFAULTS)), this));
+  }
+
+  private List<String> readLines(String fileName) throws IOException {
+    return Files.readAllLines(directory.resolve(fileName));
+  }
+}
