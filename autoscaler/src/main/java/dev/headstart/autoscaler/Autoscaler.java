@@ -17,7 +17,6 @@ import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.AutoscalerConfig;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The scaling policy that both the live controller and the simulator run.
@@ -32,14 +31,14 @@ public final class Autoscaler {
 
   private final AdmissionConfig admission;
   private final AutoscalerState initialState;
-  private final SignalStatistics statistics;
+  private final SignalStatistics statistics = new SignalStatistics();
   private final RampEstimator ramp;
   private final WorkerRateEstimator workerRates;
-  private final DelayEstimator delays;
   private final Forecaster forecaster;
   private final ReserveHolds holds;
   private final CapacityPolicy policy;
   private final PoolPlanner planner;
+  private DelayEstimator delays;
   private boolean started;
   private long firstDecisionMs;
   private long lastDecisionMs;
@@ -48,16 +47,14 @@ public final class Autoscaler {
 
   /** Continues from {@code state}, which is {@link AutoscalerState#INITIAL} in a new cluster. */
   public Autoscaler(AutoscalerConfig config, AdmissionConfig admission, AutoscalerState state) {
-    LearnedValues learned =
-        Objects.requireNonNullElse(state.learned(), LearnedValues.fromConfig(config));
+
     this.admission = admission;
     initialState = state;
-    statistics = new SignalStatistics(state.signalOutcomes());
-    ramp = new RampEstimator(config.minRamp().toMillis(), learned.rampMs());
-    workerRates = new WorkerRateEstimator(learned.workerRate());
-    delays = new DelayEstimator(learned);
+    ramp = new RampEstimator(config.minRamp().toMillis());
+    workerRates = new WorkerRateEstimator(config.workerRate().perSecond());
+    delays = new DelayEstimator(LearnedValues.fromConfig(config));
     forecaster = new Forecaster(config, statistics, ramp);
-    holds = new ReserveHolds(config.idleTimeout().toMillis(), state.idleMs(), state.coverHoldMs());
+    holds = new ReserveHolds(config.idleTimeout().toMillis());
     policy = new CapacityPolicy(config, admission, holds);
     planner = new PoolPlanner(config);
   }
@@ -69,11 +66,7 @@ public final class Autoscaler {
    */
   public Decision decide(Observation observation, long nowMs) {
     if (!started) {
-      started = true;
-      firstDecisionMs = nowMs;
-      lastDecisionMs = nowMs;
-      lastSaveMs = nowMs;
-      forecaster.restoreWarnings(initialState.warnings(), nowMs);
+      adoptState(initialState, nowMs);
     }
     workerRates.addReports(observation.throughput(), observation.workers());
     delays.observeWorkers(observation.workers(), firstDecisionMs);
@@ -85,7 +78,8 @@ public final class Autoscaler {
 
     Fleet fleet =
         new Fleet(observation.workers(), observation.coldSlotCount(), workerRates::getRate);
-    PendingCapacity pending = PendingCapacity.estimate(fleet, learned, nowMs);
+    PendingCapacity pending =
+        PendingCapacity.estimate(fleet, learned, delays.getLatestCompletedResumeStartMs(), nowMs);
     PoolTarget target =
         policy.chooseTarget(observation, forecast, learned, fleet, nowMs - lastDecisionMs, nowMs);
     PoolPlan plan = planner.plan(pending.compensateOverdue(target), fleet, nowMs);
@@ -113,7 +107,7 @@ public final class Autoscaler {
             learned.coldStartMs(),
             learned.resumeMs());
     return new Decision(
-        plan.actions(),
+        pending.appendTerminations(plan.actions()),
         forecast.phase(),
         target.reason(),
         inputs,
@@ -121,6 +115,26 @@ public final class Autoscaler {
         forecast.matches(),
         pending.outlook(),
         pollSaveDue(forecast, nowMs));
+  }
+
+  /**
+   * Continues from another controller's {@code state}. An instance that has run as a standby keeps
+   * its detector baselines, its own warnings and its measurements of each worker.
+   */
+  public void adoptState(AutoscalerState state, long nowMs) {
+    started = true;
+    firstDecisionMs = nowMs;
+    lastDecisionMs = nowMs;
+    lastSaveMs = nowMs;
+    forecaster.restoreWarnings(state.warnings(), nowMs);
+    holds.restoreHolds(state.idleMs(), state.coverHoldMs(), !state.warnings().isEmpty());
+    statistics.restoreOutcomes(state.signalOutcomes());
+    LearnedValues learned = state.learned();
+    if (learned != null) {
+      ramp.restoreRamp(learned.rampMs());
+      workerRates.restoreMeanRate(learned.workerRate());
+      delays = new DelayEstimator(learned);
+    }
   }
 
   /** Returns the state from which another instance can continue. */

@@ -3,6 +3,7 @@ package dev.headstart.autoscaler;
 import dev.headstart.autoscaler.admission.CapacityOutlook;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.pool.Fleet;
+import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolTarget;
 import dev.headstart.autoscaler.pool.PoolWorker;
@@ -14,14 +15,19 @@ import java.util.TreeMap;
 /**
  * When the starting and resuming workers are expected to score.
  *
- * @param overdueCapacity capacity whose resume has taken so long that it has probably failed
+ * @param overdueCapacity capacity whose resume has taken so long that it is no longer counted
+ * @param failedWorkerIds workers that are still resuming long after a later resume has completed
  */
-record PendingCapacity(CapacityOutlook outlook, double overdueCapacity) {
+record PendingCapacity(
+    CapacityOutlook outlook, double overdueCapacity, List<String> failedWorkerIds) {
+  private static final long FAILED_AFTER_MS = 10_000;
   private static final long ARRIVAL_RESOLUTION_MS = 50;
   private static final long ARRIVAL_TOLERANCE_MS = 750;
   private static final long OVERDUE_AFTER_MS = 2000;
 
-  static PendingCapacity estimate(Fleet fleet, LearnedValues learned, long nowMs) {
+  static PendingCapacity estimate(
+      Fleet fleet, LearnedValues learned, long latestCompletedResumeStartMs, long nowMs) {
+    List<String> failedWorkerIds = new ArrayList<>();
     Map<Long, Double> capacityByDelay = new TreeMap<>();
     double overdueCapacity = 0;
     for (PoolState state : List.of(PoolState.STARTING, PoolState.RESUMING)) {
@@ -36,6 +42,10 @@ record PendingCapacity(CapacityOutlook outlook, double overdueCapacity) {
               Double::sum);
         } else if (resuming && -delayMs > OVERDUE_AFTER_MS + learned.resumeMs() / 2) {
           overdueCapacity += fleet.getRate(worker);
+          if (-delayMs > FAILED_AFTER_MS + learned.resumeMs()
+              && worker.stateSinceMs() <= latestCompletedResumeStartMs) {
+            failedWorkerIds.add(worker.id());
+          }
         }
       }
     }
@@ -46,7 +56,24 @@ record PendingCapacity(CapacityOutlook outlook, double overdueCapacity) {
     double workerRate =
         hotCount == 0 ? learned.workerRate() : fleet.getCapacity(PoolState.HOT) / hotCount;
     return new PendingCapacity(
-        new CapacityOutlook(workerRate, hotCount, arrivals), overdueCapacity);
+        new CapacityOutlook(workerRate, hotCount, arrivals), overdueCapacity, failedWorkerIds);
+  }
+
+  /**
+   * Returns {@code actions} and the termination of the failed workers, which are billed in full.
+   */
+  List<PoolAction> appendTerminations(List<PoolAction> actions) {
+    if (failedWorkerIds.isEmpty()) {
+      return actions;
+    }
+    List<PoolAction> extended = new ArrayList<>(actions);
+    extended.add(
+        new PoolAction(
+            PoolAction.Type.TERMINATE,
+            failedWorkerIds.size(),
+            failedWorkerIds,
+            "the resume timed out"));
+    return extended;
   }
 
   /** Raises {@code target} so that other workers replace the overdue ones. */

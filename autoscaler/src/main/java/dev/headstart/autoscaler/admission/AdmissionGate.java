@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdmissionGate {
   // The remainder of the deadline is for batching, replication and delivery.
   private static final double MAX_WAIT_OF_DEADLINE = 0.8;
-  private static final double SPARED_WAIT_MULTIPLIER = 1.15;
+  private static final double SPARED_WAIT_MULTIPLIER = 1.08;
   private static final long MIN_RETRY_AFTER_MS = 100;
   private static final long MAX_RETRY_AFTER_MS = 5000;
   private static final long CAPACITY_RETRY_AFTER_MS = 500;
@@ -119,8 +119,8 @@ public final class AdmissionGate {
   /** Accounts for another broker's report. This broker's own report is ignored. */
   public synchronized void acceptPeerReport(AdmissionReport report, long nowMs) {
     if (!report.brokerId().equals(brokerId)) {
-      demand.addPeerReport(report, nowMs);
-      limiter.debitPeerReport(report, nowMs);
+      double currentShare = demand.addPeerReport(report, nowMs);
+      limiter.debitPeerMessages(currentShare * report.admittedCount(), nowMs);
     }
   }
 

@@ -81,11 +81,9 @@ final class CeilingLimiter {
     }
   }
 
-  void debitPeerReport(AdmissionReport report, long nowMs) {
+  void debitPeerMessages(double messageCount, long nowMs) {
     refillTokens(nowMs);
-    // The reports that queued up during a pause or a partition must not become a lasting debt.
-    double minTokenCount = Math.min(tokenCount, -ceiling * RECOVERED_SECONDS);
-    tokenCount = Math.max(minTokenCount, tokenCount - report.admittedCount());
+    tokenCount -= messageCount;
   }
 
   private void refillTokens(long nowMs) {

@@ -44,7 +44,7 @@ final class ClusterDemand {
     }
   }
 
-  private record ReceivedReport(AdmissionReport report, long receivedMs) {}
+  private record ReceivedReport(AdmissionReport report, long receivedMs, long unreportedMs) {}
 
   private static final class MatchDemand {
     final MovingAverage rate = new MovingAverage(RATE_WINDOW_MS);
@@ -56,8 +56,21 @@ final class ClusterDemand {
   private final Map<String, MatchDemand> matches = new TreeMap<>();
   private double offeredRate;
 
-  void addPeerReport(AdmissionReport report, long nowMs) {
-    peerReports.put(report.brokerId(), new ReceivedReport(report, nowMs));
+  /**
+   * Stores a peer's report and returns the share of it that is current. Reports that queued up
+   * during a pause or a partition arrive together, and only {@link #STALE_AFTER_MS} of them count.
+   */
+  double addPeerReport(AdmissionReport report, long nowMs) {
+    ReceivedReport previous = peerReports.get(report.brokerId());
+    long unreportedMs =
+        previous == null
+            ? STALE_AFTER_MS
+            : Math.min(
+                STALE_AFTER_MS,
+                previous.unreportedMs() + Math.max(0, nowMs - previous.receivedMs()));
+    long currentMs = Math.min(unreportedMs, report.durationMs());
+    peerReports.put(report.brokerId(), new ReceivedReport(report, nowMs, unreportedMs - currentMs));
+    return (double) currentMs / report.durationMs();
   }
 
   /** Ends one interval: combines this broker's {@code report} with the peers' latest. */

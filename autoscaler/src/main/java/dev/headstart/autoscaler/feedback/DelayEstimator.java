@@ -21,6 +21,7 @@ public final class DelayEstimator {
   private final MovingAverage resumeMs = new MovingAverage(DELAY_WINDOW_COUNT);
   private final MovingAverage resumeFailures = new MovingAverage(FAILURE_WINDOW_COUNT);
   private Map<String, PoolWorker> pendingWorkers = new HashMap<>();
+  private long latestCompletedResumeStartMs = Long.MIN_VALUE;
 
   public DelayEstimator(LearnedValues initial) {
     coldStartMs.addValue((double) initial.coldStartMs());
@@ -49,6 +50,8 @@ public final class DelayEstimator {
         } else {
           resumeMs.addValue(delayMs);
           resumeFailures.addValue(0);
+          latestCompletedResumeStartMs =
+              Math.max(latestCompletedResumeStartMs, previous.stateSinceMs());
         }
       }
     }
@@ -58,6 +61,11 @@ public final class DelayEstimator {
       }
     }
     pendingWorkers = stillPending;
+  }
+
+  /** Returns the latest time at which a resume began that has since completed. */
+  public long getLatestCompletedResumeStartMs() {
+    return latestCompletedResumeStartMs;
   }
 
   public long getColdStartMs() {

@@ -11,9 +11,13 @@ public final class RampEstimator {
   private final long configuredRampMs;
   private long rampMs;
 
-  public RampEstimator(long configuredRampMs, long savedRampMs) {
+  public RampEstimator(long configuredRampMs) {
     this.configuredRampMs = configuredRampMs;
-    this.rampMs = Math.min(configuredRampMs, savedRampMs);
+    this.rampMs = configuredRampMs;
+  }
+
+  public void restoreRamp(long savedRampMs) {
+    rampMs = Math.min(configuredRampMs, savedRampMs);
   }
 
   /**

@@ -12,7 +12,8 @@ import java.util.Map;
 public final class SignalStatistics {
   private final Map<SignalKind, SignalOutcome> outcomes = new EnumMap<>(SignalKind.class);
 
-  public SignalStatistics(List<SignalOutcome> savedOutcomes) {
+  public void restoreOutcomes(List<SignalOutcome> savedOutcomes) {
+    outcomes.clear();
     savedOutcomes.forEach(this::addOutcome);
   }
 

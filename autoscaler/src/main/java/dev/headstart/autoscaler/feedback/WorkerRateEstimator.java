@@ -58,6 +58,11 @@ public final class WorkerRateEstimator {
     }
   }
 
+  /** Sets the mean rate to use until the next measurement. */
+  public void restoreMeanRate(double savedRate) {
+    meanRate = savedRate;
+  }
+
   public double getRate(String workerId) {
     MovingAverage rate = ratesByWorker.get(workerId);
     return rate != null && rate.getWeight() >= MIN_BUSY_MS ? rate.getMean() : meanRate;

@@ -124,7 +124,7 @@ public final class Forecaster {
         (match, warnings) ->
             warnings.forEach(
                 warning ->
-                    getMatch(match, nowMs).getAlert().addWarning(warning.shiftTimes(nowMs))));
+                    getMatch(match, nowMs).getAlert().restoreWarning(warning.shiftTimes(nowMs))));
   }
 
   private MatchForecaster getMatch(String match, long nowMs) {

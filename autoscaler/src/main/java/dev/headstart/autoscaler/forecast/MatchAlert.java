@@ -5,8 +5,10 @@ import dev.headstart.autoscaler.signal.SignalKind;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.message.MatchEvent;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -17,7 +19,7 @@ import java.util.Set;
  */
 final class MatchAlert {
   private static final int MAX_WARNING_COUNT = 16;
-  private static final long DUPLICATE_EVENT_WINDOW_MS = 15_000;
+  private static final long DUPLICATE_WINDOW_MS = 15_000;
   private static final long ONSET_DETECTION_MS = 3000;
   private static final double RELEASE_STRENGTH = 0.5;
 
@@ -31,7 +33,24 @@ final class MatchAlert {
     this.statistics = statistics;
   }
 
-  void addWarning(Warning warning) {
+  /** Adds another controller's warning, unless this instance has detected the same one. */
+  void restoreWarning(Warning saved) {
+    if (!isDuplicate(saved)) {
+      addWarning(saved);
+      warnings.sort(Comparator.comparingLong(Warning::startMs));
+    }
+  }
+
+  private boolean isDuplicate(Warning candidate) {
+    return warnings.stream()
+        .anyMatch(
+            warning ->
+                warning.signal() == candidate.signal()
+                    && Objects.equals(warning.event(), candidate.event())
+                    && Math.abs(candidate.startMs() - warning.startMs()) <= DUPLICATE_WINDOW_MS);
+  }
+
+  private void addWarning(Warning warning) {
     if (warnings.size() == MAX_WARNING_COUNT) {
       // The oldest warning sizes the hedge and the newest one ends it.
       warnings.remove(MAX_WARNING_COUNT / 2);
@@ -42,12 +61,9 @@ final class MatchAlert {
   void addEvent(MatchEvent event, long nowMs) {
     switch (event.event()) {
       case GOAL, RED_CARD, PENALTY -> {
-        if (warnings.stream()
-            .noneMatch(
-                warning ->
-                    event.equals(warning.event())
-                        && nowMs - warning.startMs() <= DUPLICATE_EVENT_WINDOW_MS)) {
-          addWarning(new Warning(SignalKind.EVENT, event, nowMs, nowMs));
+        Warning warning = new Warning(SignalKind.EVENT, event, nowMs, nowMs);
+        if (!isDuplicate(warning)) {
+          addWarning(warning);
         }
       }
       default -> {}

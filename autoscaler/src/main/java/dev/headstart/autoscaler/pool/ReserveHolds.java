@@ -17,10 +17,14 @@ public final class ReserveHolds {
   private long coverHoldMs;
   private boolean wasAlerted;
 
-  public ReserveHolds(long idleTimeoutMs, long idleMs, long coverHoldMs) {
+  public ReserveHolds(long idleTimeoutMs) {
     this.idleTimeoutMs = idleTimeoutMs;
+  }
+
+  public void restoreHolds(long idleMs, long coverHoldMs, boolean alerted) {
     this.idleMs = idleMs;
     this.coverHoldMs = coverHoldMs;
+    this.wasAlerted = alerted;
   }
 
   /** Advances the holds by {@code elapsedMs}. */

@@ -14,38 +14,60 @@ final class Tokenizer {
   static final int MAX_WORD_LENGTH = 24;
   private static final int FIRST_THAI_CODE_POINT = 0x0E00;
 
+  private static final int CACHE_SIZE = 1 << 13;
+  // Reusing frequent tokens saves their allocation and hashing. Races are harmless: strings are
+  // immutable.
+  private static final String[] TOKEN_CACHE = new String[CACHE_SIZE];
+
+  private final List<String> tokens = new ArrayList<>(MAX_TOKEN_COUNT / 2);
+  private final char[] token = new char[MAX_WORD_LENGTH + 1];
+  private int tokenLength;
+  private long hashFilter;
+
   private Tokenizer() {}
 
   /** Returns the first {@link #MAX_TOKEN_COUNT} distinct tokens of {@code text}. */
   static List<String> splitTokens(String text) {
-    List<String> tokens = new ArrayList<>();
-    StringBuilder token = new StringBuilder();
+    Tokenizer tokenizer = new Tokenizer();
     int previous = ' ';
     for (int index = 0; index < text.length(); ) {
       int original = text.codePointAt(index);
       index += Character.charCount(original);
-      int codePoint = Character.toLowerCase(original);
-      if (isUnspacedScript(codePoint)) {
-        flushToken(token, tokens);
-        if (isUnspacedScript(previous)) {
-          token.appendCodePoint(previous);
-        }
-        flushToken(token.appendCodePoint(codePoint), tokens);
-      } else if (Character.isAlphabetic(codePoint) || Character.isDigit(codePoint)) {
-        if ((codePoint != previous || Character.isDigit(codePoint))
-            && token.length() < MAX_WORD_LENGTH) {
-          token.appendCodePoint(codePoint);
-        }
-      } else {
-        flushToken(token, tokens);
-        if (Character.getType(codePoint) == Character.OTHER_SYMBOL) {
-          flushToken(token.appendCodePoint(codePoint), tokens);
-        }
-      }
+      int codePoint = isAsciiLowerCase(original) ? original : Character.toLowerCase(original);
+      tokenizer.acceptCodePoint(codePoint, previous);
       previous = codePoint;
     }
-    flushToken(token, tokens);
-    return tokens;
+    tokenizer.flushToken();
+    return tokenizer.tokens;
+  }
+
+  private void acceptCodePoint(int codePoint, int previous) {
+    if (codePoint == ' ') {
+      flushToken();
+    } else if (isUnspacedScript(codePoint)) {
+      flushToken();
+      if (isUnspacedScript(previous)) {
+        appendCodePoint(previous);
+      }
+      appendCodePoint(codePoint);
+      flushToken();
+    } else if (isAsciiLowerCase(codePoint) || Character.isAlphabetic(codePoint)) {
+      if (codePoint != previous) {
+        appendCodePoint(codePoint);
+      }
+    } else if (Character.isDigit(codePoint)) {
+      appendCodePoint(codePoint);
+    } else {
+      flushToken();
+      if (Character.getType(codePoint) == Character.OTHER_SYMBOL) {
+        appendCodePoint(codePoint);
+        flushToken();
+      }
+    }
+  }
+
+  private static boolean isAsciiLowerCase(int codePoint) {
+    return codePoint >= 'a' && codePoint <= 'z';
   }
 
   private static boolean isUnspacedScript(int codePoint) {
@@ -58,13 +80,43 @@ final class Tokenizer {
     };
   }
 
-  private static void flushToken(StringBuilder token, List<String> tokens) {
-    if (token.length() > 0 && tokens.size() < MAX_TOKEN_COUNT) {
-      String value = token.toString();
-      if (!tokens.contains(value)) {
+  private void appendCodePoint(int codePoint) {
+    if (tokenLength < MAX_WORD_LENGTH) {
+      tokenLength += Character.toChars(codePoint, token, tokenLength);
+    }
+  }
+
+  private void flushToken() {
+    if (tokenLength > 0 && tokens.size() < MAX_TOKEN_COUNT) {
+      String value = internToken();
+      long hashBit = 1L << value.hashCode();
+      if ((hashFilter & hashBit) == 0 || !tokens.contains(value)) {
         tokens.add(value);
       }
+      hashFilter |= hashBit;
     }
-    token.setLength(0);
+    tokenLength = 0;
+  }
+
+  private String internToken() {
+    int hash = 0;
+    for (int index = 0; index < tokenLength; index++) {
+      hash = 31 * hash + token[index];
+    }
+    int slot = (hash ^ (hash >>> 13)) & (CACHE_SIZE - 1);
+    String value = TOKEN_CACHE[slot];
+    if (value == null || !equalsToken(value)) {
+      value = new String(token, 0, tokenLength);
+      TOKEN_CACHE[slot] = value;
+    }
+    return value;
+  }
+
+  private boolean equalsToken(String value) {
+    boolean equal = value.length() == tokenLength;
+    for (int index = 0; equal && index < tokenLength; index++) {
+      equal = value.charAt(index) == token[index];
+    }
+    return equal;
   }
 }

@@ -117,6 +117,17 @@ class AdmissionGateTest {
   }
 
   @Test
+  void refusesNothingWhenQueuedReportsArriveAfterAPause() {
+    AdmissionGate gate = createGate("b1");
+    for (int index = 0; index < 60; index++) {
+      gate.acceptPeerReport(
+          new AdmissionReport("b2", 250, Map.of("m1", CEILING / 4), CEILING / 4, 0, 0, 0), 15_000);
+    }
+    gate.createReport(0, 630, 15_000);
+    assertThat(gate.admit(Map.of("m1", BATCH_SIZE), 15_000)).isEmpty();
+  }
+
+  @Test
   void appliesACeilingChangedAtRunTime() {
     Cluster cluster = new Cluster(3);
     cluster.gates.forEach(gate -> gate.setCeiling(10_000));

@@ -59,7 +59,7 @@ class EstimatorsTest {
 
   @Test
   void shortensTheRampAtOnceAndNeverExceedsTheConfiguredOne() {
-    RampEstimator estimator = new RampEstimator(10_000, 10_000);
+    RampEstimator estimator = new RampEstimator(10_000);
     estimator.recordRise(0.2, 5000);
     assertThat(estimator.getRampMs()).isEqualTo(10_000);
     estimator.recordRise(1, 5000);
