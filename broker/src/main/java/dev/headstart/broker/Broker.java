@@ -8,6 +8,7 @@ import dev.headstart.broker.http.HttpServer;
 import dev.headstart.broker.ingress.IngressRoutes;
 import dev.headstart.broker.membership.ClusterReplication;
 import dev.headstart.broker.membership.MembershipRoutes;
+import dev.headstart.broker.metrics.MetricsRoute;
 import dev.headstart.broker.output.OutputRoutes;
 import dev.headstart.broker.shard.routing.ShardRouter;
 import dev.headstart.core.InvalidInputException;
@@ -69,6 +70,7 @@ public final class Broker implements AutoCloseable {
     IngressRoutes.registerRoutes(router, config.limits(), shards, control.getIngressGate(), meters);
     OutputRoutes.registerRoutes(router, config.limits(), shards, meters);
     MembershipRoutes.registerRoutes(router, replication.getAdmin());
+    resources.add(MetricsRoute.start(router, meters, control::getStatus));
     readinessChecks.put("replicas", replication::isReady);
     readinessChecks.put("workers", () -> !dispatcher.getStatistics().workers().isEmpty());
 

@@ -99,6 +99,7 @@ public final class ControlService implements AutoCloseable {
         new ControlClient(replication, service.peers, context.transport().getEventLoops());
     StatusRoutes.registerRoutes(router, service.status, service.history, client);
     EventRoute.registerRoute(router, client);
+    new SettingsRoutes(context.config(), client, shards).registerRoutes(router);
     replication.setBurstSignal(service.status::isBurstExpected);
     replication.setHighestEpochSource(service::getHighestEpoch);
     replication.register(

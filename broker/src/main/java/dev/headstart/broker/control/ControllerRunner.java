@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -37,14 +38,13 @@ import org.slf4j.LoggerFactory;
 final class ControllerRunner implements ControlStateMachine.Listener, ControllerOutput {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerRunner.class);
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
-  private static final long NOT_LEADER = -1;
   private static final int MAX_QUEUED_BROKER_REPORTS = 256;
   private static final long MIN_DECISION_INTERVAL_MS = 20;
 
   /** How long after the brokers send their reports the controller decides. */
   private static final long DECISION_PHASE_MS = 25;
 
-  private record ReplicaView(ControlState state, long epoch) {}
+  private record ReplicaView(ControlState state, OptionalLong epoch) {}
 
   private final ReplicatedGroup group;
   private final AgentConnections agents;
@@ -55,11 +55,11 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
   private final BlockingQueue<BrokerReport> brokerReports =
       new ArrayBlockingQueue<>(MAX_QUEUED_BROKER_REPORTS);
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
-  private volatile ReplicaView replica = new ReplicaView(ControlState.INITIAL, NOT_LEADER);
+  private volatile ReplicaView replica =
+      new ReplicaView(ControlState.INITIAL, OptionalLong.empty());
 
   // Confined to the timer's thread.
   private final Controller controller;
-  private long actingEpoch = NOT_LEADER;
   private long lastDecisionMs = IntervalTimer.getNowMs();
 
   ControllerRunner(
@@ -98,7 +98,7 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
 
   void acceptAgentReport(AgentReport report) {
     agentReports.put(report.agentId(), report);
-    if (replica.epoch() != NOT_LEADER) {
+    if (replica.epoch().isPresent()) {
       scheduleDrain();
     }
   }
@@ -117,13 +117,13 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
 
   @Override
   public void onLeadershipGained(long epoch) {
-    replica = new ReplicaView(replica.state(), epoch);
+    replica = new ReplicaView(replica.state(), OptionalLong.of(epoch));
     scheduleDrain();
   }
 
   @Override
   public void onLeadershipLost() {
-    replica = new ReplicaView(replica.state(), NOT_LEADER);
+    replica = new ReplicaView(replica.state(), OptionalLong.empty());
     scheduleDrain();
   }
 
@@ -173,11 +173,7 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
   private void drainInputs() {
     long nowMs = IntervalTimer.getNowMs();
     ReplicaView view = replica;
-    boolean epochChanged = view.epoch() != actingEpoch;
-    if (epochChanged) {
-      controller.loseLeadership();
-    }
-    controller.acceptState(view.state(), nowMs);
+
     agentReports.forEach(
         (agentId, report) -> {
           agentReports.remove(agentId, report);
@@ -186,10 +182,7 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
     List<BrokerReport> reports = new ArrayList<>();
     brokerReports.drainTo(reports);
     reports.forEach(report -> controller.acceptBrokerReport(report, nowMs));
-    if (epochChanged && view.epoch() != NOT_LEADER) {
-      controller.gainLeadership(view.epoch(), nowMs);
-    }
-    actingEpoch = view.epoch();
+    controller.acceptReplica(view.state(), view.epoch(), nowMs);
   }
 
   private void makeDecision() {

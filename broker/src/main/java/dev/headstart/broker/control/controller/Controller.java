@@ -16,6 +16,7 @@ import dev.headstart.core.message.MatchEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,8 +69,23 @@ public final class Controller {
     listeningSinceMs = nowMs;
   }
 
-  /** Takes over. The last {@link #acceptState} must include every entry of earlier epochs. */
-  public void gainLeadership(long epoch, long nowMs) {
+  /**
+   * Accepts the local replica's latest state and role. Intermediate ones may be skipped.
+   *
+   * @param leaderTerm present while the replica leads and has applied every entry of earlier terms
+   */
+  public void acceptReplica(ControlState next, OptionalLong leaderTerm, long nowMs) {
+    if (leadership != null && !leaderTerm.equals(OptionalLong.of(leadership.epoch))) {
+      LOG.info("Broker {} is no longer the controller of epoch {}", brokerId, leadership.epoch);
+      leadership = null;
+    }
+    acceptState(next, nowMs);
+    if (leadership == null && leaderTerm.isPresent()) {
+      gainLeadership(leaderTerm.getAsLong(), nowMs);
+    }
+  }
+
+  private void gainLeadership(long epoch, long nowMs) {
     LOG.info(
         "Broker {} is the controller of epoch {}, adopting {} workers",
         brokerId,
@@ -82,15 +98,7 @@ public final class Controller {
     listeningSinceMs = nowMs;
   }
 
-  public void loseLeadership() {
-    if (leadership != null) {
-      LOG.info("Broker {} is no longer the controller of epoch {}", brokerId, leadership.epoch);
-      leadership = null;
-    }
-  }
-
-  /** Accepts the latest replicated state. Intermediate states may be skipped. */
-  public void acceptState(ControlState next, long nowMs) {
+  private void acceptState(ControlState next, long nowMs) {
     ControlState previous = state;
     state = next;
     if (next.version() == previous.version()) {

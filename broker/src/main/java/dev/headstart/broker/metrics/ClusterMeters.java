@@ -1,0 +1,246 @@
+package dev.headstart.broker.metrics;
+
+import dev.headstart.autoscaler.forecast.Phase;
+import dev.headstart.autoscaler.signal.SignalKind;
+import dev.headstart.broker.control.controller.StatusCalculator;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.CostStatus;
+import dev.headstart.core.control.FleetStatus;
+import dev.headstart.core.control.LoadStatus;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exposes {@link ClusterStatus} as {@code headstart.cluster.*} meters. Every broker reports the
+ * same cluster-wide values. No label holds a match, player, producer, agent or worker id.
+ */
+final class ClusterMeters {
+  private static final String PREFIX = "headstart.cluster.";
+
+  private final MeterRegistry registry;
+  private final AtomicReference<ClusterStatus> current;
+
+  ClusterMeters(MeterRegistry registry, ClusterStatus initial) {
+    this.registry = registry;
+    current = new AtomicReference<>(initial);
+    registerLoad();
+    registerFleet();
+    registerController();
+  }
+
+  /** Sets the status that the meters read, so that one scrape is consistent. */
+  void setStatus(ClusterStatus status) {
+    current.set(status);
+  }
+
+  private void registerLoad() {
+    Map.<String, ToDoubleFunction<LoadStatus>>of(
+            "offered",
+            LoadStatus::offeredRate,
+            "admitted",
+            LoadStatus::admittedRate,
+            "refused",
+            LoadStatus::refusedRate,
+            "scored",
+            LoadStatus::scoredRate)
+        .forEach(
+            (stage, rate) ->
+                addGauge(
+                    "message.rate",
+                    "Messages per second",
+                    status -> rate.applyAsDouble(status.load()),
+                    "stage",
+                    stage));
+    addGauge("ceiling", "Admission ceiling in messages per second", ClusterStatus::ceiling);
+    addGauge(
+        "capacity",
+        "Messages per second that the hot pool can score",
+        status -> status.load().capacity());
+    addGauge(
+        "forecast",
+        "Messages per second for which the hot pool is being sized",
+        status -> status.load().forecast());
+    addGauge(
+        "backlog.messages",
+        "Acknowledged messages without a score",
+        status -> (double) status.load().backlog());
+    addGauge(
+        "latency.p99.seconds",
+        "The worst shard's p99 from admission to score",
+        status -> convertToSeconds(status.load().p99Ms()));
+    for (Phase phase : Phase.values()) {
+      String name = StatusCalculator.formatName(phase);
+      addGauge(
+          "phase",
+          "1 for the current phase",
+          status -> status.phase().equals(name) ? 1 : 0,
+          "phase",
+          name);
+    }
+    for (SignalKind signal : SignalKind.values()) {
+      String name = StatusCalculator.formatName(signal);
+      addGauge(
+          "signal.strength",
+          "The highest strength over all matches; a signal fires at 1",
+          status ->
+              status.matches().stream()
+                  .mapToDouble(match -> match.signals().getOrDefault(name, 0.0))
+                  .max()
+                  .orElse(0),
+          "signal",
+          name);
+    }
+  }
+
+  private void registerFleet() {
+    Map.<String, ToDoubleFunction<ClusterStatus.Workers>>of(
+            "hot",
+            ClusterStatus.Workers::hot,
+            "starting",
+            ClusterStatus.Workers::starting,
+            "warm",
+            ClusterStatus.Workers::warm)
+        .forEach(
+            (pool, count) ->
+                addGauge(
+                    "workers",
+                    "Workers by pool",
+                    status -> count.applyAsDouble(status.workers()),
+                    "pool",
+                    pool));
+    Map.<String, ToDoubleFunction<CostStatus>>of(
+            "hot",
+            CostStatus::hot,
+            "starting",
+            CostStatus::starting,
+            "warm",
+            CostStatus::warm,
+            "broker",
+            CostStatus::broker)
+        .forEach(
+            (part, cost) ->
+                addGauge(
+                    "cost.core.seconds",
+                    "Priced core-seconds since the cluster was created",
+                    status -> cost.applyAsDouble(status.cost()),
+                    "part",
+                    part));
+    addGauge("agents", "Reachable and fenced agents", status -> status.fleet().agents());
+    addGauge("slots", "Worker slots of those agents", status -> status.fleet().slots());
+    addGauge(
+        "worker.rate",
+        "Learned messages per second of one worker",
+        status -> status.fleet().workerRate());
+    addGauge(
+        "reserve.complete",
+        "1 if the planned pools are built",
+        status -> status.fleet().reserveComplete() ? 1 : 0);
+    addGauge(
+        "ceiling.reachable",
+        "1 if the usable slots can score the ceiling",
+        status -> status.fleet().ceilingReachable() ? 1 : 0);
+    addCounter("cold.starts", "Workers launched", FleetStatus::coldStarts);
+    addCounter("resumes", "Workers resumed", FleetStatus::resumes);
+    addCounter(
+        "failed.workers",
+        "Workers that exited, froze or lost their agent",
+        FleetStatus::failedWorkers);
+    addGauge(
+        "rejected.commands",
+        "Stale commands that the running agents have rejected",
+        status -> (double) status.fleet().rejectedCommands());
+  }
+
+  private void registerController() {
+    addLocalGauge(
+        "controller.acting",
+        "1 while this broker hears from a controller",
+        status -> status.controller() == null ? 0 : 1);
+    addLocalGauge(
+        "unreachable.brokers",
+        "Brokers that this broker cannot reach",
+        status -> (double) status.brokers().stream().filter(broker -> !broker.healthy()).count());
+    addControllerGauge(
+        "epoch", "The controller's epoch", controller -> (double) controller.epoch());
+    addControllerGauge(
+        "reconcile.seconds",
+        "Time from the election until the agents had accepted the epoch",
+        controller -> convertToSeconds(controller.reconcileMs()));
+    addFanOutGauges("last", controller -> Optional.ofNullable(controller.lastFanOut()));
+    addFanOutGauges("largest", controller -> Optional.ofNullable(controller.largestFanOut()));
+  }
+
+  private void addFanOutGauges(
+      String decision, Function<ClusterStatus.Controller, Optional<ClusterStatus.FanOut>> fanOut) {
+    addControllerGauge(
+        "fan.out.seconds",
+        "Time from a decision to its last agent's acknowledgement",
+        controller ->
+            convertToSeconds(
+                fanOut.apply(controller).map(ClusterStatus.FanOut::durationMs).orElse(null)),
+        "decision",
+        decision);
+    addControllerGauge(
+        "fan.out.agents",
+        "Agents that acknowledged a decision",
+        controller -> fanOut.apply(controller).map(ClusterStatus.FanOut::agents).orElse(0),
+        "decision",
+        decision);
+  }
+
+  private void addControllerGauge(
+      String name,
+      String description,
+      ToDoubleFunction<ClusterStatus.Controller> value,
+      String... tags) {
+    addGauge(
+        "controller." + name,
+        description,
+        status ->
+            status.controller() == null ? Double.NaN : value.applyAsDouble(status.controller()),
+        tags);
+  }
+
+  private void addGauge(
+      String name, String description, ToDoubleFunction<ClusterStatus> value, String... tags) {
+    addLocalGauge(name, description, status -> readIfKnown(status, value), tags);
+  }
+
+  private void addLocalGauge(
+      String name, String description, ToDoubleFunction<ClusterStatus> value, String... tags) {
+    Gauge.builder(PREFIX + name, () -> value.applyAsDouble(Objects.requireNonNull(current.get())))
+        .description(description)
+        .tags(tags)
+        .register(registry);
+  }
+
+  private void addCounter(String name, String description, ToLongFunction<FleetStatus> count) {
+    FunctionCounter.builder(
+            PREFIX + name,
+            current,
+            reference ->
+                readIfKnown(
+                    Objects.requireNonNull(reference.get()),
+                    status -> (double) count.applyAsLong(status.fleet())))
+        .description(description)
+        .register(registry);
+  }
+
+  /** Before the first update from a controller a figure is unknown, which is NaN in Prometheus. */
+  private static double readIfKnown(ClusterStatus status, ToDoubleFunction<ClusterStatus> value) {
+    return status.ageMs() == null ? Double.NaN : value.applyAsDouble(status);
+  }
+
+  private static double convertToSeconds(@Nullable Number milliseconds) {
+    return milliseconds == null ? Double.NaN : milliseconds.doubleValue() / 1000;
+  }
+}

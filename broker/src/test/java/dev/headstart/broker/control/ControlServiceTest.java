@@ -1,0 +1,284 @@
+package dev.headstart.broker.control;
+
+import static dev.headstart.broker.http.TestServer.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.dispatch.DispatchService;
+import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.http.HttpRouter;
+import dev.headstart.broker.http.HttpServer;
+import dev.headstart.broker.ingress.IngressRoutes;
+import dev.headstart.broker.metrics.MetricsRoute;
+import dev.headstart.broker.replication.InMemoryReplication;
+import dev.headstart.broker.shard.ShardService;
+import dev.headstart.broker.shard.routing.ShardRouter;
+import dev.headstart.core.Json;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.AgentCommand;
+import dev.headstart.core.control.AgentMessages;
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.WorkerReport;
+import dev.headstart.core.control.WorkerState;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.net.Connection;
+import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.net.Transport;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One broker with real sockets, shards and dispatcher, and logs in memory. */
+class ControlServiceTest {
+  private final ResourceStack resources = new ResourceStack();
+  private final HttpRouter router = new HttpRouter();
+  private final HttpClient client = HttpClient.newHttpClient();
+  private HttpServer server;
+  private Transport transport;
+  private BrokerAddress address;
+  private ControlService control;
+
+  @BeforeEach
+  void startBroker(@TempDir Path directory) throws Exception {
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS
+            .with("node.data_directory", directory.toString())
+            .with("admission.ceiling", "10k/s")
+            .with("admission.refuse_over_capacity", "false")
+            .with("storage.min_free_disk", "0B");
+    transport = resources.add(Transport.createForBroker(config.security(), 1));
+    MessageHandlers handlers = new MessageHandlers();
+    int internalPort = resources.add(transport.listen("127.0.0.1", 0, handlers)).getPort();
+    address = new BrokerAddress(0, "127.0.0.1", internalPort - 20);
+    PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    BrokerContext context = new BrokerContext(config, address, transport, handlers, meters);
+    InMemoryReplication replication =
+        resources.add(new InMemoryReplication(address, config.cluster().shards(), directory));
+    Dispatcher dispatcher = resources.add(DispatchService.start(context, replication::getBrokers));
+    ShardService shards = resources.add(ShardRouter.start(context, replication, dispatcher));
+    server = resources.add(HttpServer.start(config, 0, router, meters));
+    control = resources.add(ControlService.start(context, replication, shards, dispatcher, router));
+    IngressRoutes.registerRoutes(router, config.limits(), shards, control.getIngressGate(), meters);
+    resources.add(MetricsRoute.start(router, meters, control::getStatus));
+    waitUntil(() -> control.getStatus().controller() != null);
+  }
+
+  @AfterEach
+  void stopBroker() {
+    resources.close();
+  }
+
+  @Test
+  void eventOpensAnAlert() throws Exception {
+    assertThat(
+            sendRequest("POST", "/v1/events", "{\"match\": 7, \"event\": \"Goal\", \"time_ms\": 5}")
+                .statusCode())
+        .isEqualTo(200);
+    waitUntil(() -> control.getStatus().phase().equals("alert"));
+
+    JsonNode status = getJson("/v1/status");
+    assertThat(status.at("/events/0/match").textValue()).isEqualTo("7");
+    assertThat(status.at("/matches/0/signals/event").asDouble()).isEqualTo(1);
+    assertThat(status.at("/controller/broker_id").isInt()).isTrue();
+    assertThat(status.at("/brokers/0/pid").asLong()).isEqualTo(ProcessHandle.current().pid());
+  }
+
+  @Test
+  void invalidRequestsNameTheirCause() throws Exception {
+    assertRejected("POST", "/v1/events", "{\"event\": \"goal\"}", "match");
+    assertRejected("POST", "/v1/events", "{\"match\": \"m1\", \"event\": \"corner\"}", "red_card");
+    assertRejected(
+        "POST",
+        "/v1/events",
+        "{\"match\": \"" + "m".repeat(300) + "\", \"event\": \"goal\"}",
+        "longer");
+    assertRejected("PUT", "/v1/settings/ceiling", "{\"ceiling\": 0}", "between");
+    assertRejected("PUT", "/v1/settings/retention", "{\"retention\": 5}", "duration");
+    assertRejected(
+        "PUT", "/v1/settings/pin", "{\"workers\": 5000, \"duration\": \"1h\"}", "max_workers");
+    assertRejected("PUT", "/v1/settings/pin", "{\"workers\": 5}", "duration");
+    assertRejected(
+        "PUT",
+        "/v1/settings/schedule",
+        "fixtures:\n  - match: m1\n    kick_off: today\n",
+        "line 3");
+    assertRejected("GET", "/v1/decisions?limit=-1", "", "limit");
+    assertRejected("GET", "/v1/history?since=5", "", "after_ms");
+  }
+
+  @Test
+  void agentIsCommandedAndTheShortfallIsReported() throws Exception {
+    List<AgentCommand> commands = startAgent(1);
+    waitUntil(() -> commands.stream().anyMatch(command -> command.workers().size() == 4));
+    waitUntil(
+        () ->
+            control
+                .getStatus()
+                .warnings()
+                .toString()
+                .contains("cannot reach its ceiling of 10,000/s"));
+
+    JsonNode decision = getJson("/v1/decisions").at("/decisions/0");
+    assertThat(decision.at("/actions/launch").asInt()).isEqualTo(4);
+    assertThat(decision.at("/inputs/ceiling").asInt()).isEqualTo(10_000);
+    assertThat(decision.get("limits").toString()).contains("cold_slots");
+    assertThat(decision.get("reason").asText()).isNotBlank();
+  }
+
+  @Test
+  void secondAgentWithTheSameIdIsReportedAndGetsNoCommand() throws Exception {
+    List<AgentCommand> firstCommands = startAgent(1);
+    waitUntil(() -> !firstCommands.isEmpty());
+
+    List<AgentCommand> secondCommands = startAgent(2);
+    waitUntil(
+        () -> control.getStatus().warnings().toString().contains("Two agents have the id a1"));
+
+    assertThat(secondCommands).isEmpty();
+  }
+
+  @Test
+  void settingsChangeAndReset() throws Exception {
+    JsonNode configured = parseResponse(sendRequest("DELETE", "/v1/settings/retention", ""));
+    sendRequest("PUT", "/v1/settings/ceiling", "{\"ceiling\": \"5k/s\"}");
+    sendRequest("PUT", "/v1/settings/pin", "{\"workers\": 3, \"duration\": \"1h\"}");
+    sendRequest(
+        "PUT",
+        "/v1/settings/schedule",
+        "{\"fixtures\": [{\"match\": \"m1\", \"kickoff\": \"2027-05-29T20:00+02:00\"}]}");
+    JsonNode changed =
+        parseResponse(sendRequest("PUT", "/v1/settings/retention", "{\"retention\": \"1h\"}"));
+
+    assertThat(changed.get("ceiling").asInt()).isEqualTo(5000);
+    assertThat(changed.get("retention_ms").asInt()).isEqualTo(3_600_000);
+    assertThat(changed.at("/pin/workers").asInt()).isEqualTo(3);
+    assertThat(changed.at("/fixtures/0/kickoff").asText()).isEqualTo("2027-05-29T18:00:00Z");
+
+    for (String name : List.of("ceiling", "pin", "schedule")) {
+      sendRequest("DELETE", "/v1/settings/" + name, "");
+    }
+    assertThat(parseResponse(sendRequest("DELETE", "/v1/settings/retention", "")))
+        .isEqualTo(configured);
+  }
+
+  @Test
+  void loweredCeilingRefusesBatchesThatTheDetectorsStillSee() throws Exception {
+    HttpResponse<String> refused = exceedCeiling();
+
+    assertThat(refused.statusCode()).isEqualTo(429);
+    assertThat(refused.body()).contains("\"reason\":\"ceiling\"");
+    waitUntil(
+        () -> control.getStatus().matches().stream().anyMatch(match -> match.match().equals("m2")));
+  }
+
+  @Test
+  void metricsIncludeEverySeriesThatTheAlertRulesUse() throws Exception {
+    exceedCeiling();
+    List<String> names =
+        Pattern.compile("headstart_\\w+")
+            .matcher(Files.readString(Path.of("../deploy/prometheus/alerts.yaml")))
+            .results()
+            .map(MatchResult::group)
+            .toList();
+
+    assertThat(names).isNotEmpty();
+    assertThat(sendRequest("GET", "/metrics", "").body())
+        .contains(names)
+        .contains("headstart_cluster_ceiling 1.0");
+  }
+
+  /** Starts an agent with four slots that accepts every command, and returns those commands. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing the transport cancels the reports.
+  private List<AgentCommand> startAgent(long incarnation) {
+    List<AgentCommand> commands = new CopyOnWriteArrayList<>();
+    MessageHandlers handlers = new MessageHandlers();
+    handlers.onJsonMessage(
+        AgentMessages.AGENT_COMMAND,
+        AgentCommand.class,
+        (sender, command) -> commands.add(command));
+    Connection connection =
+        transport.connect(address.host(), address.getInternalPort(), handlers).join();
+    transport
+        .getEventLoops()
+        .scheduleAtFixedRate(
+            () -> {
+              AgentCommand last =
+                  commands.isEmpty()
+                      ? new AgentCommand(0, LogPosition.ORIGIN, List.of())
+                      : commands.get(commands.size() - 1);
+              List<WorkerReport> workers =
+                  last.workers().stream()
+                      .map(
+                          intent ->
+                              new WorkerReport(intent.workerId(), WorkerState.STARTING, false))
+                      .toList();
+              connection.sendJson(
+                  AgentMessages.AGENT_REPORT,
+                  new AgentReport(
+                      "a1",
+                      incarnation,
+                      System.nanoTime(),
+                      4,
+                      last.epoch(),
+                      last.position(),
+                      0,
+                      workers));
+            },
+            0,
+            50,
+            TimeUnit.MILLISECONDS);
+    return commands;
+  }
+
+  private void assertRejected(String method, String path, String body, String expectedText)
+      throws Exception {
+    HttpResponse<String> response = sendRequest(method, path, body);
+    assertThat(response.statusCode()).as(body).isEqualTo(400);
+    assertThat(response.body()).contains(expectedText);
+  }
+
+  private HttpResponse<String> sendRequest(String method, String path, String body)
+      throws Exception {
+    return client.send(
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getPort() + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  private HttpResponse<String> exceedCeiling() throws Exception {
+    sendRequest("PUT", "/v1/settings/ceiling", "{\"ceiling\": 1}");
+    waitUntil(() -> control.getStatus().ceiling() == 1);
+    sendRequest(
+        "PUT", "/v1/producers/p/batches/1", "{\"match\": \"m1\", \"text\": \"a\"}\n".repeat(1000));
+    return sendRequest(
+        "PUT", "/v1/producers/p/batches/2", "{\"match\": \"m2\", \"text\": \"a\"}\n".repeat(1000));
+  }
+
+  private JsonNode getJson(String path) throws Exception {
+    return parseResponse(sendRequest("GET", path, ""));
+  }
+
+  private static JsonNode parseResponse(HttpResponse<String> response) throws IOException {
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return Json.MAPPER.readTree(response.body());
+  }
+}

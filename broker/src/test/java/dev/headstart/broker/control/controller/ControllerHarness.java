@@ -1,0 +1,117 @@
+package dev.headstart.broker.control.controller;
+
+import dev.headstart.autoscaler.admission.AdmissionReport;
+import dev.headstart.autoscaler.signal.MatchDigest;
+import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.broker.control.state.ControlEntry;
+import dev.headstart.broker.control.state.ControlState;
+import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.AgentCommand;
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.WorkerReport;
+import dev.headstart.core.control.WorkerState;
+import dev.headstart.core.control.WorkerTarget;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Drives one controller in virtual time, with a manual log and agents that obey at once. */
+final class ControllerHarness implements ControllerOutput {
+  static final HeadstartConfig CONFIG =
+      HeadstartConfig.DEFAULTS.with("admission.ceiling", "10k/s").with("cluster.shards", "1");
+  private static final int SLOTS_PER_AGENT = 8;
+
+  final List<ControlEntry.Proposal> uncommitted = new ArrayList<>();
+  final Map<String, AgentCommand> commands = new TreeMap<>();
+  final Set<String> reportingAgents = new TreeSet<>(List.of("a", "b", "c"));
+  final Set<String> exitedWorkers = new HashSet<>();
+  ControlState state = ControlState.INITIAL;
+  Controller controller = new Controller(0, CONFIG, this, 0);
+  ControllerUpdate update;
+  boolean committing = true;
+  long wallClockOffsetMs;
+  long nowMs;
+  private long epoch;
+  private long logIndex;
+
+  void electController() {
+    controller.acceptReplica(state, OptionalLong.of(++epoch), nowMs);
+  }
+
+  /** Replaces the controller with a standby that has only the replicated state. */
+  void replaceWithStandby() {
+    uncommitted.clear();
+    controller = new Controller(1, CONFIG, this, nowMs);
+    controller.acceptReplica(state, OptionalLong.empty(), nowMs);
+  }
+
+  void commitEntry(ControlEntry entry) {
+    state = state.applyEntry(entry, new LogPosition(epoch, ++logIndex));
+    controller.acceptReplica(state, OptionalLong.of(epoch), nowMs);
+  }
+
+  void advanceTime(long durationMs) {
+    for (long endMs = nowMs + durationMs; nowMs < endMs; ) {
+      nowMs += TrafficDigest.INTERVAL_MS;
+      reportingAgents.forEach(this::sendAgentReport);
+      controller.acceptBrokerReport(
+          new BrokerReport(
+              0,
+              1,
+              new AdmissionReport("0", 250, Map.of("m1", 250.0), 250, 0, 0, 0),
+              new TrafficDigest("0", 250, List.of(new MatchDigest("m1", 250, List.of()))),
+              null),
+          nowMs);
+      controller.makeDecision(
+          List.of(new ShardStatistics(0, 0, 0, nowMs, nowMs, 0, 10, 20, 1000)),
+          nowMs + wallClockOffsetMs,
+          nowMs);
+      while (committing && !uncommitted.isEmpty()) {
+        commitEntry(uncommitted.remove(0));
+      }
+    }
+  }
+
+  @Override
+  public void appendProposal(ControlEntry.Proposal proposal) {
+    uncommitted.add(proposal);
+  }
+
+  @Override
+  public void sendCommand(String agentId, AgentCommand command) {
+    if (reportingAgents.contains(agentId)) {
+      commands.put(agentId, command);
+    }
+  }
+
+  @Override
+  public void publishUpdate(ControllerUpdate published) {
+    update = published;
+  }
+
+  private void sendAgentReport(String agentId) {
+    AgentCommand command =
+        commands.getOrDefault(agentId, new AgentCommand(0, LogPosition.ORIGIN, List.of()));
+    List<WorkerReport> workers =
+        command.workers().stream()
+            .filter(intent -> !exitedWorkers.contains(intent.workerId()))
+            .map(
+                intent ->
+                    new WorkerReport(
+                        intent.workerId(),
+                        intent.target() == WorkerTarget.HOT ? WorkerState.HOT : WorkerState.WARM,
+                        true))
+            .toList();
+    controller.acceptAgentReport(
+        new AgentReport(
+            agentId, 1, nowMs, SLOTS_PER_AGENT, command.epoch(), command.position(), 0, workers),
+        nowMs);
+  }
+}

@@ -1,0 +1,175 @@
+package dev.headstart.broker.control.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.headstart.autoscaler.RuntimeSettings;
+import dev.headstart.autoscaler.forecast.Phase;
+import dev.headstart.broker.control.state.ControlEntry;
+import dev.headstart.broker.control.state.ControlState;
+import dev.headstart.broker.control.state.FleetIntent;
+import dev.headstart.broker.control.state.RecordedEvent;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.CostStatus;
+import dev.headstart.core.message.MatchEvent;
+import dev.headstart.core.message.MatchEventType;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ControllerTest {
+  private static final ControlEntry GOAL =
+      new ControlEntry.AddEvent(
+          1, new RecordedEvent(0, new MatchEvent("m1", MatchEventType.GOAL, "p9")));
+
+  private final ControllerHarness harness = new ControllerHarness();
+
+  @Test
+  void standbyHasNoEffects() {
+    harness.advanceTime(10_000);
+
+    assertThat(harness.state).isSameAs(ControlState.INITIAL);
+    assertThat(harness.commands).isEmpty();
+    assertThat(harness.update).isNull();
+  }
+
+  @Test
+  void commandsNoLaunchBeforeItsCommitAndLaunchesOnceDespiteRetries() {
+    harness.advanceTime(250);
+    harness.committing = false;
+    harness.electController();
+    harness.advanceTime(5000);
+    assertThat(harness.uncommitted).hasSizeGreaterThan(1);
+    assertThat(harness.commands.values())
+        .isNotEmpty()
+        .allMatch(command -> command.workers().isEmpty());
+    int launchCount = harness.uncommitted.get(0).change().launchAgentIds().size();
+
+    harness.committing = true;
+    harness.advanceTime(5000);
+
+    assertThat(harness.state.fleet().coldStarts()).isPositive().isEqualTo(launchCount);
+  }
+
+  @Test
+  void buildsTheReserveAcrossAgentsAndPricesIt() {
+    buildReserve();
+    CostStatus before = harness.update.cost();
+    harness.advanceTime(10_000);
+
+    ClusterStatus.Workers workers = harness.update.workers();
+    assertThat(workers.hot() + workers.warm()).isBetween(10, 12);
+    assertThat(harness.commands.values())
+        .allSatisfy(command -> assertThat(command.workers()).hasSizeBetween(3, 4));
+    assertThat(harness.update.cost().minus(before).coreSeconds())
+        .isCloseTo(10 * (workers.hot() + 0.1 * workers.warm() + 24), within(1e-6));
+    assertThat(harness.update.load().admittedRate()).isCloseTo(1000, within(1e-6));
+    assertThat(harness.update.load().scoredRate()).isCloseTo(1000, within(1e-6));
+  }
+
+  @Test
+  void successorContinuesACommittedAlertWithoutFleetChanges() {
+    buildReserve();
+    harness.commitEntry(GOAL);
+    harness.advanceTime(12_000);
+    FleetIntent hedged = harness.state.fleet();
+    assertThat(hedged.resumes()).isPositive();
+
+    harness.replaceWithStandby();
+    harness.advanceTime(1000);
+    harness.electController();
+    harness.advanceTime(3000);
+
+    assertThat(harness.update.controller().epoch()).isEqualTo(2);
+    assertThat(harness.update.phase()).isEqualTo(Phase.ALERT);
+    assertThat(harness.state.fleet()).isEqualTo(hedged);
+    assertThat(harness.commands.values()).allMatch(command -> command.epoch() == 2);
+  }
+
+  @Test
+  void successorHandlesAnEventThatItsPredecessorNeverSaw() {
+    buildReserve();
+    harness.commitEntry(GOAL);
+    harness.replaceWithStandby();
+    harness.electController();
+    harness.advanceTime(500);
+
+    assertThat(harness.update.phase()).isEqualTo(Phase.ALERT);
+  }
+
+  @Test
+  void successorDoesNotReplaceWorkersWhoseAgentReportsLate() {
+    long coldStarts = buildReserve();
+    harness.replaceWithStandby();
+    harness.reportingAgents.remove("a");
+    harness.electController();
+    harness.advanceTime(3000);
+    harness.reportingAgents.add("a");
+    harness.advanceTime(60_000);
+
+    assertThat(harness.state.fleet().coldStarts()).isEqualTo(coldStarts);
+    assertThat(harness.state.fleet().failedWorkers()).isZero();
+  }
+
+  @Test
+  void replacesExitedWorkers() {
+    long coldStarts = buildReserve();
+    harness
+        .commands
+        .get("a")
+        .workers()
+        .forEach(intent -> harness.exitedWorkers.add(intent.workerId()));
+    harness.advanceTime(1000);
+
+    assertThat(harness.state.fleet().failedWorkers()).isEqualTo(harness.exitedWorkers.size());
+    assertThat(harness.state.fleet().coldStarts())
+        .isEqualTo(coldStarts + harness.exitedWorkers.size());
+  }
+
+  @Test
+  void agentThatReturnsAfterItsExpiryIsToldToReleaseItsWorkers() {
+    long coldStarts = buildReserve();
+    harness.reportingAgents.remove("a");
+    harness.advanceTime(AgentTable.EXPIRY_MS + 2000);
+    harness.reportingAgents.add("a");
+    harness.advanceTime(1000);
+
+    assertThat(harness.commands.get("a").workers()).isEmpty();
+    assertThat(harness.state.fleet().workers()).hasSize((int) coldStarts);
+  }
+
+  @Test
+  void wallClockStepsChangeNeitherTheAlertNorTheFleet() {
+    buildReserve();
+    harness.commitEntry(GOAL);
+    harness.advanceTime(12_000);
+    FleetIntent hedged = harness.state.fleet();
+
+    for (long offsetMs : List.of(300_000L, -300_000L)) {
+      harness.wallClockOffsetMs = offsetMs;
+      harness.advanceTime(2000);
+      assertThat(harness.update.phase()).isEqualTo(Phase.ALERT);
+      assertThat(harness.state.fleet()).isEqualTo(hedged);
+    }
+  }
+
+  @Test
+  void pinHoldsTheHotPoolUntilItExpires() {
+    buildReserve();
+    harness.commitEntry(
+        new ControlEntry.SetPin(1, new RuntimeSettings.Pin(9, harness.nowMs + 30_000)));
+    harness.advanceTime(29_000);
+    assertThat(harness.update.workers().hot()).isEqualTo(9);
+
+    harness.advanceTime(60_000);
+    assertThat(harness.update.workers().hot()).isLessThan(5);
+  }
+
+  /** Returns the number of cold starts that built the reserve. */
+  private long buildReserve() {
+    harness.electController();
+    harness.advanceTime(60_000);
+    assertThat(harness.update.fleet().reserveComplete()).isTrue();
+    assertThat(harness.update.workers().warm()).isPositive();
+    return harness.state.fleet().coldStarts();
+  }
+}

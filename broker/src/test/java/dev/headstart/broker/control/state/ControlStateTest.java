@@ -1,0 +1,131 @@
+package dev.headstart.broker.control.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.headstart.autoscaler.RuntimeSettings;
+import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.ScalingDecision;
+import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.message.MatchEvent;
+import dev.headstart.core.message.MatchEventType;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class ControlStateTest {
+  private static final FleetChange LAUNCH_TWO =
+      new FleetChange(List.of("a", "b"), List.of(), List.of(), List.of(), List.of());
+  private static final ScalingDecision DECISION =
+      new ScalingDecision(
+          1,
+          0,
+          5,
+          "quiet",
+          new ScalingDecision.Actions(2, 0, 0, 0),
+          Map.of("ceiling", 9.0),
+          List.of(),
+          "start");
+  private static final List<ControlEntry> ENTRIES =
+      List.of(
+          createProposal(1, 0),
+          createEvent(1),
+          new ControlEntry.SetCeiling(2, 500.0),
+          new ControlEntry.SetPin(3, new RuntimeSettings.Pin(4, 99)),
+          new ControlEntry.SetSchedule(4, List.of(new RuntimeSettings.Fixture("m1", 1, 2))));
+
+  @Test
+  void launchesGetIdsFromTheLogPosition() {
+    ControlState state =
+        ControlState.INITIAL.applyEntry(createProposal(1, 0), new LogPosition(1, 7));
+
+    assertThat(state.fleet().workers()).containsOnlyKeys("w1-7-0", "w1-7-1");
+    assertThat(state.fleet().coldStarts()).isEqualTo(2);
+    assertThat(state.decisions().items()).containsExactly(DECISION.withIndex(7));
+  }
+
+  @Test
+  void secondProposalOnTheSameVersionIsIgnored() {
+    ControlState state =
+        ControlState.INITIAL.applyEntry(createProposal(1, 0), new LogPosition(1, 1));
+
+    assertThat(state.applyEntry(createProposal(1, 0), new LogPosition(1, 2))).isSameAs(state);
+  }
+
+  @Test
+  void proposalAppendedInALaterTermIsIgnored() {
+    assertThat(ControlState.INITIAL.applyEntry(createProposal(1, 0), new LogPosition(3, 1)))
+        .isSameAs(ControlState.INITIAL);
+  }
+
+  @Test
+  void delayedRetryDoesNotUndoALaterChange() {
+    ControlEntry first = new ControlEntry.SetCeiling(1, 100.0);
+
+    assertThat(
+            applyEntries(List.of(first, new ControlEntry.SetCeiling(2, 200.0), first))
+                .settings()
+                .ceiling())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void retainedEventsAreBounded() {
+    ControlState state =
+        applyEntries(IntStream.range(0, 1500).mapToObj(ControlStateTest::createEvent).toList());
+
+    assertThat(state.events().totalCount()).isEqualTo(1500);
+    assertThat(state.events().getLastItems(1500)).hasSize(ControlState.MAX_EVENTS);
+  }
+
+  @Test
+  void entriesAndSnapshotsSurviveEncoding() {
+    ControlState state = applyEntries(ENTRIES);
+
+    assertThat(ControlCodec.decodeValue(ControlCodec.encodeValue(state), ControlState.class))
+        .isEqualTo(state);
+    assertThat(ENTRIES)
+        .allSatisfy(
+            entry ->
+                assertThat(
+                        ControlCodec.decodeValue(
+                            ControlCodec.encodeValue(entry), ControlEntry.class))
+                    .isEqualTo(entry));
+  }
+
+  @Property(seed = "12", tries = 2000)
+  void damagedEntryDecodesOrFailsAsCorruptData(
+      @ForAll @IntRange(max = 4) int entryIndex,
+      @ForAll @IntRange(max = 999) int byteIndex,
+      @ForAll byte value) {
+    byte[] bytes = ControlCodec.encodeValue(ENTRIES.get(entryIndex));
+    bytes[byteIndex % bytes.length] = value;
+
+    assertThat(catchThrowable(() -> ControlCodec.decodeValue(bytes, ControlEntry.class)))
+        .satisfiesAnyOf(
+            failure -> assertThat(failure).isNull(),
+            failure -> assertThat(failure).isInstanceOf(CorruptDataException.class));
+  }
+
+  private static ControlState applyEntries(List<ControlEntry> entries) {
+    ControlState state = ControlState.INITIAL;
+    for (int index = 0; index < entries.size(); index++) {
+      state = state.applyEntry(entries.get(index), new LogPosition(1, index + 1));
+    }
+    return state;
+  }
+
+  private static ControlEntry createProposal(long epoch, long baseVersion) {
+    return new ControlEntry.Proposal(
+        epoch, baseVersion, LAUNCH_TWO, List.of(DECISION), ControllerCheckpoint.INITIAL);
+  }
+
+  private static ControlEntry createEvent(int requestId) {
+    return new ControlEntry.AddEvent(
+        requestId, new RecordedEvent(5, new MatchEvent("m1", MatchEventType.GOAL, null)));
+  }
+}

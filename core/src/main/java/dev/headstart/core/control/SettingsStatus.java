@@ -1,0 +1,20 @@
+package dev.headstart.core.control;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code GET /v1/settings}: the values in force. Times are ISO 8601, in UTC.
+ *
+ * @param ceiling messages per second
+ * @param retentionMs null while no shard has reported
+ * @param pin null unless a pin is in force
+ */
+public record SettingsStatus(
+    double ceiling, @Nullable Long retentionMs, @Nullable Pin pin, List<Fixture> fixtures) {
+  /** At least {@code workers} workers are hot until {@code until}. */
+  public record Pin(int workers, String until) {}
+
+  /** A scheduled match. */
+  public record Fixture(String match, String kickoff, String end) {}
+}

@@ -1,0 +1,64 @@
+package dev.headstart.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.headstart.core.InvalidInputException;
+import java.time.Instant;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
+
+class FixtureScheduleTest {
+  private static final long KICKOFF_MS = Instant.parse("2027-05-29T18:00:00Z").toEpochMilli();
+
+  @Test
+  void parsesFileWithByteOrderMarkAndCrlf() {
+    FixtureSchedule schedule =
+        FixtureSchedule.parse(
+            "\uFEFFfixtures:\r\n\r\n  - match: 17\r\n    kickoff: 2027-05-29 20:00+02:00\r\n  - {match: m2, kickoff: 2027-05-29t18:00:00z, duration: 3h}\r\n");
+
+    assertThat(schedule.fixtures())
+        .extracting(FixtureSchedule.Fixture::match)
+        .containsExactly("17", "m2");
+    assertThat(schedule.fixtures())
+        .extracting(FixtureSchedule.Fixture::getStartMs)
+        .containsOnly(KICKOFF_MS);
+    assertThat(schedule.fixtures())
+        .extracting(fixture -> (fixture.getEndMs() - KICKOFF_MS) / 60_000)
+        .containsExactly(150L, 180L);
+  }
+
+  @Test
+  void rejectsKickoffWithoutOffsetAndNamesTheLine() {
+    assertThatThrownBy(
+            () ->
+                FixtureSchedule.parse("fixtures:\n  - match: m1\n    kickoff: 2027-05-29T20:00\n"))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContainingAll("line 3", "offset");
+  }
+
+  @Test
+  void rejectsEmptyFileInsteadOfClearingTheSchedule() {
+    assertThatThrownBy(() -> FixtureSchedule.parse("\n")).hasMessageContaining("no fixtures");
+  }
+
+  @Property(seed = "11", tries = 500)
+  void damagedFileParsesOrFailsAsInvalidInput(
+      @ForAll @IntRange(max = 70) int index,
+      @ForAll @Size(max = 4) List<@IntRange(max = 127) Integer> inserted) {
+    StringBuilder text =
+        new StringBuilder(
+            "fixtures:\n  - match: m1\n    kickoff: 2027-05-29T20:00Z\n    duration: 2h\n");
+    inserted.forEach(character -> text.insert(index, Character.toString(character)));
+
+    assertThat(catchThrowable(() -> FixtureSchedule.parse(text.toString())))
+        .satisfiesAnyOf(
+            failure -> assertThat(failure).isNull(),
+            failure -> assertThat(failure).isInstanceOf(InvalidInputException.class));
+  }
+}

@@ -1,0 +1,41 @@
+# Run with: promtool test rules deploy/prometheus/alerts-test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 5s
+tests:
+  - name: only the loss of the controller on every broker fires
+    interval: 5s
+    input_series:
+      - {series: 'headstart_cluster_controller_acting{instance="a"}', values: 0x24}
+      - {series: 'headstart_cluster_controller_acting{instance="b"}', values: 1x12 0x11}
+    alert_rule_test:
+      - {eval_time: 55s, alertname: HeadstartNoController, exp_alerts: []}
+      - eval_time: 90s
+        alertname: HeadstartNoController
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No controller is acting, so the fleet does not scale.
+  - name: a refusal fires with its reason
+    interval: 5s
+    input_series:
+      - {series: 'headstart_ingress_refused_messages_total{reason="capacity"}', values: 0x6 500x6}
+      - {series: 'headstart_ingress_refused_messages_total{reason="disk"}', values: 0x13}
+    alert_rule_test:
+      - eval_time: 60s
+        alertname: HeadstartRefusingMessages
+        exp_alerts:
+          - exp_labels: {severity: critical, reason: capacity}
+            exp_annotations:
+              summary: Ingress is refusing messages with reason capacity.
+  - name: a restarted broker's unknown latency does not hide a missed deadline
+    interval: 5s
+    input_series:
+      - {series: 'headstart_cluster_latency_p99_seconds{instance="a"}', values: NaN NaN}
+      - {series: 'headstart_cluster_latency_p99_seconds{instance="b"}', values: 2.5 2.5}
+    alert_rule_test:
+      - eval_time: 5s
+        alertname: HeadstartDeadlineMissed
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: The p99 from admission to score is above 2 s.

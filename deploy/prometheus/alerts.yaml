@@ -1,0 +1,70 @@
+# Example alert rules. They expect every broker of one cluster in the scrape job "headstart".
+# Each broker reports the same cluster-wide values, so the rules take the maximum.
+groups:
+  - name: headstart
+    rules:
+      - alert: HeadstartBrokerDown
+        expr: up{job="headstart"} == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Broker {{ $labels.instance }} is down. A second failure can stop its shards."
+      - alert: HeadstartBrokerUnreachable
+        expr: max(headstart_cluster_unreachable_brokers) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: A broker cannot reach another broker.
+      - alert: HeadstartNoController
+        expr: max(headstart_cluster_controller_acting) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No controller is acting, so the fleet does not scale.
+      - alert: HeadstartDeadlineMissed
+        expr: max(headstart_cluster_latency_p99_seconds) > 2
+        labels: {severity: critical}
+        annotations:
+          summary: The p99 from admission to score is above 2 s.
+      - alert: HeadstartScoringStalled
+        expr: >
+          max(headstart_cluster_backlog_messages) > 0
+          and max(headstart_cluster_message_rate{stage="scored"}) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Acknowledged messages are waiting and none is being scored.
+      - alert: HeadstartRefusingMessages
+        expr: sum by (reason) (increase(headstart_ingress_refused_messages_total[1m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Ingress is refusing messages with reason {{ $labels.reason }}."
+      - alert: HeadstartCeilingUnreachable
+        expr: max(headstart_cluster_ceiling_reachable) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The usable worker slots cannot score the ceiling.
+      - alert: HeadstartReserveIncomplete
+        expr: max(headstart_cluster_reserve_complete) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The hot and warm pools have not reached their planned sizes.
+      - alert: HeadstartWorkersFailing
+        expr: max(increase(headstart_cluster_failed_workers_total[10m])) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: More than 10 workers failed in 10 minutes.
+      - alert: HeadstartSlowFanOut
+        expr: max(headstart_cluster_controller_fan_out_seconds{decision="last"}) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Decisions take more than 500 ms to reach their agents.
+      - alert: HeadstartDiskFilling
+        expr: predict_linear(headstart_disk_free_bytes[10m], 3600) < 2^30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "At this rate, broker {{ $labels.instance }} has under 1 GiB free in an hour."
