@@ -6,10 +6,13 @@ import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardService;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -27,13 +30,18 @@ final class BatchWriter {
 
   private final ShardService shards;
   private final IngressGate gate;
-  private final MeterRegistry meters;
+  private final Map<Refusal.Reason, Counter> refusedMessageCounters =
+      new EnumMap<>(Refusal.Reason.class);
   private final RecentBatches recentBatches = new RecentBatches();
 
   BatchWriter(ShardService shards, IngressGate gate, MeterRegistry meters) {
     this.shards = shards;
     this.gate = gate;
-    this.meters = meters;
+    for (Refusal.Reason reason : Refusal.Reason.values()) {
+      refusedMessageCounters.put(
+          reason,
+          meters.counter("headstart.ingress.refused.messages", "reason", formatReason(reason)));
+    }
   }
 
   /** Completes when every message of {@code batch} is on the disks of two replicas. */
@@ -92,15 +100,18 @@ final class BatchWriter {
   }
 
   private ApiException countRefusal(Refusal refusal, int messageCount) {
-    String reason = refusal.reason().name().toLowerCase(Locale.ROOT);
-    meters.counter("headstart.ingress.refused.messages", "reason", reason).increment(messageCount);
+    Objects.requireNonNull(refusedMessageCounters.get(refusal.reason())).increment(messageCount);
     String detail =
         switch (refusal.reason()) {
           case CEILING -> "the offered rate is above the cluster's ceiling";
           case CAPACITY -> "the workers could not score this batch within the deadline";
           case DISK -> "a broker has less free disk space than storage.min_free_disk";
         };
-    return ApiException.ofRefusal(reason, refusal.retryAfterMs(), detail);
+    return ApiException.ofRefusal(formatReason(refusal.reason()), refusal.retryAfterMs(), detail);
+  }
+
+  private static String formatReason(Refusal.Reason reason) {
+    return reason.name().toLowerCase(Locale.ROOT);
   }
 
   private static boolean isSequenceUsed(BatchId id, Optional<BatchId> latest) {

@@ -61,7 +61,7 @@ public final class OutputRoutes {
           "this broker has reached limits.max_consumers of " + maxConsumers);
     }
     ScoreStream stream =
-        new ScoreStream(shards, start, end, query.match(), format, consumerPermits::release);
+        new ScoreStream(shards, start, end, query.filter(), format, consumerPermits::release);
     ApiResponse response =
         ApiResponse.ofStream(format.getContentType(), stream)
             .withHeader("Headstart-Offsets", start.toString())

@@ -6,7 +6,6 @@ import dev.headstart.broker.http.FailureResponses;
 import dev.headstart.broker.shard.ScoredCursor;
 import dev.headstart.broker.shard.ScoredRecords;
 import dev.headstart.broker.shard.ShardService;
-import dev.headstart.core.message.Utf8Slice;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -14,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +45,7 @@ final class ScoreStream implements BodyStream {
   private final ShardService shards;
   private final OffsetList nextOffsets;
   private final OffsetList endOffsets;
-  private final Utf8Slice matchFilter;
+  private final RecordFilter filter;
   private final StreamFormat format;
   private final Runnable closeListener;
   private final Queue<ReadResult> results = new ArrayDeque<>();
@@ -59,13 +57,13 @@ final class ScoreStream implements BodyStream {
       ShardService shards,
       OffsetList startOffsets,
       OffsetList endOffsets,
-      Optional<String> match,
+      RecordFilter filter,
       StreamFormat format,
       Runnable closeListener) {
     this.shards = shards;
     this.nextOffsets = startOffsets;
     this.endOffsets = endOffsets;
-    this.matchFilter = Utf8Slice.of(match.orElse(null));
+    this.filter = filter;
     this.format = format;
     this.closeListener = closeListener;
   }
@@ -157,23 +155,12 @@ final class ScoreStream implements BodyStream {
             "shard " + shard + " returned offset " + cursor.getOffset() + " at " + nextOffsets);
       }
       nextOffsets.setOffset(shard, cursor.getOffset() + 1);
-      if (passesFilter(cursor.getMessage().getMatch())) {
+      if (filter.acceptsRecord(cursor)) {
         current.writer().writeRecord(shard, cursor, nextOffsets);
         writtenCount++;
       }
     }
     return writtenCount;
-  }
-
-  private boolean passesFilter(Utf8Slice match) {
-    return !matchFilter.isPresent()
-        || Arrays.equals(
-            matchFilter.getBytes(),
-            0,
-            matchFilter.getLength(),
-            match.getBytes(),
-            match.getOffset(),
-            match.getOffset() + match.getLength());
   }
 
   private boolean isAnyReadOverdue() {

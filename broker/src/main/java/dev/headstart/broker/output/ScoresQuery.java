@@ -16,8 +16,7 @@ import java.util.stream.IntStream;
  *
  * @param shards the requested shards, ascending
  */
-record ScoresQuery(
-    List<Integer> shards, StartSelector start, Optional<String> match, boolean follow) {
+record ScoresQuery(List<Integer> shards, StartSelector start, RecordFilter filter, boolean follow) {
   private static final String LAST_EVENT_ID = "Last-Event-ID";
 
   /** The meaning of {@code from}. */
@@ -28,7 +27,7 @@ record ScoresQuery(
   }
 
   static ScoresQuery parse(ApiRequest request, int shardCount) {
-    request.rejectUnknownQueryParameters(List.of("from", "match", "shard", "follow"));
+    request.rejectUnknownQueryParameters(List.of("from", "match", "shard", "stripe", "follow"));
     List<Integer> shards = parseShards(request.getQueryParameter("shard"), shardCount);
     // EventSource reconnects to the original URL, so its header takes precedence over from.
     Optional<String> lastEventId = request.getHeader(LAST_EVENT_ID).filter(id -> !id.isEmpty());
@@ -36,7 +35,7 @@ record ScoresQuery(
     return new ScoresQuery(
         shards,
         parseStart(lastEventId.isPresent() ? LAST_EVENT_ID : "from", from, shards, shardCount),
-        request.getQueryParameter("match"),
+        RecordFilter.parse(request),
         parseFollow(request.getQueryParameter("follow").orElse("true")));
   }
 

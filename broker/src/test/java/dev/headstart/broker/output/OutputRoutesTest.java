@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -88,6 +89,7 @@ class OutputRoutesTest {
       from=yesterday    | 400 | earliest, latest
       shard=2           | 400 | does not exist
       follow=no         | 400 | true or false
+          stripe=2/2        | 400 | INDEX/COUNT
       folow=false       | 400 | unknown query parameter
       match=a&match=b   | 400 | more than once
       """)
@@ -95,6 +97,21 @@ class OutputRoutesTest {
     HttpResponse<String> response = server.sendGet("/v1/scores?" + query);
     assertThat(response.statusCode()).isEqualTo(status);
     assertThat(response.body()).contains(detail);
+  }
+
+  @Test
+  void selectsOneStripe() throws Exception {
+    shards.endOffsets.set(0, 3073);
+    List<String> lines =
+        server
+            .sendGet("/v1/scores?follow=false&stripe=1/2")
+            .body()
+            .lines()
+            .filter(line -> !line.isEmpty())
+            .toList();
+    assertThat(lines).hasSize(1025);
+    assertThat(lines.get(0)).contains("\"offset\":1024,");
+    assertThat(lines.get(1024)).contains("\"offset\":3072,");
   }
 
   @Test

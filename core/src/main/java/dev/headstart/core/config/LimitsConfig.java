@@ -39,9 +39,9 @@ public record LimitsConfig(
 
   public LimitsConfig {
     require(
-        maxBodySize.bytes() >= 1024 && maxBodySize.bytes() <= 16 << 20,
+        maxBodySize.bytes() >= 1024 && maxBodySize.bytes() <= 12 << 20,
         "max_body_size",
-        "must be between 1KiB and 16MiB");
+        "must be between 1KiB and 12MiB");
     require(
         maxLineSize.bytes() >= 64 && maxLineSize.bytes() <= 1 << 20,
         "max_line_size",

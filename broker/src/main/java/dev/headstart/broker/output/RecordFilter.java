@@ -1,0 +1,56 @@
+package dev.headstart.broker.output;
+
+import dev.headstart.broker.http.ApiException;
+import dev.headstart.broker.http.ApiRequest;
+import dev.headstart.broker.shard.ScoredCursor;
+import dev.headstart.core.message.Utf8Slice;
+import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The {@code match} and {@code stripe} parameters. Stripes divide a shard's offsets into runs, so
+ * that several connections can share a shard whose output is more than one can carry.
+ *
+ * @param match absent to select every match
+ */
+record RecordFilter(Utf8Slice match, int stripeIndex, int stripeCount) {
+  private static final int STRIPE_LENGTH = 1024;
+  private static final int MAX_STRIPE_COUNT = 16;
+  private static final Pattern STRIPE = Pattern.compile("([0-9]{1,2})/([0-9]{1,2})");
+
+  static RecordFilter parse(ApiRequest request) {
+    String stripe = request.getQueryParameter("stripe").orElse("0/1");
+    Matcher parts = STRIPE.matcher(stripe);
+    if (parts.matches()) {
+      int index = Integer.parseInt(parts.group(1));
+      int count = Integer.parseInt(parts.group(2));
+      if (index < count && count <= MAX_STRIPE_COUNT) {
+        return new RecordFilter(
+            Utf8Slice.of(request.getQueryParameter("match").orElse(null)), index, count);
+      }
+    }
+    throw new ApiException(
+        400,
+        "stripe must be INDEX/COUNT with INDEX < COUNT <= "
+            + MAX_STRIPE_COUNT
+            + ", found \""
+            + stripe
+            + "\"");
+  }
+
+  boolean acceptsRecord(ScoredCursor record) {
+    return (stripeCount == 1 || record.getOffset() / STRIPE_LENGTH % stripeCount == stripeIndex)
+        && (!match.isPresent() || equalsMatch(record.getMessage().getMatch()));
+  }
+
+  private boolean equalsMatch(Utf8Slice other) {
+    return Arrays.equals(
+        match.getBytes(),
+        0,
+        match.getLength(),
+        other.getBytes(),
+        other.getOffset(),
+        other.getOffset() + other.getLength());
+  }
+}
