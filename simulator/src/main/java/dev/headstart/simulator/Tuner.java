@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  */
 public final class Tuner {
   private static final int MAX_PASS_COUNT = 3;
+  private static final double MIN_GAIN_PER_PASS = 0.005;
 
   private final Workload workload;
   private final Parameter capacityParameter;
@@ -51,7 +52,8 @@ public final class Tuner {
           best = bisectCapacity(best.trial().withValues(Map.of(parameter.name(), value)), best);
         }
       }
-      if (best.equals(bestBeforePass)) {
+      if (bestBeforePass.contractHeld()
+          && best.getCoreSeconds() > (1 - MIN_GAIN_PER_PASS) * bestBeforePass.getCoreSeconds()) {
         break;
       }
     }

@@ -63,13 +63,7 @@ final class PlannedRule implements ReplicaRule {
   /** Knows the future load and starts each worker just in time: a reference, not a rival. */
   static PlannedRule createOracle(PolicyContext context) {
     PlannedRule rule = new PlannedRule(context, 0);
-    double[] rates = new double[context.workload().getDurationS()];
-    context
-        .workload()
-        .getIntervalsWithoutTexts()
-        .forEach(
-            interval ->
-                rates[(int) (interval.startMs() / 1000)] += (double) interval.countMessages());
+    double[] rates = context.workload().computeRates();
     double replicasPerRate =
         context.getValue(LOAD_MULTIPLE, 1) / context.getMachines().workerRate();
     for (int second = 0; second < rates.length; second++) {

@@ -50,7 +50,7 @@ public enum PolicyKind {
         new ArrayList<>(
             switch (this) {
               case SIGNAL -> ProductionPolicy.SIGNAL_PARAMETERS;
-              case FEEDBACK -> ProductionPolicy.listFeedbackParameters(minWorkers);
+              case FEEDBACK -> ProductionPolicy.listFeedbackParameters(context);
               case STATIC -> PlannedRule.STATIC_PARAMETERS;
               case SCHEDULE -> PlannedRule.SCHEDULE_PARAMETERS;
               case HPA -> prependParameter(minWorkers, HpaRule.HPA_PARAMETERS);

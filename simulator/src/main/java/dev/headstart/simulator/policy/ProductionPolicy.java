@@ -17,6 +17,7 @@ import dev.headstart.workload.Names;
 import dev.headstart.workload.trace.EventLine;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The production {@link Autoscaler}, given the observations that the live controller gives it. */
 final class ProductionPolicy implements ScalingPolicy {
@@ -30,9 +31,15 @@ final class ProductionPolicy implements ScalingPolicy {
           Parameter.ofValues("reserve_headroom", 0, 0.05, 0.15),
           Parameter.ofValues("standing_hedge", 0, 0.1, 0.3, 1));
 
-  static List<Parameter> listFeedbackParameters(Parameter minWorkers) {
+  static List<Parameter> listFeedbackParameters(PolicyContext context) {
+    double[] fleetCaps =
+        ReplicaPolicy.FLEET_CAP.candidates().stream()
+            .filter(share -> share <= 1)
+            .mapToDouble(share -> Math.ceil(share * context.countPeakWorkers()))
+            .toArray();
     return List.of(
-        minWorkers,
+        context.createMinWorkersParameter(),
+        Parameter.ofValues("max_workers", fleetCaps),
         Parameter.ofValues("reserve_headroom", 0, 0.05, 0.15),
         Parameter.ofValues("headroom", 0.02, 0.1, 0.5, 2),
         Parameter.ofValues("min_ramp_s", 5, 10, 20),
@@ -45,7 +52,15 @@ final class ProductionPolicy implements ScalingPolicy {
 
   ProductionPolicy(PolicyContext context, AutoscalerConfig.Policy mode) {
     HeadstartConfig config = context.config().with("autoscaler.policy", Names.formatName(mode));
-    for (Map.Entry<String, Double> entry : context.values().entrySet()) {
+    // The minimum is clamped, and applied before the maximum, so that each step is a valid
+    // configuration.
+    Map<String, Double> values = new TreeMap<>(context.values()).descendingMap();
+    values.put(
+        "min_workers",
+        Math.min(
+            values.getOrDefault("min_workers", (double) config.autoscaler().minWorkers()),
+            values.getOrDefault("max_workers", (double) config.autoscaler().maxWorkers())));
+    for (Map.Entry<String, Double> entry : values.entrySet()) {
       String unit = entry.getKey().endsWith("_s") ? "s" : "";
       config =
           config.with(

@@ -7,6 +7,7 @@ import dev.headstart.workload.trace.TraceExpander;
 import dev.headstart.workload.trace.TraceSummary;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,10 +49,9 @@ public final class Workload {
     this.events = events;
     this.truth = truth;
     this.expanders = expanders;
-    int openingS = Math.min(OPENING_S, durationS);
-    openingRate =
-        (double) listIntervals(openingS).stream().mapToLong(Interval::countMessages).sum()
-            / openingS;
+    double[] openingRates = computeRates(listIntervals(Math.min(OPENING_S, durationS)));
+    Arrays.sort(openingRates);
+    openingRate = openingRates[openingRates.length / 2];
   }
 
   /** Validates the whole file, and reads the ground truth beside it if there is any. */
@@ -92,6 +92,18 @@ public final class Workload {
     return intervalsWithoutTexts;
   }
 
+  /** Returns the offered messages of each second. */
+  public double[] computeRates() {
+    return computeRates(getIntervalsWithoutTexts());
+  }
+
+  private static double[] computeRates(List<Interval> intervals) {
+    double[] rates = new double[(int) (intervals.size() * Interval.DURATION_MS / 1000)];
+    intervals.forEach(
+        interval -> rates[(int) (interval.startMs() / 1000)] += (double) interval.countMessages());
+    return rates;
+  }
+
   private List<Interval> listIntervals(int endS) {
     List<Interval> intervals = new ArrayList<>();
     readIntervals(endS, false, intervals::add);
@@ -124,7 +136,7 @@ public final class Workload {
     return truth;
   }
 
-  /** Returns the mean messages per second of the first three seconds. */
+  /** Returns the median messages per second of the first three seconds. */
   public double getOpeningRate() {
     return openingRate;
   }
