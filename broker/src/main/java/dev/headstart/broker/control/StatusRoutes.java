@@ -21,6 +21,11 @@ final class StatusRoutes {
         "GET", "/v1/status", AccessRole.CONSUME, request -> ApiResponse.ofJson(status.getStatus()));
     router.addSyncRoute(
         "GET",
+        "/v1/brokers",
+        AccessRole.PRODUCE,
+        request -> ApiResponse.ofJson(Map.of("brokers", status.describeBrokers())));
+    router.addSyncRoute(
+        "GET",
         "/v1/history",
         AccessRole.CONSUME,
         request ->

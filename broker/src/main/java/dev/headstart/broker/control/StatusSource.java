@@ -83,6 +83,7 @@ final class StatusSource {
           List.of(),
           List.of(),
           describeShards(),
+          ClusterStatus.Parameters.fromConfig(config),
           config.cluster().singleMachine(),
           warnings.findWarnings(null, brokers, nowMs));
     }
@@ -105,11 +106,12 @@ final class StatusSource {
         update.events(),
         update.signals(),
         describeShards(),
+        ClusterStatus.Parameters.fromConfig(config),
         config.cluster().singleMachine(),
         warnings.findWarnings(acting ? update : null, brokers, nowMs));
   }
 
-  private List<ClusterStatus.Broker> describeBrokers() {
+  List<ClusterStatus.Broker> describeBrokers() {
     return replication.getBrokers().stream()
         .map(
             broker ->

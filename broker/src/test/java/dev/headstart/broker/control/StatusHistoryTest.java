@@ -2,6 +2,7 @@ package dev.headstart.broker.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.FleetStatus;
@@ -50,6 +51,7 @@ class StatusHistoryTest {
             List.of(),
             List.of(),
             List.of(),
+            ClusterStatus.Parameters.fromConfig(HeadstartConfig.DEFAULTS),
             false,
             List.of()));
   }

@@ -1,5 +1,7 @@
 package dev.headstart.core.control;
 
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.PricesConfig;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ public record ClusterStatus(
     List<Event> events,
     List<SignalRecord> signalRecords,
     List<Shard> shards,
+    Parameters parameters,
     boolean replicasShareMachine,
     List<String> warnings) {
 
@@ -76,6 +79,19 @@ public record ClusterStatus(
    * @param totalLeadMs the sum over the hits of the time from the warning to the burst's onset
    */
   public record SignalRecord(String signal, long hits, long falseAlarms, long totalLeadMs) {}
+
+  /** The answering broker's configured values, which a report states beside its figures. */
+  public record Parameters(
+      long deadlineMs, long coldStartMs, long resumeMs, PricesConfig prices, String scorer) {
+    public static Parameters fromConfig(HeadstartConfig config) {
+      return new Parameters(
+          config.admission().deadline().toMillis(),
+          config.autoscaler().coldStart().toMillis(),
+          config.autoscaler().resume().toMillis(),
+          config.prices(),
+          config.worker().scorer());
+    }
+  }
 
   /** One shard. {@code leader} and {@code replicas} are broker ids; the leader may be unknown. */
   public record Shard(int id, @Nullable Integer leader, List<Integer> replicas, long backlog) {}

@@ -40,8 +40,7 @@ public final class Controller {
   private final int brokerId;
   private final int shardCount;
   private final ControllerOutput output;
-  private final HeadstartConfig config;
-  private Autoscaler autoscaler;
+  private final Autoscaler autoscaler;
   private final CostMeter cost;
   private final StatusCalculator status;
   private final AgentTable agents = new AgentTable();
@@ -60,7 +59,6 @@ public final class Controller {
   public Controller(int brokerId, HeadstartConfig config, ControllerOutput output, long nowMs) {
     this.brokerId = brokerId;
     this.output = output;
-    this.config = config;
     shardCount = config.cluster().shards();
     autoscaler = new Autoscaler(config.autoscaler(), config.admission(), AutoscalerState.INITIAL);
     cost = new CostMeter(config.prices());
@@ -92,8 +90,7 @@ public final class Controller {
         epoch,
         state.fleet().workers().size());
     leadership = new Leadership(epoch, new AgentCommander(epoch, state, agents, output, nowMs));
-    autoscaler =
-        new Autoscaler(config.autoscaler(), config.admission(), state.checkpoint().autoscaler());
+    autoscaler.adoptState(state.checkpoint().autoscaler(), nowMs);
     handledEventCount = state.checkpoint().handledEventCount();
     listeningSinceMs = nowMs;
   }
