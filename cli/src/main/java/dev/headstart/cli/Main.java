@@ -4,6 +4,7 @@ import dev.headstart.cli.client.ConsumeCommand;
 import dev.headstart.cli.client.ProduceCommand;
 import dev.headstart.cli.client.StatusCommand;
 import dev.headstart.cli.credentials.CredentialsCommand;
+import dev.headstart.cli.local.LocalCommand;
 import dev.headstart.cli.simulation.CompareCommand;
 import dev.headstart.cli.simulation.EvaluateCommand;
 import dev.headstart.cli.simulation.GenerateCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.TypeConversionException;
     scope = ScopeType.INHERIT,
     subcommands = {
       // Whole cluster on one machine.
+      LocalCommand.class,
 
       // Nodes.
       BrokerCommand.class,

@@ -56,13 +56,14 @@ public final class LocalCluster implements AutoCloseable {
     return config.with("cluster.brokers", brokers).with("cluster.single_machine", "true");
   }
 
-  /** Starts every node that is not running, unless the cluster is closed. */
-  public synchronized void startStoppedNodes() throws IOException {
-    for (NodeProcess node : getNodes()) {
-      if (!closed && !node.isAlive()) {
-        node.start();
-      }
+  /** Starts and returns the nodes that are not running. A closed cluster starts none. */
+  public synchronized List<NodeProcess> startStoppedNodes() throws IOException {
+    List<NodeProcess> stoppedNodes =
+        getNodes().stream().filter(node -> !closed && !node.isAlive()).toList();
+    for (NodeProcess node : stoppedNodes) {
+      node.start();
     }
+    return stoppedNodes;
   }
 
   public HeadstartConfig getConfig() {

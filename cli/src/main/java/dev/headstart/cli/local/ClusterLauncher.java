@@ -1,0 +1,71 @@
+package dev.headstart.cli.local;
+
+import dev.headstart.cli.NodeLifecycle;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.ClusterStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+
+/** Starts a local cluster for a command, with progress on standard output. */
+final class ClusterLauncher {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(10);
+  private static final int PROGRESS_INTERVAL_SECONDS = 10;
+
+  private final long startNs = System.nanoTime();
+  private long nextProgressSeconds;
+
+  private ClusterLauncher() {}
+
+  /** Returns a ready cluster, which stops when this process exits. */
+  static LocalCluster launchCluster(HeadstartConfig config)
+      throws IOException, InterruptedException {
+    LoopbackPorts.requireFreePorts(config.cluster().brokers());
+    LocalCluster cluster = new LocalCluster(config);
+    NodeLifecycle.closeOnExit(cluster);
+    System.out.printf(
+        Locale.ROOT,
+        """
+        Local mode: all replicas share one machine, so data survives a process crash but not the loss of this machine.
+        Starting %d brokers and an agent with %d worker slots; scorer %s, ceiling %s.
+        Data and logs: %s
+        Dashboard:     %s/
+        """,
+        cluster.getBrokers().size(),
+        config.agent().getSlotCount(),
+        config.worker().scorer(),
+        config.admission().ceiling(),
+        config.node().dataDirectory(),
+        cluster.getUrls().get(0));
+    cluster.startStoppedNodes();
+    ClusterStatus.Workers workers =
+        new ClusterProbe(cluster)
+            .awaitReady(READY_TIMEOUT, new ClusterLauncher()::printProgress)
+            .workers();
+    System.out.println(
+        "Ready at "
+            + cluster.getUrls().get(0)
+            + " with "
+            + workers.hot()
+            + " hot and "
+            + workers.warm()
+            + " warm workers.");
+    return cluster;
+  }
+
+  private void printProgress(ClusterStatus status) {
+    long elapsedSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNs);
+    if (elapsedSeconds >= nextProgressSeconds) {
+      nextProgressSeconds = elapsedSeconds + PROGRESS_INTERVAL_SECONDS;
+      ClusterStatus.Workers workers = status.workers();
+      System.out.printf(
+          Locale.ROOT,
+          "%4d s  building the reserve: %d starting, %d hot, %d warm%n",
+          elapsedSeconds,
+          workers.starting(),
+          workers.hot(),
+          workers.warm());
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.headstart.cli.local;
+
+import dev.headstart.cli.NodeOptions;
+import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "local",
+    description = "Runs three brokers and an agent on this machine, and restarts any that dies.")
+public final class LocalCommand implements Callable<Integer> {
+  private static final Duration RESTART_INTERVAL = Duration.ofSeconds(1);
+
+  @Mixin NodeOptions nodeOptions = new NodeOptions();
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description =
+          "The first of three HTTP ports (default: ${DEFAULT-VALUE}); all ports are below PORT + 100.")
+  int port = ClusterConfig.DEFAULT_PORT;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description = {
+        "machine (default): the real model, sized to this machine.",
+        "demo: the fleet and delays of the demo.",
+        "reference: 600,000/s on paced workers; needs about 32 cores and 64 GiB."
+      })
+  LocalProfile profile = LocalProfile.MACHINE;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    HeadstartConfig config =
+        nodeOptions.loadConfig(profile.createConfig(Runtime.getRuntime().availableProcessors()));
+    LocalCluster cluster =
+        ClusterLauncher.launchCluster(
+            LocalCluster.configureLoopback(config, port, ClusterConfig.REPLICA_COUNT));
+    System.out.println("Press Ctrl-C to stop.");
+    while (!cluster.isClosed()) {
+      for (NodeProcess node : cluster.startStoppedNodes()) {
+        System.out.println(
+            "Restarted " + node.getName() + ", which had exited; see " + node.getLogFile());
+      }
+      Thread.sleep(RESTART_INTERVAL.toMillis());
+    }
+    return ExitCode.OK;
+  }
+}
