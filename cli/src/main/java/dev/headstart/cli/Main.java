@@ -1,7 +1,9 @@
 package dev.headstart.cli;
 
 import dev.headstart.cli.client.ConsumeCommand;
+import dev.headstart.cli.client.MergeReplayCommand;
 import dev.headstart.cli.client.ProduceCommand;
+import dev.headstart.cli.client.ReplayCommand;
 import dev.headstart.cli.client.StatusCommand;
 import dev.headstart.cli.credentials.CredentialsCommand;
 import dev.headstart.cli.local.LocalCommand;
@@ -46,6 +48,8 @@ import picocli.CommandLine.TypeConversionException;
       ProduceCommand.class,
       ConsumeCommand.class,
       StatusCommand.class,
+      ReplayCommand.class,
+      MergeReplayCommand.class,
 
       // Traces and simulation.
       GenerateCommand.class,

@@ -36,11 +36,11 @@ public final class BatchSender {
 
   private final HttpTransport transport;
   private final String targetPrefix;
-  private final int affinity;
+  private final Affinity affinity;
   private long sequence;
   private boolean outcomeUnknown;
 
-  BatchSender(HttpTransport transport, String producerId, int affinity) {
+  BatchSender(HttpTransport transport, String producerId, Affinity affinity) {
     this.transport = transport;
     this.affinity = affinity;
     targetPrefix = "/v1/producers/" + Request.encodeComponent(producerId) + "/batches/";

@@ -59,7 +59,7 @@ final class BrokerMonitor implements AutoCloseable {
     Duration timeout = Collections.min(List.of(DISCOVERY_TIMEOUT, config.retryTimeout()));
     // The first request of a JVM also loads the HTTP and TLS classes.
     Response response =
-        new Failover(transport, 0, timeout)
+        new Failover(transport, Affinity.createRandom(), timeout)
             .sendRequest(request, config.attemptTimeout().multipliedBy(2), () -> {});
     List<URI> urls = new ArrayList<>();
     for (JsonNode broker : response.getField("brokers")) {

@@ -34,14 +34,21 @@ final class EndpointSet {
   }
 
   /**
-   * Spreads consecutive values of {@code affinity} evenly over the brokers that are not suspected.
-   * If all are suspected, returns the one whose last failure is the oldest.
+   * Applies {@code affinity} to the brokers that are not suspected. If all are suspected, returns
+   * the one whose last failure is the oldest.
    */
-  Endpoint selectEndpoint(int affinity) {
+  Endpoint selectEndpoint(Affinity affinity) {
+    for (URI url : affinity.preferredUrls()) {
+      for (Endpoint endpoint : members) {
+        if (endpoint.getUrl().equals(url) && !endpoint.isSuspected()) {
+          return endpoint;
+        }
+      }
+    }
     for (List<Endpoint> group : List.of(members, seeds)) {
       List<Endpoint> healthy = group.stream().filter(endpoint -> !endpoint.isSuspected()).toList();
       if (!healthy.isEmpty()) {
-        return healthy.get(Math.floorMod(affinity, healthy.size()));
+        return healthy.get(Math.floorMod(affinity.index(), healthy.size()));
       }
     }
     long nowNs = System.nanoTime();

@@ -20,13 +20,13 @@ final class Failover {
   private static final long ROUND_DELAY_MS = 25;
 
   private final HttpTransport transport;
-  private final int affinity;
+  private final Affinity affinity;
   private final Duration retryTimeout;
   private final long startNs = System.nanoTime();
   private int roundCount;
   private int failuresInRound;
 
-  Failover(HttpTransport transport, int affinity, Duration retryTimeout) {
+  Failover(HttpTransport transport, Affinity affinity, Duration retryTimeout) {
     this.transport = transport;
     this.affinity = affinity;
     this.retryTimeout = retryTimeout;

@@ -49,12 +49,20 @@ public final class HeadstartClient implements AutoCloseable {
 
   /** Creates a sender whose sequence starts at 1, so {@code producerId} must be unused. */
   public BatchSender createBatchSender(String producerId) {
-    return new BatchSender(transport, producerId, nextAffinity.getAndIncrement());
+    return new BatchSender(
+        transport, producerId, new Affinity(nextAffinity.getAndIncrement(), List.of()));
   }
 
   /** Opens a stream. When this returns, the consumer's starting offsets are fixed. */
   public ScoreConsumer openConsumer(Subscription subscription) throws IOException {
-    return ScoreConsumer.open(transport, subscription, nextAffinity.getAndIncrement());
+    return openConsumer(subscription, List.of());
+  }
+
+  /** Opens a stream on the first of {@code preferredUrls} that works, or else on any broker. */
+  public ScoreConsumer openConsumer(Subscription subscription, List<URI> preferredUrls)
+      throws IOException {
+    return ScoreConsumer.open(
+        transport, subscription, new Affinity(nextAffinity.getAndIncrement(), preferredUrls));
   }
 
   /** Returns the JSON body of a GET that needs the consume role, such as {@code /v1/status}. */
@@ -80,7 +88,7 @@ public final class HeadstartClient implements AutoCloseable {
             target,
             json == null ? null : new ByteArrayEntity(json, ContentType.APPLICATION_JSON));
     Response response =
-        new Failover(transport, 0, transport.config.retryTimeout())
+        new Failover(transport, Affinity.createRandom(), transport.config.retryTimeout())
             .sendRequest(request, attemptTimeout, () -> {});
     if (!response.isSuccess()) {
       throw response.toException();

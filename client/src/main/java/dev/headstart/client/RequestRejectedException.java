@@ -19,6 +19,11 @@ public final class RequestRejectedException extends IOException {
     return status;
   }
 
+  /** Returns whether the token was missing, wrong or of another role. */
+  public boolean isUnauthorized() {
+    return status == 401 || status == 403;
+  }
+
   /** Returns the broker's explanation. */
   public String getDetail() {
     return detail;

@@ -24,19 +24,19 @@ public final class ScoreConsumer implements AutoCloseable {
 
   private final HttpTransport transport;
   private final Subscription subscription;
-  private final int affinity;
+  private final Affinity affinity;
   private final Map<Integer, Long> nextOffsets = new TreeMap<>();
   private final Map<Integer, Long> endOffsets = new TreeMap<>();
   private volatile @Nullable OpenStream stream;
   private volatile boolean finished;
 
-  private ScoreConsumer(HttpTransport transport, Subscription subscription, int affinity) {
+  private ScoreConsumer(HttpTransport transport, Subscription subscription, Affinity affinity) {
     this.transport = transport;
     this.subscription = subscription;
     this.affinity = affinity;
   }
 
-  static ScoreConsumer open(HttpTransport transport, Subscription subscription, int affinity)
+  static ScoreConsumer open(HttpTransport transport, Subscription subscription, Affinity affinity)
       throws IOException {
     ScoreConsumer consumer = new ScoreConsumer(transport, subscription, affinity);
     Failover failover = consumer.createFailover();

@@ -100,9 +100,9 @@ public final class ClientOptions {
   }
 
   static InvalidInputException createInputError(RequestRejectedException rejection) {
-    boolean unauthorized = rejection.getStatus() == 401 || rejection.getStatus() == 403;
     return new InvalidInputException(
-        rejection.getMessage() + (unauthorized ? "; check --credentials" : ""), rejection);
+        rejection.getMessage() + (rejection.isUnauthorized() ? "; check --credentials" : ""),
+        rejection);
   }
 
   /** Adds the certificate authority and whichever tokens the directory holds. */

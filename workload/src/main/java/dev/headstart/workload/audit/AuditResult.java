@@ -1,0 +1,54 @@
+package dev.headstart.workload.audit;
+
+import dev.headstart.workload.report.Report;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The outcome of an audit.
+ *
+ * @param unknownOutcome messages of batches that were neither acknowledged nor refused
+ * @param recheckedRecords records that a second consumer read and compared
+ * @param longestStallsMs per shard, the longest time without output while a message was due
+ */
+public record AuditResult(
+    long acknowledged,
+    long unknownOutcome,
+    long recheckedRecords,
+    Map<Violation, Long> violations,
+    List<String> examples,
+    Map<Integer, Long> longestStallsMs) {
+
+  public Report.Audit toReportAudit() {
+    return new Report.Audit(
+        acknowledged,
+        countViolations(Violation.LOST),
+        countViolations(Violation.DUPLICATED),
+        countViolations(
+            Violation.PRODUCER_ORDER, Violation.ACKNOWLEDGEMENT_ORDER, Violation.CONSUMER_ORDER),
+        countViolations(Violation.KEY_SEQUENCE, Violation.KEY_SCORE, Violation.WRONG_SHARD),
+        countViolations(Violation.REFUSED_APPEARED, Violation.ALTERED, Violation.OFFSET));
+  }
+
+  /** Combines the audits of disjoint sets of shards. */
+  public AuditResult mergeWith(AuditResult other) {
+    Map<Violation, Long> mergedViolations = new TreeMap<>(violations);
+    other.violations.forEach((kind, count) -> mergedViolations.merge(kind, count, Long::sum));
+    Map<Integer, Long> mergedStallsMs = new TreeMap<>(longestStallsMs);
+    mergedStallsMs.putAll(other.longestStallsMs);
+    return new AuditResult(
+        acknowledged + other.acknowledged,
+        unknownOutcome + other.unknownOutcome,
+        recheckedRecords + other.recheckedRecords,
+        mergedViolations,
+        Stream.concat(examples.stream(), other.examples.stream()).toList(),
+        mergedStallsMs);
+  }
+
+  private long countViolations(Violation... kinds) {
+    return Arrays.stream(kinds).mapToLong(kind -> violations.getOrDefault(kind, 0L)).sum();
+  }
+}

@@ -1,0 +1,172 @@
+package dev.headstart.workload.replay;
+
+import dev.headstart.client.HeadstartClient;
+import dev.headstart.core.Json;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.CostStatus;
+import dev.headstart.core.control.DecisionList;
+import dev.headstart.core.control.MatchStatus;
+import dev.headstart.core.control.ScalingDecision;
+import dev.headstart.workload.report.FleetSample;
+import dev.headstart.workload.report.Report;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Samples the pools, signals, cost and decisions while the trace runs. One thread runs it; any may
+ * read the latest status.
+ */
+final class ClusterSampler {
+  private static final long SAMPLE_INTERVAL_MS = 250;
+  private static final long DECISION_INTERVAL_US = 10_000_000;
+  private static final long FINAL_SAMPLE_TIMEOUT_US = 3_000_000;
+  private static final long MAX_STATUS_AGE_MS = 1500;
+  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(60);
+
+  private final ReplayContext context;
+  private volatile ClusterStatus latest;
+  private ClusterStatus opening;
+  private long openingTimeMs;
+  private int currentSecond;
+  private long coldStartsBeforeSecond;
+  private long coldStarts;
+  private long lastDecisionIndex = -1;
+
+  ClusterSampler(ReplayContext context) {
+    this.context = context;
+    latest = context.initialStatus();
+    opening = latest;
+  }
+
+  /** Waits until a broker has current figures from a controller. */
+  static ClusterStatus awaitCurrentStatus(HeadstartClient client)
+      throws IOException, InterruptedException {
+    long startNs = System.nanoTime();
+    while (System.nanoTime() - startNs < CONTROLLER_TIMEOUT.toNanos()) {
+      ClusterStatus status = fetchStatus(client);
+      if (isCurrent(status)) {
+        return status;
+      }
+      Thread.sleep(SAMPLE_INTERVAL_MS);
+    }
+    throw new IOException(
+        "the cluster has had no controller for " + CONTROLLER_TIMEOUT.toSeconds() + " s");
+  }
+
+  ClusterStatus getLatestStatus() {
+    return latest;
+  }
+
+  /** Returns once the trace's last second has been sampled. */
+  void sampleUntilEnd() throws IOException, InterruptedException {
+    TraceClock clock = context.clock();
+    clock.sleepUntil(0);
+    opening = awaitCurrentStatus(context.client());
+    openingTimeMs = opening.timeMs() - clock.getTimeUs() / 1000;
+    coldStarts = opening.fleet().coldStarts();
+    coldStartsBeforeSecond = coldStarts;
+    recordStatus(opening, 0);
+    long endUs = context.durationS() * 1_000_000L;
+    long nextDecisionsUs = DECISION_INTERVAL_US;
+    long sampledUs = 0;
+    while (sampledUs < endUs && clock.getTimeUs() < endUs + FINAL_SAMPLE_TIMEOUT_US) {
+      long intervalUs = SAMPLE_INTERVAL_MS * 1000;
+      clock.sleepUntil((clock.getTimeUs() / intervalUs + 1) * intervalUs);
+      ClusterStatus status = fetchStatus(context.client());
+      if (isCurrent(status)) {
+        sampledUs = clock.getTimeUs();
+        recordStatus(status, (int) (Math.min(sampledUs, endUs - 1) / 1_000_000));
+      }
+      if (sampledUs >= nextDecisionsUs) {
+        recordDecisions();
+        nextDecisionsUs = sampledUs + DECISION_INTERVAL_US;
+      }
+    }
+    recordDecisions();
+  }
+
+  /** Returns the cost during the trace, plus one cold start per worker of the opening fleet. */
+  CostStatus computeCost() {
+    if (!context.settings().isFirstPart()) {
+      return CostStatus.ZERO;
+    }
+    ClusterStatus.Parameters parameters = opening.parameters();
+    double openingCost =
+        (opening.workers().hot() + opening.workers().warm())
+            * (parameters.coldStartMs() / 1000.0)
+            * parameters.prices().starting();
+    return latest.cost().minus(opening.cost()).plus(CostStatus.of(0, openingCost, 0, 0));
+  }
+
+  private void recordStatus(ClusterStatus status, int second) {
+    latest = status;
+    if (second != currentSecond) {
+      currentSecond = second;
+      coldStartsBeforeSecond = coldStarts;
+    }
+    coldStarts = Math.max(coldStarts, status.fleet().coldStarts());
+    ClusterStatus.Workers workers = status.workers();
+    addMeasurement(
+        new Measurement.Fleet(
+            second,
+            new FleetSample(
+                workers.hot(),
+                workers.starting(),
+                workers.warm(),
+                (int) (coldStarts - coldStartsBeforeSecond),
+                status.load().capacity())));
+    for (MatchStatus match : status.matches()) {
+      match
+          .signals()
+          .forEach(
+              (name, level) ->
+                  addMeasurement(new Measurement.Signal(second, match.match(), name, level)));
+    }
+  }
+
+  private void recordDecisions() throws IOException {
+    for (ScalingDecision decision :
+        Json.decode(context.client().getJson("/v1/decisions?limit=200"), DecisionList.class)
+            .decisions()) {
+      long timeMs = decision.timeMs() - openingTimeMs;
+      if (decision.index() > lastDecisionIndex
+          && timeMs >= 0
+          && timeMs < context.durationS() * 1000L) {
+        lastDecisionIndex = decision.index();
+        addMeasurement(
+            new Measurement.Decision(
+                new Report.Decision(timeMs, describeActions(decision), decision.reason())));
+      }
+    }
+  }
+
+  private void addMeasurement(Measurement measurement) {
+    if (context.settings().isFirstPart()) {
+      context.recorder().addMeasurement(measurement);
+    }
+  }
+
+  private static String describeActions(ScalingDecision decision) {
+    ScalingDecision.Actions actions = decision.actions();
+    String description =
+        Stream.of(
+                "launch " + actions.launch(),
+                "resume " + actions.resume(),
+                "suspend " + actions.suspend(),
+                "terminate " + actions.terminate())
+            .filter(action -> !action.endsWith(" 0"))
+            .collect(Collectors.joining(", "));
+    return description.isEmpty() ? decision.phase() : description;
+  }
+
+  private static ClusterStatus fetchStatus(HeadstartClient client) throws IOException {
+    return Json.decode(client.getJson("/v1/status"), ClusterStatus.class);
+  }
+
+  /** A broker that is cut off from the controller still answers, with old figures. */
+  private static boolean isCurrent(ClusterStatus status) {
+    return status.ageMs() != null && status.ageMs() <= MAX_STATUS_AGE_MS;
+  }
+}

@@ -1,0 +1,135 @@
+package dev.headstart.workload.replay;
+
+import dev.headstart.client.BatchSender;
+import dev.headstart.client.Role;
+import dev.headstart.core.Json;
+import dev.headstart.core.message.ShardHash;
+import dev.headstart.workload.audit.SendLedger;
+import dev.headstart.workload.audit.SentBatch;
+import dev.headstart.workload.trace.EventLine;
+import dev.headstart.workload.trace.MessageSpan;
+import dev.headstart.workload.trace.TraceExpander;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The sending side of a replay. The schedule never waits for the cluster (open loop): one thread
+ * queues messages as they fall due, a fixed number of producers send them, and events have a thread
+ * of their own.
+ */
+final class LoadGenerator {
+  private static final long TICK_US = 5000;
+
+  private final ReplayContext context;
+  private final TraceExpander expander;
+  private final TextPool texts;
+  private final BatchQueue queue = new BatchQueue();
+
+  LoadGenerator(ReplayContext context, TraceExpander expander, TextPool texts) {
+    this.context = context;
+    this.expander = expander;
+    this.texts = texts;
+  }
+
+  /** Starts the threads. The result completes when every batch and event has an outcome. */
+  CompletableFuture<Void> startSending(TaskGroup tasks, List<EventLine> events) {
+    List<CompletableFuture<Void>> completions = new ArrayList<>();
+    String runId = UUID.randomUUID().toString();
+    for (int index = 0; index < context.settings().producerCount(); index++) {
+      int producer = index;
+      BatchSender sender = context.client().createBatchSender("replay-" + runId + "-" + producer);
+      completions.add(tasks.startTask("producer-" + producer, () -> sendBatches(producer, sender)));
+    }
+    completions.add(tasks.startTask("schedule", this::runSchedule));
+    if (context.settings().isFirstPart()) {
+      completions.add(tasks.startTask("events", () -> postEvents(events)));
+    }
+    return CompletableFuture.allOf(completions.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** After the threads have stopped, counts any rest of the trace as offered, and hence late. */
+  void countUnsentMessages() {
+    long timeUs = context.clock().getTimeUs();
+    while (offerDueMessages(timeUs, run -> {})) {
+      timeUs += 1_000_000;
+    }
+  }
+
+  private void runSchedule() throws InterruptedException {
+    List<MessageRun> dueRuns = new ArrayList<>();
+    boolean hasMore = true;
+    for (long timeUs = TICK_US; hasMore; timeUs += TICK_US) {
+      context.clock().sleepUntil(timeUs);
+      hasMore = offerDueMessages(timeUs, dueRuns::add);
+      for (MessageRun run : dueRuns) {
+        queue.addRun(run, texts.estimateMessageBytes(run.span().line()));
+      }
+      dueRuns.clear();
+      queue.releaseBatches(timeUs);
+    }
+    queue.finishInput();
+  }
+
+  private boolean offerDueMessages(long timeUs, Consumer<MessageRun> consumer) {
+    return expander.advanceTo(
+        timeUs,
+        new TraceExpander.Sink() {
+          @Override
+          public void acceptMessages(MessageSpan span, long fromIndex, long toIndex) {
+            int shardCount = context.initialStatus().shards().size();
+            if (context
+                .settings()
+                .includesShard(
+                    ShardHash.getShard(span.line().match(), span.line().player(), shardCount))) {
+              MessageRun run = new MessageRun(span, fromIndex, toIndex);
+              context.recorder().addRun(Measurement.Outcome.OFFERED, run);
+              consumer.accept(run);
+            }
+          }
+
+          @Override
+          public void acceptEvent(EventLine event) {
+            // postEvents keeps its own schedule, so that a full queue delays no event.
+          }
+        });
+  }
+
+  private void sendBatches(int producer, BatchSender sender)
+      throws IOException, InterruptedException {
+    SendLedger ledger = context.auditor().getLedger();
+    BatchEncoder encoder = new BatchEncoder(texts);
+    for (BatchQueue.Batch batch = queue.takeBatch(); batch != null; batch = queue.takeBatch()) {
+      SentBatch sent = ledger.createBatch(producer, batch.match, batch.messageCount);
+      int length = encoder.encodeBatch(batch, sent);
+      ledger.recordSend(sent);
+      if (sender
+              .sendBatch(encoder.getBuffer(), length, BatchSender.RefusalPolicy.ABANDON)
+              .refusalReason()
+          == null) {
+        ledger.recordAcknowledgement(sent);
+      } else {
+        ledger.recordRefusal(sent);
+        batch.runs.forEach(run -> context.recorder().addRun(Measurement.Outcome.REFUSED, run));
+      }
+    }
+  }
+
+  private void postEvents(List<EventLine> events) throws IOException, InterruptedException {
+    for (EventLine event : events) {
+      context.clock().sleepUntil(event.timeMs() * 1000);
+      context
+          .client()
+          .requestJson(
+              Role.PRODUCE,
+              "POST",
+              "/v1/events",
+              Json.encode(event.toMatchEvent()),
+              context.config().attemptTimeout());
+      context.recorder().addMeasurement(new Measurement.Event(event));
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.headstart.workload.replay;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.headstart.core.control.CostStatus;
+import dev.headstart.workload.audit.AuditResult;
+import dev.headstart.workload.report.Contract;
+import dev.headstart.workload.report.FleetSample;
+import dev.headstart.workload.report.Report;
+import dev.headstart.workload.trace.EventLine;
+import dev.headstart.workload.trace.GroundTruth;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One input of the report. A replay produces a {@link Start}, any number of the others, and an
+ * {@link End}. They are values so that the parts of a split replay can be stored and merged
+ * exactly.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+sealed interface Measurement {
+  record Start(
+      int version,
+      long startTimeMs,
+      int partIndex,
+      int partCount,
+      String policy,
+      Contract contract,
+      int durationS,
+      Map<String, Object> parameters,
+      @Nullable GroundTruth truth)
+      implements Measurement {
+    static final int VERSION = 1;
+  }
+
+  enum Outcome {
+    OFFERED,
+    REFUSED,
+    SCORED
+  }
+
+  /** {@code latencyMs} is 0 unless the outcome is {@code SCORED}. */
+  record Bucket(Outcome outcome, String match, int second, long latencyMs) {}
+
+  record Traffic(Bucket bucket, long count) implements Measurement {}
+
+  record Fleet(int second, FleetSample sample) implements Measurement {}
+
+  record Signal(int second, String match, String name, double level) implements Measurement {}
+
+  record Event(EventLine line) implements Measurement {}
+
+  record Decision(Report.Decision decision) implements Measurement {}
+
+  record End(CostStatus cost, AuditResult audit, @Nullable String failure) implements Measurement {}
+}

@@ -1,0 +1,36 @@
+package dev.headstart.workload.replay;
+
+import dev.headstart.workload.audit.AuditResult;
+import dev.headstart.workload.report.Report;
+import dev.headstart.workload.report.ReportSummary;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * The outcome of a replay.
+ *
+ * @param failures why the replay stopped early; empty if it ran to its end
+ */
+public record ReplayResult(Report report, AuditResult audit, List<String> failures) {
+  public boolean isSuccess() {
+    return report.contractHeld() && failures.isEmpty();
+  }
+
+  public String formatSummary() {
+    List<String> lines = new ArrayList<>();
+    failures.forEach(
+        failure ->
+            lines.add(
+                "Stopped early, so unsent messages count as late and unread ones as lost: "
+                    + failure));
+    audit
+        .examples()
+        .forEach(example -> lines.add("Violation: " + example.replaceAll("\\p{Cc}", "?")));
+    lines.add(
+        "Longest output stall per shard, in ms: "
+            + new TreeMap<>(audit.longestStallsMs()).values());
+    lines.add(ReportSummary.formatSummary(report));
+    return String.join("\n", lines);
+  }
+}

@@ -1,0 +1,217 @@
+package dev.headstart.workload.replay;
+
+import dev.headstart.client.ClientConfig;
+import dev.headstart.client.HeadstartClient;
+import dev.headstart.client.RequestRejectedException;
+import dev.headstart.client.ScoreConsumer;
+import dev.headstart.client.Subscription;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.workload.audit.AuditResult;
+import dev.headstart.workload.audit.Auditor;
+import dev.headstart.workload.audit.SendLedger;
+import dev.headstart.workload.report.Contract;
+import dev.headstart.workload.trace.EventLine;
+import dev.headstart.workload.trace.GroundTruth;
+import dev.headstart.workload.trace.TraceExpander;
+import dev.headstart.workload.trace.TraceSummary;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Replays a trace against a live cluster in an open loop, and audits the output. */
+public final class Replayer {
+  private static final Duration START_DELAY = Duration.ofMillis(500);
+  private static final long POLL_INTERVAL_MS = 50;
+  private static final int PROGRESS_INTERVAL_S = 5;
+
+  private final ReplayContext context;
+  private final Consumer<String> progressListener;
+  private final TaskGroup tasks = new TaskGroup();
+  private final ClusterSampler sampler;
+  private long progressTimeS;
+
+  private Replayer(ReplayContext context, Consumer<String> progressListener) {
+    this.context = context;
+    this.progressListener = progressListener;
+    sampler = new ClusterSampler(context);
+  }
+
+  /**
+   * Runs a replay to its end. The cluster may hold earlier data and carry other traffic.
+   *
+   * @param progressListener gets one line of text every 5 seconds, on the calling thread
+   * @throws IOException if the replay cannot start, or a broker rejects its token; a later failure
+   *     is part of the result
+   */
+  public static ReplayResult replayTrace(
+      ClientConfig config, ReplaySettings settings, Consumer<String> progressListener)
+      throws IOException, InterruptedException {
+    TraceSummary summary = TraceSummary.scanFile(settings.trace());
+    Optional<GroundTruth> truth = GroundTruth.readBeside(settings.trace());
+    TextPool texts = TextPool.loadTexts(settings.textsFile());
+    try (TraceExpander expander = TraceExpander.open(settings.trace(), summary, settings.scale());
+        HeadstartClient client = HeadstartClient.connect(config)) {
+      ClusterStatus status = ClusterSampler.awaitCurrentStatus(client);
+      Map<Integer, Long> startOffsets;
+      try (ScoreConsumer consumer = client.openConsumer(Subscription.startFrom("latest"))) {
+        startOffsets = consumer.getNextOffsets();
+      }
+      startOffsets.keySet().removeIf(shard -> !settings.includesShard(shard));
+      Measurement.Start start = describeStart(settings, status, summary.durationS(), truth);
+      try (MeasurementRecorder recorder = new MeasurementRecorder(start, settings.part())) {
+        ReplayContext context =
+            new ReplayContext(
+                settings,
+                config,
+                client,
+                status,
+                summary.durationS(),
+                TraceClock.startAt(Instant.ofEpochMilli(start.startTimeMs())),
+                new Auditor(status.shards().size(), startOffsets),
+                recorder);
+        return new Replayer(context, progressListener)
+            .runReplay(new LoadGenerator(context, expander, texts), summary.events(), startOffsets);
+      }
+    }
+  }
+
+  private static Measurement.Start describeStart(
+      ReplaySettings settings, ClusterStatus status, int durationS, Optional<GroundTruth> truth) {
+    ReplaySettings.Part part = settings.part();
+    Instant startTime = part == null ? Instant.now().plus(START_DELAY) : part.startTime();
+    if (part != null && startTime.isBefore(Instant.now())) {
+      throw new InvalidInputException(
+          "the start time "
+              + startTime
+              + " passed before the replay was ready, at "
+              + Instant.now());
+    }
+    ClusterStatus.Parameters cluster = status.parameters();
+    Map<String, Object> parameters = new LinkedHashMap<>();
+    parameters.put("trace", String.valueOf(settings.trace().getFileName()));
+    parameters.put("scale", settings.scale());
+    if (settings.textsFile() != null) {
+      parameters.put("texts", String.valueOf(settings.textsFile().getFileName()));
+    }
+    parameters.put("producers", settings.producerCount());
+    parameters.put("scorer", cluster.scorer());
+    parameters.put("brokers", status.brokers().size());
+    parameters.put("agents", status.fleet().agents());
+    parameters.put("replicas_share_machine", status.replicasShareMachine());
+    parameters.put("cold_start_s", cluster.coldStartMs() / 1000.0);
+    parameters.put("resume_s", cluster.resumeMs() / 1000.0);
+    parameters.put("warm_price", cluster.prices().warm());
+    parameters.put("broker_cores", cluster.prices().brokerCores());
+    return new Measurement.Start(
+        Measurement.Start.VERSION,
+        startTime.toEpochMilli(),
+        part == null ? 0 : part.index(),
+        part == null ? 1 : part.count(),
+        status.policy(),
+        new Contract(cluster.deadlineMs(), status.ceiling()),
+        durationS,
+        parameters,
+        truth.orElse(null));
+  }
+
+  private ReplayResult runReplay(
+      LoadGenerator generator, List<EventLine> events, Map<Integer, Long> startOffsets)
+      throws IOException, InterruptedException {
+    try {
+      startOffsets.forEach(
+          (shard, offset) -> ShardReceiver.startReceiving(context, tasks, shard, offset));
+      CompletableFuture<Void> sampling = tasks.startTask("status", sampler::sampleUntilEnd);
+      CompletableFuture<Void> sending = generator.startSending(tasks, events);
+      waitUntil(() -> sending.isDone() && sampling.isDone());
+      drainOutput();
+    } finally {
+      tasks.stopTasks(context.client()::close);
+    }
+    Throwable failure = tasks.getFailure();
+    if (failure instanceof RequestRejectedException rejection && rejection.isUnauthorized()) {
+      throw rejection;
+    } else if (failure != null && !(failure instanceof IOException)) {
+      throw new IllegalStateException("a replay thread failed", failure);
+    }
+    generator.countUnsentMessages();
+    return context
+        .recorder()
+        .buildResult(
+            new Measurement.End(
+                sampler.computeCost(),
+                finishAudit(),
+                failure == null ? null : String.valueOf(failure.getMessage())));
+  }
+
+  /** Waits for the acknowledged messages for as long as they keep arriving. */
+  private void drainOutput() throws InterruptedException {
+    SendLedger ledger = context.auditor().getLedger();
+    long previousCount = Long.MAX_VALUE;
+    for (long count = ledger.countOutstanding();
+        count > 0 && count < previousCount;
+        count = ledger.countOutstanding()) {
+      long outstandingCount = count;
+      long deadlineNs = System.nanoTime() + context.settings().drainTimeout().toNanos();
+      waitUntil(
+          () -> ledger.countOutstanding() < outstandingCount || System.nanoTime() - deadlineNs > 0);
+      previousCount = count;
+    }
+  }
+
+  /** Reports progress until {@code condition} holds or a task has failed. */
+  private void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean() && tasks.getFailure() == null) {
+      long nextProgressUs = (progressTimeS + PROGRESS_INTERVAL_S) * 1_000_000;
+      context
+          .clock()
+          .sleepUntil(
+              Math.min(nextProgressUs, context.clock().getTimeUs() + POLL_INTERVAL_MS * 1000));
+      if (context.clock().getTimeUs() >= nextProgressUs) {
+        progressTimeS += PROGRESS_INTERVAL_S;
+        reportProgress();
+      }
+    }
+  }
+
+  private void reportProgress() {
+    MeasurementRecorder.Progress progress = context.recorder().takeProgress();
+    ClusterStatus status = sampler.getLatestStatus();
+    progressListener.accept(
+        String.format(
+            Locale.ROOT,
+            "%4d/%d s  %,9d/s  p99 %,5d ms  late %,d  hot %d  starting %d  warm %d  %s",
+            progressTimeS,
+            context.durationS(),
+            progress.offeredCount() / PROGRESS_INTERVAL_S,
+            progress.p99Ms(),
+            progress.totalLateCount(),
+            status.workers().hot(),
+            status.workers().starting(),
+            status.workers().warm(),
+            status.phase()));
+  }
+
+  private AuditResult finishAudit() throws IOException {
+    try (ResourceStack clients = new ResourceStack()) {
+      List<Auditor.RangeReader> readers = new ArrayList<>();
+      for (URI url : context.client().listBrokerUrls()) {
+        BrokerRangeReader reader = BrokerRangeReader.connect(context.config(), url);
+        clients.add(reader.client());
+        readers.add(reader);
+      }
+      return context.auditor().finishAudit(readers);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.headstart.workload.replay;
+
+import dev.headstart.core.control.CostStatus;
+import dev.headstart.workload.audit.AuditResult;
+import dev.headstart.workload.report.Report;
+import dev.headstart.workload.report.ReportBuilder;
+import dev.headstart.workload.trace.GroundTruth;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Builds a result from the measurements of one or more parts. Not thread-safe. */
+final class ResultAssembler {
+  private final ReportBuilder report;
+  private final Optional<GroundTruth> truth;
+  private final List<Measurement.End> ends = new ArrayList<>();
+
+  ResultAssembler(Measurement.Start start) {
+    report = new ReportBuilder("live", start.policy(), start.contract(), start.durationS());
+    start.parameters().forEach(report::setParameter);
+    truth = Optional.ofNullable(start.truth());
+  }
+
+  void addMeasurement(Measurement measurement) {
+    if (measurement instanceof Measurement.Traffic traffic) {
+      addTraffic(traffic.bucket(), traffic.count());
+    } else if (measurement instanceof Measurement.Fleet fleet) {
+      report.setFleet(fleet.second(), fleet.sample());
+    } else if (measurement instanceof Measurement.Signal signal) {
+      report.recordSignal(signal.second(), signal.match(), signal.name(), signal.level());
+    } else if (measurement instanceof Measurement.Event event) {
+      report.addEvent(event.line());
+    } else if (measurement instanceof Measurement.Decision decision) {
+      report.addDecision(decision.decision());
+    } else if (measurement instanceof Measurement.End end) {
+      ends.add(end);
+    }
+  }
+
+  private void addTraffic(Measurement.Bucket bucket, long count) {
+    switch (bucket.outcome()) {
+      case OFFERED -> report.addOffered(bucket.match(), bucket.second(), count);
+      case REFUSED -> report.addRefused(bucket.match(), bucket.second(), count);
+      case SCORED -> report.addScored(bucket.match(), bucket.second(), bucket.latencyMs(), count);
+    }
+  }
+
+  ReplayResult buildResult() {
+    AuditResult audit =
+        ends.stream().map(Measurement.End::audit).reduce(AuditResult::mergeWith).orElseThrow();
+    CostStatus cost =
+        ends.stream().map(Measurement.End::cost).reduce(CostStatus.ZERO, CostStatus::plus);
+    List<String> failures = ends.stream().flatMap(end -> Stream.ofNullable(end.failure())).toList();
+    report.setParameter(
+        "longest_stall_ms_by_shard", List.copyOf(new TreeMap<>(audit.longestStallsMs()).values()));
+    report.setParameter("rechecked_records", audit.recheckedRecords());
+    report.setParameter("unknown_outcome_messages", audit.unknownOutcome());
+    if (!audit.examples().isEmpty()) {
+      report.setParameter("violation_examples", audit.examples());
+    }
+    if (!failures.isEmpty()) {
+      report.setParameter("stopped_early", failures);
+    }
+    return new ReplayResult(
+        report.build(
+            Report.Cost.sumParts(cost.hot(), cost.starting(), cost.warm(), cost.broker()),
+            audit.toReportAudit(),
+            truth),
+        audit,
+        failures);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.headstart.workload.replay;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+
+/** Monotonic time since the start of the trace; negative before it. */
+record TraceClock(long startNs) {
+  static TraceClock startAt(Instant startTime) {
+    return new TraceClock(System.nanoTime() + Duration.between(Instant.now(), startTime).toNanos());
+  }
+
+  long getTimeUs() {
+    return (System.nanoTime() - startNs) / 1000;
+  }
+
+  void sleepUntil(long timeUs) throws InterruptedException {
+    TimeUnit.MICROSECONDS.sleep(timeUs - getTimeUs());
+  }
+}
