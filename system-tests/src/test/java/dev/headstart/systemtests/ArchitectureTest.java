@@ -1,0 +1,76 @@
+package dev.headstart.systemtests;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  private static final List<String> MODULES =
+      List.of(
+          "cli",
+          "simulator",
+          "workload",
+          "broker",
+          "worker",
+          "client",
+          "autoscaler",
+          "scorer",
+          "core");
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.headstart");
+
+  @Test
+  void dependenciesPointDownTheModuleList() {
+    for (int index = 1; index < MODULES.size(); index++) {
+      String[] higherModules =
+          MODULES.subList(0, index).stream()
+              .map(module -> "dev.headstart." + module + "..")
+              .toArray(String[]::new);
+      noClasses()
+          .that()
+          .resideInAPackage("dev.headstart." + MODULES.get(index) + "..")
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(higherModules)
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void onlyReplicationDependsOnRatis() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.headstart.broker.replication..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.ratis..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void autoscalerHasNoIoThreadsOrClock() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.headstart.autoscaler..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "java.nio.file..", "dev.headstart.core.net..")
+        .orShould()
+        .dependOnClassesThat()
+        .areAssignableTo(Thread.class)
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .check(CLASSES);
+  }
+}

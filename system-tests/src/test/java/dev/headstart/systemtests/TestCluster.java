@@ -1,0 +1,128 @@
+package dev.headstart.systemtests;
+
+import dev.headstart.cli.local.ClusterProbe;
+import dev.headstart.cli.local.LocalCluster;
+import dev.headstart.cli.local.LocalProfile;
+import dev.headstart.cli.local.LoopbackPorts;
+import dev.headstart.cli.local.NodeProcess;
+import dev.headstart.client.HeadstartClient;
+import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.io.FileTrees;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+
+/**
+ * A cluster of real processes on free loopback ports. Its logs stay in target/clusters; its data is
+ * deleted when it closes.
+ */
+public final class TestCluster implements AutoCloseable {
+  /** Generous, because tests also run on a loaded machine with two cores. */
+  public static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private final LocalCluster nodes;
+  private final ClusterProbe probe;
+
+  private TestCluster(HeadstartConfig config) throws IOException {
+    nodes = new LocalCluster(config);
+    probe = new ClusterProbe(nodes);
+  }
+
+  /** Returns four {@code paced} workers that are always hot, and a ceiling of 3,800/s. */
+  public static HeadstartConfig createPacedConfig() {
+    return LocalProfile.createCappedFleetConfig(4, 1000)
+        .with("worker.scorer", "paced")
+        .with("autoscaler.min_workers", "4")
+        .with("autoscaler.cold_start", "3s")
+        .with("autoscaler.resume", "1s");
+  }
+
+  public static TestCluster start(String name, HeadstartConfig config) throws Exception {
+    return start(name, config, ClusterConfig.REPLICA_COUNT);
+  }
+
+  /** Starts a cluster and waits until it is ready. */
+  public static TestCluster start(String name, HeadstartConfig config, int brokerCount)
+      throws Exception {
+    Path directory =
+        Files.createTempDirectory(
+            Files.createDirectories(Path.of("target", "clusters")), name + "-");
+    TestCluster cluster =
+        new TestCluster(
+            LocalCluster.configureLoopback(
+                    config, LoopbackPorts.findFirstPort(brokerCount), brokerCount)
+                .with("node.data_directory", directory.toAbsolutePath().toString()));
+    try {
+      cluster.startStoppedNodes();
+      return cluster;
+    } catch (Exception e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** Polls {@code source} until it returns a value. */
+  public static <T> T waitForValue(String description, Callable<Optional<T>> source)
+      throws Exception {
+    long startNs = System.nanoTime();
+    while (System.nanoTime() - startNs < TIMEOUT.toNanos()) {
+      Optional<T> value = source.call();
+      if (value.isPresent()) {
+        return value.get();
+      }
+      Thread.sleep(100);
+    }
+    throw new AssertionError(
+        "timed out after " + TIMEOUT.toSeconds() + " s waiting until " + description);
+  }
+
+  public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    waitForValue(description, () -> Optional.of(condition.call()).filter(Boolean::booleanValue));
+  }
+
+  /** Starts every node that is not running, and waits until the cluster is ready. */
+  public void startStoppedNodes() throws Exception {
+    nodes.startStoppedNodes();
+    probe.awaitReady(TIMEOUT, status -> {});
+  }
+
+  public ClusterStatus waitForStatus(String description, Predicate<ClusterStatus> condition)
+      throws Exception {
+    return waitForValue(description, () -> probe.fetchStatus().filter(condition));
+  }
+
+  public HeadstartClient connectClient() throws IOException {
+    return HeadstartClient.connect(probe.getClientConfig());
+  }
+
+  public LocalCluster getNodes() {
+    return nodes;
+  }
+
+  public ClusterProbe getProbe() {
+    return probe;
+  }
+
+  public NodeProcess getBroker(int brokerId) {
+    return nodes.getBrokers().get(brokerId);
+  }
+
+  public URI getUrl(int brokerId) {
+    return nodes.getUrls().get(brokerId);
+  }
+
+  @Override
+  public void close() throws IOException {
+    nodes.close();
+    for (NodeProcess node : nodes.getNodes()) {
+      FileTrees.deleteRecursively(node.getDataDirectory());
+    }
+  }
+}
