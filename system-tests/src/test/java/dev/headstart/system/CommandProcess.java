@@ -1,4 +1,4 @@
-package dev.headstart.systemtests;
+package dev.headstart.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.headstart.systemtests;
+package dev.headstart.system;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 

@@ -1,4 +1,4 @@
-package dev.headstart.systemtests;
+package dev.headstart.system;
 
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;
