@@ -1,5 +1,6 @@
 package dev.headstart.benchmarks;
 
+import dev.headstart.benchmarks.control.ControllerCommand;
 import dev.headstart.benchmarks.dispatch.DispatchCommand;
 import dev.headstart.benchmarks.stage.StagesCommand;
 import dev.headstart.cli.Main;
@@ -19,6 +20,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DispatchCommand.class,
       StagesCommand.class,
+      ControllerCommand.class,
     })
 public final class BenchmarkMain {
   private BenchmarkMain() {}

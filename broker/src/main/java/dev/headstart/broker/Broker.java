@@ -72,6 +72,7 @@ public final class Broker implements AutoCloseable {
     MembershipRoutes.registerRoutes(router, replication.getAdmin());
     resources.add(MetricsRoute.start(router, meters, control::getStatus));
     readinessChecks.put("replicas", replication::isReady);
+    readinessChecks.put("workers", control::canScore);
     readinessChecks.put("workers", () -> !dispatcher.getStatistics().workers().isEmpty());
 
     resources.add(

@@ -7,6 +7,7 @@ import dev.headstart.cli.client.ReplayCommand;
 import dev.headstart.cli.client.StatusCommand;
 import dev.headstart.cli.credentials.CredentialsCommand;
 import dev.headstart.cli.local.LocalCommand;
+import dev.headstart.cli.settings.SettingsCommand;
 import dev.headstart.cli.simulation.CompareCommand;
 import dev.headstart.cli.simulation.EvaluateCommand;
 import dev.headstart.cli.simulation.GenerateCommand;
@@ -58,6 +59,7 @@ import picocli.CommandLine.TypeConversionException;
       EvaluateCommand.class,
 
       // Run-time settings.
+      SettingsCommand.class,
 
       // Membership and recovery.
 

@@ -1,6 +1,7 @@
 package dev.headstart.broker.control;
 
 import dev.headstart.autoscaler.admission.AdmissionGate;
+import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.BrokerContext;
@@ -11,6 +12,7 @@ import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.ControlStateMachine;
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.dispatch.WorkerStatistics;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.ingress.IngressGate;
 import dev.headstart.broker.replication.GroupId;
@@ -55,6 +57,8 @@ public final class ControlService implements AutoCloseable {
   private final StatusWarnings warnings;
   private final StatusSource status;
   private volatile @Nullable ControllerRunner runner;
+  private volatile boolean workerConnected;
+  private volatile boolean startUpFinished;
   private long intervalCount;
 
   private ControlService(
@@ -114,6 +118,14 @@ public final class ControlService implements AutoCloseable {
 
   public ClusterStatus getStatus() {
     return status.getStatus();
+  }
+
+  /**
+   * Returns whether a healthy worker is connected. On a single machine the start-up of the reserve
+   * competes with scoring for the cores, so there it must have finished too.
+   */
+  public boolean canScore() {
+    return workerConnected && (startUpFinished || !context.config().cluster().singleMachine());
   }
 
   @Override
@@ -177,14 +189,18 @@ public final class ControlService implements AutoCloseable {
       admission.setCeiling(update.ceiling());
       admission.acceptOutlook(update.outlook(), nowMs);
       status.acceptUpdate(update, nowMs);
+      if (update.fleet().reserveComplete() || update.phase() != Phase.QUIET) {
+        startUpFinished = true;
+      }
     }
   }
 
   private void finishInterval() {
     long nowMs = IntervalTimer.getNowMs();
     peers.updatePeers(replication.getBrokers(), nowMs);
-    BrokerReport report =
-        reporter.createReport(shards.getStatistics(), dispatcher.getStatistics().workers(), nowMs);
+    List<WorkerStatistics> workers = dispatcher.getStatistics().workers();
+    BrokerReport report = reporter.createReport(shards.getStatistics(), workers, nowMs);
+    workerConnected = !workers.stream().allMatch(WorkerStatistics::needsReplacement);
     byte[] complete = Json.encode(report);
     byte[] admissionOnly =
         Json.encode(

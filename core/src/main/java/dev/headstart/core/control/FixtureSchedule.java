@@ -3,6 +3,7 @@ package dev.headstart.core.control;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ConfigChecks;
 import dev.headstart.core.config.ConfigLoader;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -67,7 +68,15 @@ public record FixtureSchedule(List<Fixture> fixtures) {
 
   /** Parses a schedule with at least one fixture, or throws {@link InvalidInputException}. */
   public static FixtureSchedule parse(String text) {
-    FixtureSchedule schedule = ConfigLoader.parseYaml(text, EMPTY);
+    return requireFixtures(ConfigLoader.parseYaml(text, EMPTY));
+  }
+
+  /** Like {@link #parse}, for a file. */
+  public static FixtureSchedule loadFile(Path file) {
+    return requireFixtures(ConfigLoader.loadFile(file, EMPTY));
+  }
+
+  private static FixtureSchedule requireFixtures(FixtureSchedule schedule) {
     if (schedule.fixtures().isEmpty()) {
       throw new InvalidInputException("the schedule lists no fixtures");
     }
