@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -63,6 +64,13 @@ public final class HeadstartClient implements AutoCloseable {
       throws IOException {
     return ScoreConsumer.open(
         transport, subscription, new Affinity(nextAffinity.getAndIncrement(), preferredUrls));
+  }
+
+  /** Returns the offset that each shard's next scored message will have. */
+  public Map<Integer, Long> fetchEndOffsets() throws IOException {
+    try (ScoreConsumer consumer = openConsumer(Subscription.startFrom("latest"))) {
+      return consumer.getNextOffsets();
+    }
   }
 
   /** Returns the JSON body of a GET that needs the consume role, such as {@code /v1/status}. */

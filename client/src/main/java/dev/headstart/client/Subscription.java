@@ -19,6 +19,11 @@ public record Subscription(
     return new Subscription(from, List.of(), null, true, Stripe.WHOLE_SHARD);
   }
 
+  /** Follows one shard from {@code offset}. */
+  public static Subscription startShardAt(int shard, long offset) {
+    return startFrom(shard + ":" + offset).withShards(List.of(shard));
+  }
+
   public Subscription withShards(List<Integer> newShards) {
     return new Subscription(from, List.copyOf(newShards), match, follow, stripe);
   }

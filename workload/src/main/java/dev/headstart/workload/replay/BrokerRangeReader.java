@@ -31,10 +31,7 @@ record BrokerRangeReader(HeadstartClient client) implements Auditor.RangeReader 
       throws IOException {
     List<ScoredMessage> records = new ArrayList<>();
     try (ScoreConsumer consumer =
-        client.openConsumer(
-            Subscription.startFrom(shard + ":" + firstOffset)
-                .withShards(List.of(shard))
-                .withFollow(false))) {
+        client.openConsumer(Subscription.startShardAt(shard, firstOffset).withFollow(false))) {
       while (records.size() < count && !consumer.isFinished()) {
         records.addAll(consumer.pollMessages());
       }

@@ -4,6 +4,7 @@ import dev.headstart.client.BatchSender;
 import dev.headstart.client.Role;
 import dev.headstart.core.Json;
 import dev.headstart.core.message.ShardHash;
+import dev.headstart.workload.TaskGroup;
 import dev.headstart.workload.audit.SendLedger;
 import dev.headstart.workload.audit.SentBatch;
 import dev.headstart.workload.trace.EventLine;

@@ -3,11 +3,10 @@ package dev.headstart.workload.replay;
 import dev.headstart.client.ClientConfig;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.RequestRejectedException;
-import dev.headstart.client.ScoreConsumer;
-import dev.headstart.client.Subscription;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.io.ResourceStack;
+import dev.headstart.workload.TaskGroup;
 import dev.headstart.workload.audit.AuditResult;
 import dev.headstart.workload.audit.Auditor;
 import dev.headstart.workload.audit.SendLedger;
@@ -64,10 +63,7 @@ public final class Replayer {
     try (TraceExpander expander = TraceExpander.open(settings.trace(), summary, settings.scale());
         HeadstartClient client = HeadstartClient.connect(config)) {
       ClusterStatus status = ClusterSampler.awaitCurrentStatus(client);
-      Map<Integer, Long> startOffsets;
-      try (ScoreConsumer consumer = client.openConsumer(Subscription.startFrom("latest"))) {
-        startOffsets = consumer.getNextOffsets();
-      }
+      Map<Integer, Long> startOffsets = client.fetchEndOffsets();
       startOffsets.keySet().removeIf(shard -> !settings.includesShard(shard));
       Measurement.Start start = describeStart(settings, status, summary.durationS(), truth);
       try (MeasurementRecorder recorder = new MeasurementRecorder(start, settings.part())) {

@@ -6,6 +6,7 @@ import dev.headstart.client.ScoredMessage;
 import dev.headstart.client.Stripe;
 import dev.headstart.client.Subscription;
 import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.workload.TaskGroup;
 import dev.headstart.workload.audit.ShardAuditor;
 import java.io.IOException;
 import java.net.URI;
@@ -40,9 +41,7 @@ final class ShardReceiver {
       BlockingQueue<List<ScoredMessage>> queue = new ArrayBlockingQueue<>(MAX_QUEUED_CHUNKS);
       receiver.stripeQueues.add(queue);
       Subscription subscription =
-          Subscription.startFrom(shard + ":" + startOffset)
-              .withShards(List.of(shard))
-              .withStripe(new Stripe(index, stripeCount));
+          Subscription.startShardAt(shard, startOffset).withStripe(new Stripe(index, stripeCount));
       List<URI> urls = listReplicaUrls(context.initialStatus(), shard, index);
       tasks.startLoop(
           "read-" + shard + "-" + index, () -> receiver.readStripe(subscription, urls, queue));

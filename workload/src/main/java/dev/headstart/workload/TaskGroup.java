@@ -1,4 +1,4 @@
-package dev.headstart.workload.replay;
+package dev.headstart.workload;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -8,9 +8,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Threads that are stopped together, and the first failure among them. One thread owns it. */
-final class TaskGroup {
+public final class TaskGroup {
   @FunctionalInterface
-  interface Task {
+  public interface Task {
     void run() throws IOException, InterruptedException;
   }
 
@@ -19,7 +19,7 @@ final class TaskGroup {
   private volatile boolean stopping;
 
   /** Runs {@code task} on a new thread. The result completes when the task ends in any way. */
-  CompletableFuture<Void> startTask(String name, Task task) {
+  public CompletableFuture<Void> startTask(String name, Task task) {
     CompletableFuture<Void> completion = new CompletableFuture<>();
     Thread thread =
         new Thread(
@@ -34,7 +34,7 @@ final class TaskGroup {
                 completion.complete(null);
               }
             },
-            "replay-" + name);
+            name);
     thread.setDaemon(true);
     threads.add(thread);
     thread.start();
@@ -42,16 +42,16 @@ final class TaskGroup {
   }
 
   /** Runs a task that ends only when the group stops. */
-  void startLoop(String name, Task task) {
+  public void startLoop(String name, Task task) {
     var unused = startTask(name, task);
   }
 
-  @Nullable Throwable getFailure() {
+  public @Nullable Throwable getFailure() {
     return failure.get();
   }
 
   /** Interrupts the threads, runs {@code closeSockets} to unblock their I/O, and joins them. */
-  void stopTasks(Runnable closeSockets) throws InterruptedException {
+  public void stopTasks(Runnable closeSockets) throws InterruptedException {
     stopping = true;
     threads.forEach(Thread::interrupt);
     closeSockets.run();

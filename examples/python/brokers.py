@@ -1,0 +1,99 @@
+"""Broker discovery and failover, shared by producer.py and consumer.py."""
+
+import http.client
+import json
+import ssl
+import time
+import urllib.parse
+from pathlib import Path
+
+# An idle stream carries a keep-alive about every 200 ms, so 600 ms of silence is a failure.
+ATTEMPT_TIMEOUT_S = 0.6
+MAX_ATTEMPT_TIMEOUT_S = 10
+RETRY_TIMEOUT_S = 120
+NETWORK_ERRORS = (OSError, http.client.HTTPException)
+
+
+class RequestError(Exception):
+    """A request failed, and a retry cannot help."""
+
+
+def add_broker_arguments(parser):
+    parser.add_argument("--url", action="append", required=True, help="a broker; may be repeated")
+    parser.add_argument("--credentials", type=Path, help="a directory with ca.pem and the token")
+
+
+class Brokers:
+    """One connection at a time to one of a cluster's brokers. Not thread-safe."""
+
+    def __init__(self, urls, credentials_directory, role):
+        """role is "produce" or "consume", and selects the token."""
+        self._urls = list(urls)
+        self._connection = None
+        self._headers = {}
+        self._tls_context = None
+        self._failure_count = 0
+        self._first_failure_time = 0.0
+        if credentials_directory:
+            token = (credentials_directory / f"{role}.token").read_text().strip()
+            self._headers["Authorization"] = f"Bearer {token}"
+            self._tls_context = ssl.create_default_context(cafile=credentials_directory / "ca.pem")
+        _, listing = self.request_json("GET", "/v1/brokers" if role == "produce" else "/v1/status")
+        listed_urls = [broker["url"] for broker in listing.get("brokers", [])]
+        self._urls = list(dict.fromkeys(self._urls + listed_urls))
+
+    def request_json(self, method, target, body=None):
+        """Returns the status and the JSON body of the first answer that is not 408 or 5xx."""
+        while True:
+            response = self.open_response(method, target, body)
+            try:
+                document = json.load(response)
+            except (*NETWORK_ERRORS, ValueError) as error:
+                self.record_failure(error)
+            else:
+                self.record_success()
+                return response.status, document
+
+    def open_response(self, method, target, body=None):
+        """Sends the same bytes to one broker after another, until one serves the request."""
+        while True:
+            try:
+                self._connection = self._connection or self._create_connection()
+                self._connection.request(method, target, body, self._headers)
+                response = self._connection.getresponse()
+                if response.status != 408 and response.status < 500:
+                    if self._connection.sock:
+                        self._connection.sock.settimeout(ATTEMPT_TIMEOUT_S)
+                    return response
+                self.record_failure(f"HTTP {response.status}")
+            except ssl.SSLCertVerificationError as error:
+                raise RequestError(f"{self._urls[0]}: {error}") from error
+            except NETWORK_ERRORS as error:
+                self.record_failure(error)
+
+    def record_success(self):
+        self._failure_count = 0
+
+    def record_failure(self, cause):
+        """Moves to the next broker, or raises RequestError after RETRY_TIMEOUT_S of failures."""
+        if self._failure_count == 0:
+            self._first_failure_time = time.monotonic()
+        elif time.monotonic() - self._first_failure_time > RETRY_TIMEOUT_S:
+            raise RequestError(f"no answer for {RETRY_TIMEOUT_S} s; {self._urls[0]}: {cause}")
+        self._failure_count += 1
+        if self._connection:
+            self._connection.close()
+            self._connection = None
+        self._urls.append(self._urls.pop(0))
+        if self._failure_count % len(self._urls) == 0:
+            time.sleep(0.1)
+
+    def _create_connection(self):
+        url = urllib.parse.urlsplit(self._urls[0])
+        if url.scheme != "https" and (url.scheme != "http" or self._tls_context):
+            raise RequestError(f"{url.geturl()}: expected https://, or http:// without credentials")
+        round_count = self._failure_count // len(self._urls)
+        timeout = min(ATTEMPT_TIMEOUT_S * (1 + round_count), MAX_ATTEMPT_TIMEOUT_S)
+        if url.scheme == "http":
+            return http.client.HTTPConnection(url.netloc, timeout=timeout)
+        return http.client.HTTPSConnection(url.netloc, timeout=timeout, context=self._tls_context)

@@ -1,0 +1,51 @@
+#!/usr/bin/env python3
+"""Prints scored messages as JSON Lines, each exactly once, through broker failures."""
+
+import argparse
+import json
+import sys
+
+from brokers import NETWORK_ERRORS, Brokers, RequestError, add_broker_arguments
+
+
+def read_scores(brokers, position):
+    """Yields records from position on: "earliest", "latest" or offsets such as "0:18,1:43"."""
+    while True:
+        response = brokers.open_response("GET", f"/v1/scores?from={position}")
+        if response.status != 200:
+            raise RequestError(f"HTTP {response.status}: {json.load(response)['detail']}")
+        # The header also covers the shards that send no record before the broker fails.
+        entries = response.getheader("Headstart-Offsets").split(",")
+        next_offsets = dict(map(int, entry.split(":")) for entry in entries)
+        cause = "the stream ended"
+        try:
+            # A line without its line feed was cut off, and the next broker sends it again.
+            while (line := response.readline()).endswith(b"\n"):
+                brokers.record_success()
+                if line.strip():
+                    record = json.loads(line)
+                    next_offsets[record["shard"]] = record["offset"] + 1
+                    yield record
+        except NETWORK_ERRORS as error:
+            cause = error
+        brokers.record_failure(cause)
+        position = ",".join(f"{shard}:{offset}" for shard, offset in next_offsets.items())
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_broker_arguments(parser)
+    parser.add_argument("--from", dest="position", default="earliest", help="where to start")
+    arguments = parser.parse_args()
+    try:
+        brokers = Brokers(arguments.url, arguments.credentials, "consume")
+        for record in read_scores(brokers, arguments.position):
+            print(json.dumps(record), flush=True)
+    except (RequestError, OSError) as error:
+        sys.exit(str(error))
+    except KeyboardInterrupt:
+        pass
+
+
+if __name__ == "__main__":
+    main()

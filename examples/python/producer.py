@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+"""Sends JSON Lines from standard input, exactly once and in order, through broker failures."""
+
+import argparse
+import itertools
+import sys
+import time
+import uuid
+
+from brokers import Brokers, RequestError, add_broker_arguments
+
+
+class Producer:
+    """One producer id: one batch in flight, and a new sequence for each batch."""
+
+    def __init__(self, brokers):
+        self._brokers = brokers
+        self._producer_id = uuid.uuid4()
+        self._sequence = 0
+
+    def send_batch(self, body):
+        """Returns the number of messages in body, once all of them are saved."""
+        self._sequence += 1
+        target = f"/v1/producers/{self._producer_id}/batches/{self._sequence}"
+        while True:
+            status, answer = self._brokers.request_json("PUT", target, body)
+            if status == 200:
+                return answer["accepted"]
+            if status != 429:
+                raise RequestError(f"HTTP {status}: {answer['detail']}")
+            time.sleep(answer["retry_after_ms"] / 1000)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_broker_arguments(parser)
+    parser.add_argument("--batch-size", type=int, default=200, help="lines per batch")
+    arguments = parser.parse_args()
+    if arguments.batch_size < 1:
+        parser.error("--batch-size must be at least 1")
+    saved_count = 0
+    first_line = 1
+    try:
+        producer = Producer(Brokers(arguments.url, arguments.credentials, "produce"))
+        while lines := list(itertools.islice(sys.stdin.buffer, arguments.batch_size)):
+            saved_count += producer.send_batch(b"".join(lines))
+            first_line += len(lines)
+    except (RequestError, OSError) as error:
+        sys.exit(f"The batch that starts at input line {first_line} failed: {error}")
+    finally:
+        print(f"Saved {saved_count} messages.")
+
+
+if __name__ == "__main__":
+    main()
