@@ -6,6 +6,7 @@ import dev.headstart.cli.client.ProduceCommand;
 import dev.headstart.cli.client.ReplayCommand;
 import dev.headstart.cli.client.StatusCommand;
 import dev.headstart.cli.credentials.CredentialsCommand;
+import dev.headstart.cli.local.DemoCommand;
 import dev.headstart.cli.local.LocalCommand;
 import dev.headstart.cli.settings.SettingsCommand;
 import dev.headstart.cli.simulation.CompareCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.TypeConversionException;
     scope = ScopeType.INHERIT,
     subcommands = {
       // Whole cluster on one machine.
+      DemoCommand.class,
       LocalCommand.class,
 
       // Nodes.

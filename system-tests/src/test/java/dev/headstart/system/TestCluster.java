@@ -9,7 +9,6 @@ import dev.headstart.client.HeadstartClient;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.ClusterStatus;
-import dev.headstart.core.io.FileTrees;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -120,9 +119,6 @@ public final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    nodes.close();
-    for (NodeProcess node : nodes.getNodes()) {
-      FileTrees.deleteRecursively(node.getDataDirectory());
-    }
+    nodes.closeAndDeleteData();
   }
 }

@@ -1,6 +1,5 @@
 package dev.headstart.cli.local;
 
-import dev.headstart.cli.NodeLifecycle;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.ClusterStatus;
 import java.io.IOException;
@@ -18,12 +17,10 @@ final class ClusterLauncher {
 
   private ClusterLauncher() {}
 
-  /** Returns a ready cluster, which stops when this process exits. */
-  static LocalCluster launchCluster(HeadstartConfig config)
-      throws IOException, InterruptedException {
+  /** Starts the nodes, and returns once {@code cluster} is ready. */
+  static void launchCluster(LocalCluster cluster) throws IOException, InterruptedException {
+    HeadstartConfig config = cluster.getConfig();
     LoopbackPorts.requireFreePorts(config.cluster().brokers());
-    LocalCluster cluster = new LocalCluster(config);
-    NodeLifecycle.closeOnExit(cluster);
     System.out.printf(
         Locale.ROOT,
         """
@@ -51,7 +48,6 @@ final class ClusterLauncher {
             + " hot and "
             + workers.warm()
             + " warm workers.");
-    return cluster;
   }
 
   private void printProgress(ClusterStatus status) {

@@ -6,6 +6,7 @@ import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.ConfigWriter;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.DirectoryLock;
+import dev.headstart.core.io.FileTrees;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -91,6 +92,14 @@ public final class LocalCluster implements AutoCloseable {
 
   public synchronized boolean isClosed() {
     return closed;
+  }
+
+  /** Stops the nodes and deletes their data directories. Their logs remain. */
+  public void closeAndDeleteData() throws IOException {
+    close();
+    for (NodeProcess node : getNodes()) {
+      FileTrees.deleteRecursively(node.getDataDirectory());
+    }
   }
 
   @Override

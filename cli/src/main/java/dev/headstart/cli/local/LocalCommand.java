@@ -1,5 +1,6 @@
 package dev.headstart.cli.local;
 
+import dev.headstart.cli.NodeLifecycle;
 import dev.headstart.cli.NodeOptions;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
@@ -41,8 +42,9 @@ public final class LocalCommand implements Callable<Integer> {
     HeadstartConfig config =
         nodeOptions.loadConfig(profile.createConfig(Runtime.getRuntime().availableProcessors()));
     LocalCluster cluster =
-        ClusterLauncher.launchCluster(
-            LocalCluster.configureLoopback(config, port, ClusterConfig.REPLICA_COUNT));
+        new LocalCluster(LocalCluster.configureLoopback(config, port, ClusterConfig.REPLICA_COUNT));
+    NodeLifecycle.closeOnExit(cluster);
+    ClusterLauncher.launchCluster(cluster);
     System.out.println("Press Ctrl-C to stop.");
     while (!cluster.isClosed()) {
       for (NodeProcess node : cluster.startStoppedNodes()) {
