@@ -1,0 +1,136 @@
+package dev.headstart.benchmarks.cluster;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
+import dev.headstart.benchmarks.ScratchDirectory;
+import dev.headstart.cli.credentials.CredentialsGenerator;
+import dev.headstart.cli.local.ClusterProbe;
+import dev.headstart.cli.local.LocalCluster;
+import dev.headstart.cli.local.LoopbackPorts;
+import dev.headstart.cli.local.NodeProcess;
+import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.workload.replay.ReplayResult;
+import dev.headstart.workload.replay.ReplaySettings;
+import dev.headstart.workload.replay.Replayer;
+import dev.headstart.workload.report.ReportFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+
+/** The processes of {@code headstart local} in a scratch directory, and audited replays on them. */
+final class BenchmarkCluster implements AutoCloseable {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+
+  /** One replay; cores are those of all brokers together, and memory is the largest broker's. */
+  record Measurement(
+      ReplayResult result, double peakCores, double meanCores, double peakMemoryGib) {
+    String formatUsage() {
+      return String.format(
+          Locale.ROOT,
+          "broker_cores_peak=%.2f broker_cores_mean=%.2f broker_memory_gib=%.2f",
+          peakCores,
+          meanCores,
+          peakMemoryGib);
+    }
+  }
+
+  private final ResourceStack resources;
+  private final ClusterOptions options;
+  private final LocalCluster cluster;
+  private final Path textsFile;
+
+  private BenchmarkCluster(
+      ResourceStack resources, ClusterOptions options, LocalCluster cluster, Path textsFile) {
+    this.resources = resources;
+    this.options = options;
+    this.cluster = cluster;
+    this.textsFile = textsFile;
+  }
+
+  /** Returns once the fleet and its reserve are up. */
+  static BenchmarkCluster start(HeadstartConfig base, ClusterOptions options)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    ResourceStack resources = new ResourceStack();
+    Runtime.getRuntime().addShutdownHook(new Thread(resources::close));
+    Path directory = resources.add(ScratchDirectory.create()).path();
+    Path textsFile = options.texts.prepareFile(directory);
+    HeadstartConfig config =
+        options.config.loadConfig(base).with("node.data_directory", directory.toString());
+    if (options.tls) {
+      CredentialsGenerator generator = new CredentialsGenerator(directory.resolve("credentials"));
+      generator.generateCredentials(List.of("127.0.0.1"));
+      config =
+          config.with(
+              "security.credentials_directory",
+              generator.getCredentials("broker").directory().toString());
+    }
+    int brokerCount = ClusterConfig.REPLICA_COUNT;
+    LocalCluster cluster =
+        resources.add(
+            new LocalCluster(
+                LocalCluster.configureLoopback(
+                    config, LoopbackPorts.findFirstPort(brokerCount), brokerCount)));
+    resources.add(() -> copyLogs(cluster, options.outputDirectory));
+    System.out.println("Starting the cluster; seed " + options.seed);
+    cluster.startStoppedNodes();
+    new ClusterProbe(cluster).awaitReady(READY_TIMEOUT, status -> {});
+    return new BenchmarkCluster(resources, options, cluster, textsFile);
+  }
+
+  Path getTraceFile() {
+    return cluster.getConfig().node().dataDirectory().resolve("trace.jsonl");
+  }
+
+  /** Replays {@link #getTraceFile}, prints its progress and summary, and writes its report. */
+  Measurement replayTrace(double scale) throws IOException, InterruptedException {
+    ReplaySettings settings =
+        new ReplaySettings(
+            getTraceFile(),
+            scale,
+            options.producerCount,
+            options.stripeCount,
+            textsFile,
+            ReplaySettings.DEFAULT_DRAIN_TIMEOUT,
+            null);
+    try (BrokerUsage usage =
+        new BrokerUsage(
+            cluster.getBrokers().stream().map(node -> node.getProcess().toHandle()).toList())) {
+      ReplayResult result =
+          Replayer.replayTrace(
+              new ClusterProbe(cluster).getClientConfig(), settings, System.out::println);
+      System.out.println(result.formatSummary());
+      System.out.println(
+          "Report: "
+              + ReportFiles.writeReport(
+                  result.report(), options.outputDirectory.resolve("report.json")));
+      if (!cluster.getNodes().stream().allMatch(NodeProcess::isAlive)) {
+        throw new IOException("a node exited; see the logs in " + options.outputDirectory);
+      }
+      List<BrokerUsage.Sample> samples = usage.getSamples();
+      return new Measurement(
+          result,
+          BrokerUsage.computePeakCores(samples, BrokerUsage.PEAK_WINDOW_SECONDS),
+          BrokerUsage.computePeakCores(samples, samples.size() - 1),
+          usage.readPeakMemoryGib());
+    }
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private static void copyLogs(LocalCluster cluster, Path outputDirectory) throws IOException {
+    Files.createDirectories(outputDirectory);
+    for (NodeProcess node : cluster.getNodes()) {
+      Files.copy(
+          node.getLogFile(), outputDirectory.resolve(node.getName() + ".log"), REPLACE_EXISTING);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.headstart.benchmarks.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Samples the CPU time that the operating system charges to the broker processes, each second. */
+final class BrokerUsage implements AutoCloseable {
+  static final int PEAK_WINDOW_SECONDS = 5;
+
+  record Sample(long timeNs, long cpuNs) {}
+
+  private final List<ProcessHandle> brokers;
+  private final List<Sample> samples = new CopyOnWriteArrayList<>();
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+  BrokerUsage(List<ProcessHandle> brokers) {
+    this.brokers = brokers;
+    var unused = timer.scheduleWithFixedDelay(this::addSample, 0, 1, TimeUnit.SECONDS);
+  }
+
+  List<Sample> getSamples() {
+    return List.copyOf(samples);
+  }
+
+  /** Returns the mean cores in use during the busiest run of {@code intervalCount} intervals. */
+  static double computePeakCores(List<Sample> samples, int intervalCount) {
+    double peakCores = 0;
+    for (int end = intervalCount; end < samples.size(); end++) {
+      Sample first = samples.get(end - intervalCount);
+      Sample last = samples.get(end);
+      peakCores =
+          Math.max(
+              peakCores,
+              (double) (last.cpuNs() - first.cpuNs()) / (last.timeNs() - first.timeNs()));
+    }
+    return peakCores;
+  }
+
+  /** Returns the largest resident set that any broker has had. Requires Linux. */
+  double readPeakMemoryGib() throws IOException {
+    long peakKib = 0;
+    for (ProcessHandle broker : brokers) {
+      for (String line : Files.readAllLines(Path.of("/proc/" + broker.pid() + "/status"))) {
+        if (line.startsWith("VmHWM:")) {
+          peakKib = Math.max(peakKib, Long.parseLong(line.replaceAll("\\D", "")));
+        }
+      }
+    }
+    return peakKib / (double) (1 << 20);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+
+  private void addSample() {
+    long cpuNs =
+        brokers.stream()
+            .mapToLong(broker -> broker.info().totalCpuDuration().orElse(Duration.ZERO).toNanos())
+            .sum();
+    samples.add(new Sample(System.nanoTime(), cpuNs));
+  }
+}

@@ -1,0 +1,39 @@
+package dev.headstart.benchmarks.cluster;
+
+import dev.headstart.benchmarks.TextsOption;
+import dev.headstart.cli.ConfigOptions;
+import dev.headstart.workload.replay.ReplaySettings;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of the benchmarks that run a whole cluster. */
+final class ClusterOptions {
+  @Option(names = "--seed", paramLabel = "N", description = "The trace's seed (default: random).")
+  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(names = "--tls", description = "Turns on tokens and TLS on every connection.")
+  boolean tls;
+
+  @Option(
+      names = "--producers",
+      paramLabel = "N",
+      description = "The number of producers (default: ${DEFAULT-VALUE}).")
+  int producerCount = ReplaySettings.DEFAULT_PRODUCER_COUNT;
+
+  @Option(
+      names = "--stripes",
+      paramLabel = "N",
+      description = "Consumer connections per shard (default: ${DEFAULT-VALUE}).")
+  int stripeCount = 1;
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      description = "Where the last report and the logs are kept (default: ${DEFAULT-VALUE}).")
+  Path outputDirectory = Path.of("target", "benchmark");
+
+  @Mixin TextsOption texts = new TextsOption();
+  @Mixin ConfigOptions config = new ConfigOptions();
+}
