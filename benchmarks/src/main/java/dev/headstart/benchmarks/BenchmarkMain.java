@@ -1,8 +1,8 @@
 package dev.headstart.benchmarks;
 
-import dev.headstart.benchmarks.control.ControllerCommand;
 import dev.headstart.benchmarks.cluster.BurstCommand;
 import dev.headstart.benchmarks.cluster.LimitCommand;
+import dev.headstart.benchmarks.control.ControllerCommand;
 import dev.headstart.benchmarks.dispatch.DispatchCommand;
 import dev.headstart.benchmarks.stage.StagesCommand;
 import dev.headstart.cli.Main;
