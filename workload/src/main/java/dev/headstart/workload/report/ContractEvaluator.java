@@ -25,6 +25,9 @@ public final class ContractEvaluator {
   private static final double MIN_ADMITTED_SHARE_OF_CEILING = 0.95;
   private static final String ALL_MATCHES = "*";
 
+  /** A burst that peaks at the ceiling exceeds it by rounding, which must not excuse refusals. */
+  private static final double MIN_OVERLOAD_EXCESS_S = 0.02;
+
   private final TrafficCounts traffic;
   private final TrafficCounts.Series total;
   private final double ceilingPerSecond;
@@ -68,14 +71,27 @@ public final class ContractEvaluator {
   }
 
   private void classifySeconds(List<GroundTruth.Burst> bursts) {
-    for (int second = 0; second < traffic.getDurationS(); second++) {
-      overloadSeconds.set(second, total.offered[second] > ceilingPerSecond);
-    }
+    findOverloadSeconds();
     refusalPermittedSeconds.or(overloadSeconds);
     for (GroundTruth.Burst burst : bursts) {
       burstSeconds.set(getStartS(burst), getEndS(burst));
       if (!burst.hasWarning()) {
         refusalPermittedSeconds.set(getStartS(burst), getEndS(burst));
+      }
+    }
+  }
+
+  private void findOverloadSeconds() {
+    int startS = 0;
+    double excessCount = 0;
+    for (int second = 0; second < traffic.getDurationS(); second++) {
+      if (total.offered[second] <= ceilingPerSecond) {
+        startS = second + 1;
+        excessCount = 0;
+      } else {
+        excessCount += total.offered[second] - ceilingPerSecond;
+        overloadSeconds.set(
+            startS, second + 1, excessCount > MIN_OVERLOAD_EXCESS_S * ceilingPerSecond);
       }
     }
   }

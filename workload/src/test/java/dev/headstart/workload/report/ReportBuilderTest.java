@@ -90,6 +90,18 @@ class ReportBuilderTest {
   }
 
   @Test
+  void roundingAtTheCeilingDoesNotExcuseRefusals() {
+    ReportBuilder builder =
+        recordRun(
+            second -> second == 5 ? 1001 : 100,
+            second -> second == 5 ? 40 : 0,
+            second -> second == 5 ? 0 : second % 3 / 2 * 2);
+    assertThat(builder.build(COST, null, Optional.empty()).listFailedWindows())
+        .extracting(ContractWindow::startS)
+        .containsExactly(0);
+  }
+
+  @Test
   void smallMatchIsJudgedSeparatelyAndUnscoredMessagesAreLate() {
     ReportBuilder builder = recordCleanRun();
     builder.addOffered("m2", 5, 1);

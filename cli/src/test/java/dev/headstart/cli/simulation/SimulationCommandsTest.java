@@ -1,0 +1,95 @@
+package dev.headstart.cli.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.headstart.cli.Main;
+import dev.headstart.core.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SimulationCommandsTest {
+  @TempDir Path directory;
+  private final StringWriter errors = new StringWriter();
+
+  /** Runs a command line in which {@code ~} stands for the temporary directory. */
+  private int runCommand(String line) {
+    String[] arguments =
+        Stream.of(line.split(" "))
+            .map(word -> word.replace("~", directory.toString()))
+            .toArray(String[]::new);
+    return Main.createCommandLine().setErr(new PrintWriter(errors, true)).execute(arguments);
+  }
+
+  private JsonNode readJson(String name) throws IOException {
+    return Json.MAPPER.readTree(directory.resolve(name).toFile());
+  }
+
+  @Test
+  void missedContractWritesTheReportAndExitsWithOneUntilTuned() throws IOException {
+    assertThat(runCommand("generate demo --seed 2 --output ~/demo.jsonl.gz")).isZero();
+    assertThat(runCommand("simulate ~/demo.jsonl.gz --policy HPA --report ~/new/hpa.json")).isOne();
+    assertThat(readJson("new/hpa.json").get("contract_held").asBoolean()).isFalse();
+    assertThat(readJson("new/hpa.json").get("timeline")).hasSize(170);
+    assertThat(directory.resolve("new/hpa.html")).isNotEmptyFile();
+
+    assertThat(runCommand("simulate ~/demo.jsonl.gz --policy hpa --tune --report ~/tuned.json"))
+        .isZero();
+    String values = readJson("tuned.json").at("/parameters/policy_parameters").asText();
+    assertThat(
+            runCommand(
+                "simulate ~/demo.jsonl.gz --policy hpa --report ~/again.json --param " + values))
+        .isZero();
+    assertThat(readJson("again.json")).isEqualTo(readJson("tuned.json"));
+  }
+
+  @Test
+  void compareRunsEachRivalThreeWays() throws IOException {
+    runCommand("generate hot-key --output ~/trace.jsonl");
+    assertThat(runCommand("compare ~/trace.jsonl --threads 2 --report ~/comparison.json")).isZero();
+    assertThat(readJson("comparison.json").get("rows"))
+        .hasSize(25)
+        .filteredOn(row -> row.get("setup").asText().startsWith("tuned"))
+        .hasSize(16)
+        .allMatch(row -> row.get("contract_held").asBoolean());
+  }
+
+  @Test
+  void evaluateExitsWithTheVerdictOfTheConfiguredPolicy() {
+    assertThat(
+            runCommand(
+                "evaluate demo --seeds 1-2 --rivals static --variant autoscaler.policy=feedback"))
+        .isZero();
+    assertThat(runCommand("evaluate demo --seeds 1 --set autoscaler.policy=feedback")).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "generate nothing --output ~/x.jsonl, reference-night",
+    "generate recorded --output ~/x.jsonl, --from",
+    "generate recorded --from ~/trace.json --output ~/trace.json, it is the input file",
+    "simulate ~/missing.jsonl, does not exist",
+    "simulate ~/trace.json --report ~/trace.json, it is the input file",
+    "simulate ~/trace.json --report ~, it is a directory",
+    "simulate ~/trace.json --scale 0, scale must be above 0",
+    "simulate ~/trace.json --policy vpa, knative",
+    "simulate ~/trace.json --policy hpa --param period_s=-1, period_s must be above 0",
+    "evaluate demo --seeds 3-1, --seeds"
+  })
+  void inputErrorExitsWithTwoAndKeepsTheTrace(String line, String expectedMessage)
+      throws IOException {
+    String content = "{\"time_ms\": 0, \"match\": \"m1\", \"text\": \"\"}";
+    Path trace = Files.writeString(directory.resolve("trace.json"), content);
+    assertThat(runCommand(line)).isEqualTo(2);
+    assertThat(errors.toString()).contains(expectedMessage);
+    assertThat(trace).hasContent(content);
+  }
+}
