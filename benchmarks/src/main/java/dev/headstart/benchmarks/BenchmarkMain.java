@@ -2,6 +2,7 @@ package dev.headstart.benchmarks;
 
 import dev.headstart.benchmarks.cluster.BurstCommand;
 import dev.headstart.benchmarks.cluster.LimitCommand;
+import dev.headstart.benchmarks.cluster.SimulatorCommand;
 import dev.headstart.benchmarks.control.ControllerCommand;
 import dev.headstart.benchmarks.dispatch.DispatchCommand;
 import dev.headstart.benchmarks.stage.StagesCommand;
@@ -23,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       DispatchCommand.class,
       BurstCommand.class,
       LimitCommand.class,
+      SimulatorCommand.class,
       StagesCommand.class,
       ControllerCommand.class,
     })

@@ -27,6 +27,11 @@ public record Trial(
     return new Trial(policy, config, policy.isProduction(), Map.of());
   }
 
+  /** Returns the policy that a cluster with {@code config} runs. */
+  public static Trial ofConfiguredPolicy(HeadstartConfig config) {
+    return ofDefaults(PolicyKind.valueOf(config.autoscaler().policy().name()), config);
+  }
+
   Trial withValues(Map<String, Double> changedValues) {
     Map<String, Double> merged = new TreeMap<>(values);
     merged.putAll(changedValues);

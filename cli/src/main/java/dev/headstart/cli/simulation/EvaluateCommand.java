@@ -87,10 +87,7 @@ public final class EvaluateCommand implements Callable<Integer> {
     List<Trial> trials =
         Stream.concat(
                 Stream.of(config), variants.stream().map(variant -> applyVariant(config, variant)))
-            .map(
-                variant ->
-                    Trial.ofDefaults(
-                        PolicyKind.valueOf(variant.autoscaler().policy().name()), variant))
+            .map(Trial::ofConfiguredPolicy)
             .toList();
     List<PolicyKind> rivals =
         rivalNames.equals(List.of("all"))

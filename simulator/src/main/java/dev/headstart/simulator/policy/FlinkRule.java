@@ -11,8 +11,7 @@ import java.util.List;
  * favours it.
  */
 final class FlinkRule implements ReplicaRule {
-  private static final Parameter TARGET_UTILIZATION =
-      Parameter.ofValues("target_utilization", 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.55, 0.7, 0.85);
+
   private static final Parameter BOUNDARY =
       Parameter.ofValues("utilization_boundary", 0.02, 0.1, 0.3);
   private static final Parameter WINDOW = Parameter.ofValues("window_s", 1, 30, 900);

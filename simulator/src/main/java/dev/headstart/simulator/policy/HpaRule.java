@@ -17,10 +17,8 @@ final class HpaRule implements ReplicaRule {
     LAG
   }
 
-  private static final Parameter TARGET_UTILIZATION =
-      Parameter.ofValues("target_utilization", 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.65, 0.8);
   private static final Parameter LAG_THRESHOLD =
-      Parameter.ofValues("lag_threshold", 5, 10, 15, 20, 30, 45, 70, 100, 300);
+      Parameter.ofValues("lag_threshold", 7, 10, 12, 15, 20, 30, 50, 100, 300);
   private static final Parameter PERIOD = Parameter.ofValues("period_s", 1, 5, 15);
   private static final Parameter STABILIZATION =
       Parameter.ofValues("stabilization_s", 0, 15, 60, 300);

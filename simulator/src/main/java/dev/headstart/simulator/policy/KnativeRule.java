@@ -10,8 +10,7 @@ import java.util.List;
  * halves the fleet.
  */
 final class KnativeRule implements ReplicaRule {
-  private static final Parameter TARGET_UTILIZATION =
-      Parameter.ofValues("target_utilization", 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.55, 0.7, 0.85);
+
   private static final Parameter STABLE_WINDOW =
       Parameter.ofValues("stable_window_s", 1, 6, 20, 60);
   private static final Parameter PANIC_WINDOW = Parameter.ofValues("panic_window_s", 1, 6);

@@ -22,7 +22,7 @@ final class ReplicaPolicy implements ScalingPolicy {
    * The largest fleet and the reserve, as a multiple of the peak fleet. By default there is no cap.
    */
   static final Parameter FLEET_CAP =
-      Parameter.ofValues("fleet_cap", 0.25, 0.35, 0.5, 0.65, 0.8, 0.85, 0.9, 1, 1.1);
+      Parameter.ofValues("fleet_cap", 0.25, 0.35, 0.5, 0.65, 0.8, 0.85, 0.9, 0.95, 1, 1.1);
 
   private static final Response NO_ACTIONS = new Response(List.of(), null, List.of());
 

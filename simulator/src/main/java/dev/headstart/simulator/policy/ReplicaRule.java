@@ -4,6 +4,10 @@ import dev.headstart.simulator.cluster.ClusterMetrics;
 
 /** The algorithm of a baseline: how many workers should be hot or becoming hot. */
 interface ReplicaRule {
+  /** The share of a replica's capacity that a reactive rule aims to use. */
+  Parameter TARGET_UTILIZATION =
+      Parameter.ofValues("target_utilization", 0.1, 0.12, 0.15, 0.2, 0.3, 0.4, 0.55, 0.7, 0.85);
+
   /**
    * The replicas at one instant.
    *

@@ -1,0 +1,100 @@
+package dev.headstart.benchmarks.cluster;
+
+import dev.headstart.autoscaler.FleetSizing;
+import dev.headstart.cli.local.LocalProfile;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.simulator.Simulator;
+import dev.headstart.simulator.Trial;
+import dev.headstart.simulator.traffic.Workload;
+import dev.headstart.workload.Names;
+import dev.headstart.workload.generator.Scenario;
+import dev.headstart.workload.generator.TracePlan;
+import dev.headstart.workload.report.Report;
+import dev.headstart.workload.report.ReportFiles;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Measures the simulator's error against the live cluster. Exits with 1 if they disagree. */
+@Command(
+    name = "simulator",
+    description =
+        "Replays a scaled-down scenario on paced workers, and compares it with its simulation.")
+public final class SimulatorCommand implements Callable<Integer> {
+  private static final double MAX_COST_ERROR = 0.1;
+
+  @Option(
+      names = "--scenario",
+      paramLabel = "NAME",
+      description = "A scenario of `headstart generate` (default: ${DEFAULT-VALUE}).")
+  String scenarioName = "demo";
+
+  @Option(
+      names = "--scale",
+      paramLabel = "X",
+      description =
+          "Multiplies the load, the ceiling and the brokers' price (default: ${DEFAULT-VALUE}).")
+  double scale = 0.05;
+
+  @Mixin ClusterOptions options = new ClusterOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
+    TracePlan plan =
+        Names.parseName(Scenario.class, "scenario", scenarioName).createPlan(options.seed);
+    Workload workload = Workload.fromPlan(plan, scale);
+    HeadstartConfig config = createConfig(workload.getOpeningRate());
+    Report simulated = Simulator.createReport(workload, Trial.ofConfiguredPolicy(config));
+    ReportFiles.writeReport(simulated, options.outputDirectory.resolve("simulated.json"));
+    Report live;
+    try (BenchmarkCluster cluster = BenchmarkCluster.start(config, options)) {
+      plan.writeFiles(cluster.getTraceFile());
+      live = cluster.replayTrace(scale).result().report();
+    }
+    double costError = simulated.cost().coreSeconds() / live.cost().coreSeconds() - 1;
+    System.out.printf(
+        Locale.ROOT,
+        "%s%n%s%ncost_error=%+.1f%%%n",
+        formatRun(live),
+        formatRun(simulated),
+        100 * costError);
+    return live.contractHeld() == simulated.contractHeld() && Math.abs(costError) <= MAX_COST_ERROR
+        ? 0
+        : 1;
+  }
+
+  private HeadstartConfig createConfig(double openingRate) {
+    HeadstartConfig reference =
+        LocalProfile.REFERENCE.createConfig(Runtime.getRuntime().availableProcessors());
+    HeadstartConfig config =
+        options.config.loadConfig(
+            reference
+                .with(
+                    "admission.ceiling",
+                    Math.round(reference.admission().ceiling().perSecond() * scale) + "/s")
+                .with(
+                    "prices.broker_cores",
+                    String.valueOf(reference.prices().brokerCores() * scale)));
+    // An idle live cluster would otherwise begin the trace with fewer hot workers than the
+    // simulation.
+    FleetSizing opening =
+        FleetSizing.compute(config.autoscaler(), config.admission(), config.prices(), openingRate);
+    return config.with("autoscaler.min_workers", String.valueOf(opening.hotWorkers()));
+  }
+
+  private static String formatRun(Report report) {
+    return String.format(
+        Locale.ROOT,
+        "%s: contract=%s core_seconds=%.0f late=%d refused=%d burst_p99_ms=%d",
+        report.mode(),
+        report.contractHeld() ? "held" : "missed",
+        report.cost().coreSeconds(),
+        report.totals().late(),
+        report.totals().refused(),
+        report.totals().worstBurstP99Ms());
+  }
+}
