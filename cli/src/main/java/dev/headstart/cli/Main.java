@@ -3,6 +3,7 @@ package dev.headstart.cli;
 import dev.headstart.cli.client.ConsumeCommand;
 import dev.headstart.cli.client.MergeReplayCommand;
 import dev.headstart.cli.client.ProduceCommand;
+import dev.headstart.cli.client.RecordCommand;
 import dev.headstart.cli.client.ReplayCommand;
 import dev.headstart.cli.client.StatusCommand;
 import dev.headstart.cli.credentials.CredentialsCommand;
@@ -53,6 +54,7 @@ import picocli.CommandLine.TypeConversionException;
       StatusCommand.class,
       ReplayCommand.class,
       MergeReplayCommand.class,
+      RecordCommand.class,
 
       // Traces and simulation.
       GenerateCommand.class,

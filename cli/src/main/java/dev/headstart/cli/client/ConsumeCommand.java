@@ -1,5 +1,6 @@
 package dev.headstart.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.headstart.client.HeadstartClient;
@@ -8,6 +9,7 @@ import dev.headstart.client.ScoreConsumer;
 import dev.headstart.client.ScoredMessage;
 import dev.headstart.client.Subscription;
 import dev.headstart.core.Json;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -75,7 +77,7 @@ public final class ConsumeCommand implements Callable<Integer> {
       position = consumer.formatPosition();
       try (ExitAction unused = new ExitAction(() -> printPosition(commandLine.getErr()))) {
         while (!consumer.isFinished()) {
-          printMessages(consumer.pollMessages(), consumer.formatPosition(), commandLine.getOut());
+          printMessages(consumer.pollMessages(), consumer.formatPosition());
         }
       }
     } catch (RequestRejectedException e) {
@@ -84,17 +86,15 @@ public final class ConsumeCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void printMessages(List<ScoredMessage> messages, String nextPosition, PrintWriter output)
-      throws IOException {
-    StringBuilder lines = new StringBuilder();
+  private void printMessages(List<ScoredMessage> messages, String nextPosition) throws IOException {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
     for (ScoredMessage message : messages) {
-      lines.append(Json.MAPPER.writeValueAsString(message)).append('\n');
+      lines.writeBytes((Json.MAPPER.writeValueAsString(message) + '\n').getBytes(UTF_8));
     }
     outputPermit.acquireUninterruptibly();
     try {
-      output.print(lines);
-      // The writer wraps System.out, which keeps its own error flag.
-      if (output.checkError() || System.out.checkError()) {
+      lines.writeTo(System.out);
+      if (System.out.checkError()) {
         throw new IOException("cannot write to standard output");
       }
       position = nextPosition;

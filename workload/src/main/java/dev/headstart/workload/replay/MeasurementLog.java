@@ -3,6 +3,8 @@ package dev.headstart.workload.replay;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.UserFiles;
@@ -25,6 +27,8 @@ import java.util.zip.GZIPOutputStream;
  * checksum. The first line carries the format's version. Not thread-safe.
  */
 public final class MeasurementLog implements Closeable {
+  private static final ObjectReader READER = createReader();
+
   private final OutputStream output;
 
   MeasurementLog(Path file) throws IOException {
@@ -51,8 +55,7 @@ public final class MeasurementLog implements Closeable {
     ResultAssembler assembler = null;
     for (Path file : files) {
       try (InputStream input = Files.newInputStream(file);
-          MappingIterator<Measurement> lines =
-              Json.MAPPER.readerFor(Measurement.class).readValues(new GZIPInputStream(input))) {
+          MappingIterator<Measurement> lines = READER.readValues(new GZIPInputStream(input))) {
         if (!lines.hasNextValue()
             || !(lines.nextValue() instanceof Measurement.Start start)
             || start.version() != Measurement.Start.VERSION) {
@@ -93,5 +96,11 @@ public final class MeasurementLog implements Closeable {
             file + " differs from the other parts in its start time, trace or scale");
       }
     }
+  }
+
+  private static ObjectReader createReader() {
+    ObjectMapper mapper = Json.MAPPER.copy();
+    mapper.registerSubtypes(Measurement.class.getPermittedSubclasses());
+    return mapper.readerFor(Measurement.class);
   }
 }

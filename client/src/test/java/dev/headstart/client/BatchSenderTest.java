@@ -1,0 +1,133 @@
+package dev.headstart.client;
+
+import static dev.headstart.client.BatchSender.RefusalPolicy.ABANDON;
+import static dev.headstart.client.BatchSender.RefusalPolicy.RETRY;
+import static dev.headstart.client.StubBroker.ACCEPTED;
+import static dev.headstart.client.StubBroker.REFUSED;
+import static dev.headstart.client.StubBroker.createConfig;
+import static dev.headstart.client.StubBroker.replyWith;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class BatchSenderTest {
+  private static final byte[] BODY = "body".getBytes(UTF_8);
+
+  @Test
+  void resendsTheSameBytesUnderTheSameSequence() throws IOException {
+    try (StubBroker broker =
+            new StubBroker(replyWith(503, ""), replyWith(408, ""), REFUSED, ACCEPTED);
+        HeadstartClient client =
+            HeadstartClient.connect(createConfig(broker).withCompression(true))) {
+      BatchSender sender = client.createBatchSender("p");
+      assertThat(sender.sendBatch(BODY, 4, RETRY)).isEqualTo(new BatchSender.Outcome(1, null));
+      assertThat(broker.requests).hasSize(4).containsOnly("/v1/producers/p/batches/1 body");
+      sender.sendBatch(BODY, 2, RETRY);
+      assertThat(broker.requests).endsWith("/v1/producers/p/batches/2 bo");
+    }
+  }
+
+  @Test
+  void abandonsARefusedBatchOnlyIfNoAttemptHadAnUnknownOutcome() throws IOException {
+    try (StubBroker broker =
+            new StubBroker(REFUSED, replyWith(503, ""), REFUSED, REFUSED, ACCEPTED);
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker))) {
+      BatchSender sender = client.createBatchSender("p");
+      assertThat(sender.sendBatch(BODY, 4, ABANDON).refusalReason()).isEqualTo("ceiling");
+      assertThat(sender.sendBatch(BODY, 4, ABANDON).refusalReason()).isNull();
+      assertThat(broker.requests).hasSize(5);
+    }
+  }
+
+  @Test
+  void neverRetriesARejection() throws IOException {
+    for (int status : List.of(400, 401, 403, 409, 413)) {
+      try (StubBroker broker = new StubBroker(replyWith(status, "{\"detail\":\"cause\"}"));
+          HeadstartClient client = HeadstartClient.connect(createConfig(broker))) {
+        BatchSender sender = client.createBatchSender("p");
+        assertThatThrownBy(() -> sender.sendBatch(BODY, 4, RETRY))
+            .isInstanceOf(RequestRejectedException.class)
+            .hasMessage("cause (HTTP " + status + ")");
+        assertThat(sender.isOutcomeUnknown()).isFalse();
+        assertThat(broker.requests).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void doesNotTakeAnotherServersSuccessForAnAcknowledgement() throws IOException {
+    try (StubBroker broker = new StubBroker(replyWith(200, "<html>"));
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker))) {
+      assertThatThrownBy(() -> client.createBatchSender("p").sendBatch(BODY, 4, RETRY))
+          .hasMessageContaining("not from a Headstart broker");
+    }
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeAfterTheRetryTimeout() throws IOException {
+    try (StubBroker broker = new StubBroker(replyWith(503, ""));
+        HeadstartClient client =
+            HeadstartClient.connect(
+                createConfig(broker).withRetryTimeout(Duration.ofMillis(200)))) {
+      BatchSender sender = client.createBatchSender("p");
+      assertThatThrownBy(() -> sender.sendBatch(BODY, 4, RETRY)).hasMessageContaining("HTTP 503");
+      assertThat(sender.isOutcomeUnknown()).isTrue();
+      assertThatThrownBy(() -> sender.sendBatch(BODY, 4, RETRY))
+          .isInstanceOf(IllegalStateException.class);
+    }
+  }
+
+  /** The listener accepts connections and never reads, as a frozen process does. */
+  @Test
+  void leavesAFrozenBrokerWhileBlockedInAWrite() throws IOException {
+    byte[] body = new byte[12 << 20];
+    try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        StubBroker healthy = new StubBroker(ACCEPTED);
+        HeadstartClient client =
+            HeadstartClient.connect(
+                createConfig(healthy)
+                    .withBrokers(
+                        List.of(
+                            URI.create("http://127.0.0.1:" + frozen.getLocalPort()),
+                            healthy.getUrl()),
+                        false)
+                    .withAttemptTimeout(Duration.ofMillis(600)))) {
+      // Consecutive senders start on different brokers.
+      for (String producer : List.of("a", "b")) {
+        assertThat(
+                client
+                    .createBatchSender(producer)
+                    .sendBatch(body, body.length, RETRY)
+                    .acceptedCount())
+            .isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  void usesDiscoveredBrokersOfTheSameScheme() throws IOException {
+    try (StubBroker listed = new StubBroker(ACCEPTED);
+        StubBroker seed =
+            new StubBroker(
+                replyWith(
+                    200,
+                    "{\"brokers\":[{\"url\":\"%s\"},{\"url\":\"https://%s\"},{}]}"
+                        .formatted(listed.getUrl(), listed.getUrl().getAuthority())));
+        HeadstartClient client =
+            HeadstartClient.connect(createConfig(seed).withBrokers(List.of(seed.getUrl()), true))) {
+      assertThat(client.listBrokerUrls()).containsExactly(listed.getUrl());
+      client.createBatchSender("p").sendBatch(BODY, 4, RETRY);
+      assertThat(listed.requests).contains("/v1/producers/p/batches/1 body");
+    }
+  }
+}

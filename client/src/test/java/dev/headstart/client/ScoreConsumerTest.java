@@ -1,0 +1,118 @@
+package dev.headstart.client;
+
+import static dev.headstart.client.StubBroker.createConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ScoreConsumerTest {
+  private static final Subscription EARLIEST = Subscription.startFrom("earliest");
+  private static final StubBroker.Reply END = exchange -> {};
+  private static final StubBroker.Reply DISCONNECT =
+      exchange -> {
+        throw new IOException("scripted disconnect");
+      };
+
+  @Test
+  void resumesOnAnotherBrokerAfterSilenceInMidLine() throws IOException {
+    try (StubBroker frozen =
+            new StubBroker(
+                streamBody("0:5,1:9", "", formatRecords(5) + "{\"sha", StubBroker.SILENCE));
+        StubBroker healthy =
+            new StubBroker(streamBody("0:6,1:9", "", formatRecords(6, 7), StubBroker.SILENCE));
+        HeadstartClient client =
+            HeadstartClient.connect(
+                createConfig(frozen, healthy).withAttemptTimeout(Duration.ofSeconds(5)));
+        ScoreConsumer consumer =
+            client.openConsumer(Subscription.startFrom("latest"), List.of(frozen.getUrl()))) {
+      assertThat(readOffsets(consumer, 3)).containsExactly(5L, 6L, 7L);
+      assertThat(healthy.requests).containsExactly("/v1/scores?from=0:6,1:9 ");
+      assertThat(consumer.formatPosition()).isEqualTo("0:8,1:9");
+    }
+  }
+
+  @Test
+  void keepsTheFirstEndOffsetsAfterATruncatedResponse() throws IOException {
+    try (StubBroker broker =
+            new StubBroker(
+                streamBody("0:0", "0:2", formatRecords(0), DISCONNECT),
+                streamBody("0:1", "0:3", formatRecords(1, 2), END));
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker));
+        ScoreConsumer consumer = client.openConsumer(EARLIEST.withFollow(false))) {
+      assertThat(readOffsets(consumer, 10)).containsExactly(0L, 1L);
+      assertThat(consumer.formatPosition()).isEqualTo("0:2");
+    }
+  }
+
+  @Test
+  void reportsASkippedOrRepeatedOffset() throws IOException {
+    for (String body : List.of(formatRecords(0, 2), formatRecords(0, 0))) {
+      try (StubBroker broker = new StubBroker(streamBody("0:0", "", body, END));
+          HeadstartClient client = HeadstartClient.connect(createConfig(broker));
+          ScoreConsumer consumer = client.openConsumer(EARLIEST)) {
+        assertThatThrownBy(() -> readOffsets(consumer, 2))
+            .isInstanceOf(OffsetSequenceException.class)
+            .hasMessageEndingWith("expected 1");
+      }
+    }
+  }
+
+  @Test
+  void expectsOnlyTheOffsetsOfItsStripe() throws IOException {
+    try (StubBroker broker =
+            new StubBroker(streamBody("0:1023", "", formatRecords(1023, 2048), END));
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker));
+        ScoreConsumer consumer = client.openConsumer(EARLIEST.withStripe(new Stripe(0, 2)))) {
+      assertThat(readOffsets(consumer, 2)).containsExactly(1023L, 2048L);
+    }
+  }
+
+  @Test
+  void reportsExpiredOffsetsInsteadOfSkippingThem() throws IOException {
+    try (StubBroker broker =
+            new StubBroker(
+                streamBody("0:0", "", "", DISCONNECT),
+                StubBroker.replyWith(410, "{\"detail\":\"removed\"}"));
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker));
+        ScoreConsumer consumer = client.openConsumer(EARLIEST)) {
+      assertThatThrownBy(() -> readOffsets(consumer, 1)).hasMessage("removed (HTTP 410)");
+    }
+  }
+
+  static String formatRecords(long... offsets) {
+    return Arrays.stream(offsets)
+        .mapToObj(
+            offset ->
+                "{\"shard\":0,\"offset\":"
+                    + offset
+                    + ",\"match\":\"m\",\"text\":\"gól ⚽\",\"score\":0.5,\"added\":{\"a\":[1]},\"key_sequence\":1}\n\n")
+        .collect(Collectors.joining());
+  }
+
+  private static StubBroker.Reply streamBody(
+      String startOffsets, String endOffsets, String body, StubBroker.Reply ending) {
+    return exchange -> {
+      exchange.getResponseHeaders().add("Headstart-Offsets", startOffsets);
+      exchange.getResponseHeaders().add("Headstart-End-Offsets", endOffsets);
+      StubBroker.replyWith(200, body).writeTo(exchange);
+      ending.writeTo(exchange);
+    };
+  }
+
+  private static List<Long> readOffsets(ScoreConsumer consumer, int count) throws IOException {
+    List<Long> offsets = new ArrayList<>();
+    while (offsets.size() < count && !consumer.isFinished()) {
+      consumer.pollMessages().forEach(message -> offsets.add(message.offset()));
+    }
+    return offsets;
+  }
+}

@@ -1,0 +1,156 @@
+package dev.headstart.system.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.client.ScoredMessage;
+import dev.headstart.core.Json;
+import dev.headstart.core.message.MatchEventType;
+import dev.headstart.system.CommandProcess;
+import dev.headstart.system.TestCluster;
+import dev.headstart.workload.replay.MeasurementLog;
+import dev.headstart.workload.replay.ReplayResult;
+import dev.headstart.workload.report.Report;
+import dev.headstart.workload.trace.EventLine;
+import dev.headstart.workload.trace.MessageLine;
+import dev.headstart.workload.trace.TraceSummary;
+import dev.headstart.workload.trace.TraceWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client commands as processes, against one cluster that the tests share. */
+class ClientCommandsTest {
+  private static TestCluster cluster;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    // No refusals on a slow machine, so that the tests can expect exact counts.
+    cluster =
+        TestCluster.start(
+            "clients",
+            TestCluster.createPacedConfig().with("admission.refuse_over_capacity", "false"));
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void produceNamesTheBadLineAndContinuesWithoutDuplicates() throws Exception {
+    String lines =
+        IntStream.range(0, 700)
+            .mapToObj(index -> "{\"match\":\"file\",\"text\":\"gól " + index + "\"}")
+            .collect(Collectors.joining("\r\n\r\n", "\uFEFF", ""));
+    Path file =
+        Files.writeString(directory.resolve("messages.jsonl"), lines.replace("\"gól 600\"", "5"));
+    assertThat(runCommand(2, "produce", file))
+        .contains(
+            "line 1201: field \"text\"",
+            "Saved 500 messages (lines 1 to 1000)",
+            "--from-line 1001");
+    Files.writeString(file, lines);
+    assertThat(runCommand(0, "produce", file, "--from-line", 1001, "--compress"))
+        .contains("Saved 200 messages");
+
+    TestCluster.waitUntil("the last message is scored", () -> consumeMatch("file").size() >= 700);
+    assertThat(consumeMatch("file"))
+        .extracting(ScoredMessage::text)
+        .isEqualTo(IntStream.range(0, 700).mapToObj(index -> "gól " + index).toList());
+  }
+
+  @Test
+  void reportsStatusAndInputErrors() throws Exception {
+    assertThat(runCommand(0, "status")).contains("Controller", cluster.getUrl(2).toString());
+    assertThat(runCommand(2, "consume", "--from", "0:0")).contains("no offset");
+    assertThat(runCommand(2, "produce", directory.resolve("missing"))).contains("no such file");
+  }
+
+  @Test
+  void aSplitReplayMergesIntoOneCleanReportAndIsRecorded() throws Exception {
+    Path trace = directory.resolve("trace.jsonl");
+    try (TraceWriter writer = TraceWriter.create(trace)) {
+      writer.writeLine(new EventLine(0, "split", "p1", MatchEventType.GOAL));
+      for (int index = 0; index < 50; index++) {
+        writer.writeLine(new MessageLine(index * 100L, "split", "p" + index % 10, "goal", 100));
+      }
+    }
+    Path recording = directory.resolve("recording.jsonl.gz");
+    List<Path> logs = List.of(directory.resolve("part0"), directory.resolve("part1"));
+    try (CommandProcess recorder = startCommand("record", "--output", recording)) {
+      recorder.waitForOutput("Recording");
+      long startTimeS = Instant.now().getEpochSecond() + 25;
+      try (CommandProcess first =
+              startCommand(
+                  "replay",
+                  trace,
+                  "--part=0/2",
+                  "--start-at",
+                  startTimeS,
+                  "--measurements",
+                  logs.get(0),
+                  "--stripes=2");
+          CommandProcess second =
+              startCommand(
+                  "replay",
+                  trace,
+                  "--part=1/2",
+                  "--start-at",
+                  startTimeS,
+                  "--measurements",
+                  logs.get(1),
+                  "--compress")) {
+        first.waitForOutput("Audit:");
+        second.waitForOutput("Audit:");
+      }
+    }
+
+    ReplayResult result = MeasurementLog.mergeLogs(logs);
+    assertThat(result.failures()).isEmpty();
+    assertThat(result.report().audit()).isEqualTo(new Report.Audit(5000, 0, 0, 0, 0, 0));
+    assertThat(result.audit().recheckedRecords()).isGreaterThanOrEqualTo(5000);
+    assertThat(result.report().timeline())
+        .hasSize(5)
+        .allMatch(row -> row.matches().get("split").offered() == 1000 && row.hot() > 0);
+    TraceSummary recorded = TraceSummary.scanFile(recording);
+    assertThat(recorded.messageCount()).isBetween(4000.0, 5000.0);
+    assertThat(recorded.events()).extracting(EventLine::event).contains(MatchEventType.GOAL);
+  }
+
+  private List<ScoredMessage> consumeMatch(String match) throws IOException {
+    return runCommand(0, "consume", "--match", match, "--follow=false")
+        .lines()
+        .filter(line -> line.startsWith("{"))
+        .map(line -> Json.decode(line.getBytes(UTF_8), ScoredMessage.class))
+        .toList();
+  }
+
+  private String runCommand(int expectedStatus, Object... arguments) throws IOException {
+    try (CommandProcess command = startCommand(arguments)) {
+      int status = command.waitForExit();
+      assertThat(status).as(command.readOutput()).isEqualTo(expectedStatus);
+      return command.readOutput();
+    }
+  }
+
+  private CommandProcess startCommand(Object... arguments) throws IOException {
+    return CommandProcess.start(
+        Files.createTempFile(directory, "command", ".log"),
+        Stream.concat(Arrays.stream(arguments), Stream.of("--url", cluster.getUrl(0)))
+            .map(String::valueOf)
+            .toArray(String[]::new));
+  }
+}
