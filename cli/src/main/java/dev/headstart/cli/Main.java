@@ -9,6 +9,9 @@ import dev.headstart.cli.client.StatusCommand;
 import dev.headstart.cli.credentials.CredentialsCommand;
 import dev.headstart.cli.local.DemoCommand;
 import dev.headstart.cli.local.LocalCommand;
+import dev.headstart.cli.membership.BrokersCommand;
+import dev.headstart.cli.membership.RecoverCommand;
+import dev.headstart.cli.membership.ShardsCommand;
 import dev.headstart.cli.settings.SettingsCommand;
 import dev.headstart.cli.simulation.CompareCommand;
 import dev.headstart.cli.simulation.EvaluateCommand;
@@ -66,6 +69,9 @@ import picocli.CommandLine.TypeConversionException;
       SettingsCommand.class,
 
       // Membership and recovery.
+      BrokersCommand.class,
+      ShardsCommand.class,
+      RecoverCommand.class,
 
       // Deployment.
       PlanCommand.class,

@@ -34,6 +34,7 @@ import java.util.function.Function;
  */
 public final class ClusterAdmin {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SETTLING_TIME = Duration.ofMillis(1500);
 
   private final int selfId;
   private final ReplicationConfig config;
@@ -154,9 +155,8 @@ public final class ClusterAdmin {
     return executor.submit(
         () -> {
           List<RecoveryResult.RecoveredGroup> recovered = new ArrayList<>();
-          for (RecoveryPlanner.Step step :
-              RecoveryPlanner.planRecovery(getTopology(), observer.collectReports())) {
-            for (int brokerId : step.brokerIds()) {
+          for (RecoveryPlanner.Step step : planSettledRecovery()) {
+            for (int brokerId : step.recovery().survivorIds()) {
               runOnBroker(brokerId, ReplicationMessages.RECOVER_GROUP, step, this::startRecovery);
             }
             recovered.add(
@@ -168,6 +168,23 @@ public final class ClusterAdmin {
           }
           return new RecoveryResult(recovered);
         });
+  }
+
+  /**
+   * Plans twice, because reports are slightly stale and a group in an election has no leader
+   * either.
+   */
+  private List<RecoveryPlanner.Step> planSettledRecovery()
+      throws IOException, InterruptedException {
+    List<RecoveryPlanner.Step> first =
+        RecoveryPlanner.planRecovery(getTopology(), observer.collectReports());
+    Thread.sleep(SETTLING_TIME.plus(config.electionTimeout().multipliedBy(4)).toMillis());
+    List<RecoveryPlanner.Step> second =
+        RecoveryPlanner.planRecovery(getTopology(), observer.collectReports());
+    if (!first.containsAll(second)) {
+      throw new IOException("the replicas are still changing, so nothing was recovered; try again");
+    }
+    return second;
   }
 
   /** Answers once a leadership has moved, or once the copy of a replica has begun. */

@@ -30,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -53,7 +54,11 @@ public final class ClusterReplication implements Replication, AutoCloseable {
   private final ClusterAdmin admin;
 
   private ClusterReplication(
-      HeadstartConfig config, BrokerAddress address, MeterRegistry meters, ResourceStack resources)
+      HeadstartConfig config,
+      BrokerAddress address,
+      MeterRegistry meters,
+      ToIntFunction<BrokerAddress> raftPorts,
+      ResourceStack resources)
       throws IOException {
     this.resources = resources;
     brokerId = address.id();
@@ -64,7 +69,7 @@ public final class ClusterReplication implements Replication, AutoCloseable {
         resources.add(
             Transport.createForBroker(
                 config.security(), Math.min(4, Runtime.getRuntime().availableProcessors())));
-    PeerLinks links = resources.add(new PeerLinks(transport));
+    PeerLinks links = resources.add(new PeerLinks(transport, raftPorts));
     ScheduledExecutorService timer = startScheduler("replication-timer", resources);
     SerialExecutor reportExecutor = resources.add(new SerialExecutor("replication-report"));
     exchange = new ReportExchange(address, config.cluster().brokers(), topology, links);
@@ -117,9 +122,22 @@ public final class ClusterReplication implements Replication, AutoCloseable {
 
   public static ClusterReplication start(
       HeadstartConfig config, BrokerAddress address, MeterRegistry meters) throws IOException {
+    return start(config, address, meters, BrokerAddress::getRaftPort);
+  }
+
+  /**
+   * {@code raftPorts} gives the port to dial for each other broker, so tests can insert a relay.
+   */
+  static ClusterReplication start(
+      HeadstartConfig config,
+      BrokerAddress address,
+      MeterRegistry meters,
+      ToIntFunction<BrokerAddress> raftPorts)
+      throws IOException {
     ResourceStack resources = new ResourceStack();
     try {
-      ClusterReplication replication = new ClusterReplication(config, address, meters, resources);
+      ClusterReplication replication =
+          new ClusterReplication(config, address, meters, raftPorts, resources);
       replication.registerGauges(meters, GroupId.CONTROL);
       IntStream.range(0, config.cluster().shards())
           .forEach(shard -> replication.registerGauges(meters, GroupId.ofShard(shard)));

@@ -25,11 +25,9 @@ final class RecoveryPlanner {
   /**
    * The recovery of one group.
    *
-   * @param brokerIds the replicas that continue
    * @param missingIds the replicas whose logs are unknown; if there are none, only the term rises
    */
-  record Step(
-      GroupId group, Recovery recovery, List<Integer> brokerIds, List<Integer> missingIds) {}
+  record Step(GroupId group, Recovery recovery, List<Integer> missingIds) {}
 
   private RecoveryPlanner() {}
 
@@ -88,7 +86,7 @@ final class RecoveryPlanner {
               .max(Comparator.naturalOrder())
               .orElseThrow();
       return Optional.of(
-          new Step(placement.group(), new Recovery(newTerm, lastEntry), brokerIds, missingIds));
+          new Step(placement.group(), new Recovery(newTerm, lastEntry, brokerIds), missingIds));
     }
     if (hasLeader && highestEpoch > term) {
       // Replicas that have passed their guards lose no protection when only their term rises.
@@ -104,8 +102,7 @@ final class RecoveryPlanner {
       return Optional.of(
           new Step(
               placement.group(),
-              new Recovery(newTerm, EntryPosition.NONE),
-              caughtUpIds,
+              new Recovery(newTerm, EntryPosition.NONE, caughtUpIds),
               List.of()));
     }
     return Optional.empty();

@@ -43,7 +43,7 @@ public record Topology(String clusterId, List<Member> members, List<Placement> p
           newer.version,
           Collections.max(
               List.of(recovery, other.recovery),
-              Comparator.comparingLong(Recovery::term).thenComparing(Recovery::lastEntry)));
+              Comparator.comparingLong(Recovery::term).thenComparing(Recovery::toString)));
     }
   }
 

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.StateFiles;
+import dev.headstart.core.membership.RecoveryResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,26 +100,33 @@ class RejoinTest extends ClusterTestBase {
     cluster.startAll(3);
     cluster.appendValues(5);
     cluster.getBroker(0).setHighestEpochSource(() -> 700);
+    assertThat(recoverThrough(0))
+        .singleElement()
+        .satisfies(
+            group -> {
+              assertThat(group.name()).isEqualTo("control");
+              assertThat(group.missingIds()).isEmpty();
+            });
     cluster.waitUntil(
-        "the epoch rises",
-        () -> {
-          recoverThrough(0);
-          return cluster.describeGroup(0, GroupId.CONTROL).term() > 700;
-        });
+        "the epoch rises", () -> cluster.describeGroup(0, GroupId.CONTROL).term() > 700);
     cluster.awaitReady();
     cluster.assertConsistent(0, 1, 2);
+    assertThat(cluster.getShardDirectory(0).getParent())
+        .isDirectoryNotContaining("glob:**.abandoned-*");
   }
 
-  private void recoverThrough(int brokerId) {
+  private List<RecoveryResult.RecoveredGroup> recoverThrough(int brokerId) {
+    List<RecoveryResult.RecoveredGroup> groups = new ArrayList<>();
     cluster.waitUntil(
-        "the recovery is accepted",
+        "a group is recovered",
         () ->
             cluster
                 .getBroker(brokerId)
                 .getAdmin()
                 .recoverGroups()
-                .handle((result, failure) -> failure == null)
+                .handle((result, failure) -> failure == null && groups.addAll(result.groups()))
                 .join());
+    return groups;
   }
 
   private Path copyDirectory(Path source) throws IOException {

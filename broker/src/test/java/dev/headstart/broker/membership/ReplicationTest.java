@@ -56,7 +56,7 @@ class ReplicationTest extends ClusterTestBase {
   }
 
   @Test
-  void laggingReplicaFetchesOnlyTheFilesThatItLacks() throws Exception {
+  void replicaBehindThePurgedLogInstallsASnapshot() throws Exception {
     int sharedCount = 4 * RecordingStateMachine.VALUES_PER_FILE;
     cluster.startAll(3);
     cluster.appendValues(sharedCount);

@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToIntBiFunction;
 
 /** The replication layers of several brokers in one process, with real sockets and files. */
 final class TestCluster implements AutoCloseable {
@@ -61,8 +62,15 @@ final class TestCluster implements AutoCloseable {
               "replication.rebalance_after",
               "1h"));
 
+  private ToIntBiFunction<Integer, BrokerAddress> raftPorts =
+      (senderId, receiver) -> receiver.getRaftPort();
+
   TestCluster(Path directory) {
     this.directory = directory;
+  }
+
+  void setRaftPorts(ToIntBiFunction<Integer, BrokerAddress> raftPorts) {
+    this.raftPorts = raftPorts;
   }
 
   void setOption(String key, String value) {
@@ -90,7 +98,9 @@ final class TestCluster implements AutoCloseable {
       config = config.with(setting.getKey(), setting.getValue());
     }
     meters.put(id, new SimpleMeterRegistry());
-    ClusterReplication broker = ClusterReplication.start(config, address, meters.get(id));
+    ClusterReplication broker =
+        ClusterReplication.start(
+            config, address, meters.get(id), peer -> raftPorts.applyAsInt(id, peer));
     broker.register(GroupId.Kind.CONTROL, RecordingStateMachine::new);
     broker.register(
         GroupId.Kind.SHARD,

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * blocks all Raft messages until every other member has reported, and takes the highest term and
  * last entry as its floor. From then on the replica behaves as if its own disk held that floor: it
  * follows no leader of a lower term, votes only in higher terms, and supports no candidate, itself
- * included, whose log ends before the floor.
+ * included, whose log ends before the floor. A blank replica does not vote at all until its log has
+ * reached the floor.
  *
  * <p>This is safe while at most one member has lost data and not yet caught up. Two blank members
  * are detected, and block the group. Pure logic without I/O or clock; thread-safe.
@@ -35,6 +36,7 @@ public final class RejoinGuard {
   private final Map<Integer, Floor> lowestReports = new TreeMap<>();
   private @Nullable Floor floor;
   private long reachedTerm;
+  private boolean abstains;
   private boolean rejoined;
   private String waitReason = "waiting for the other replicas";
 
@@ -61,13 +63,14 @@ public final class RejoinGuard {
    * Recomputes the floor from the recorded reports.
    *
    * @param placedIds the latest committed members that any broker knows
-   * @return true if {@code applied} has reached the floor. The caller then durably clears its blank
-   *     flag and calls {@link #markRejoined}.
+   * @return true if the replica's term and {@code applied} have reached the floor. The caller then
+   *     durably clears its blank flag and calls {@link #markRejoined}.
    */
   public synchronized boolean updateFloor(
       LogState own, List<Integer> placedIds, EntryPosition applied) {
     Floor next = computeFloor(own, placedIds);
-    if (next != null && applied.isAtLeast(next.entry())) {
+    abstains = own.blank() && (next == null || !own.lastEntry().isAtLeast(next.entry()));
+    if (next != null && own.term() >= next.term() && applied.isAtLeast(next.entry())) {
       reachedTerm = next.term();
       return true;
     }
@@ -83,6 +86,7 @@ public final class RejoinGuard {
   /** Sets the floor without the missing reports, for an operator who accepts data loss. */
   public synchronized void acceptFloor(long term, EntryPosition entry) {
     floor = new Floor(term, entry);
+    abstains = false;
     rejoined = true;
   }
 
@@ -100,7 +104,7 @@ public final class RejoinGuard {
 
   /** A pre-vote binds nobody, so only the candidate's log counts. */
   public synchronized boolean acceptsPreVote(EntryPosition candidateLastEntry) {
-    return floor != null && candidateLastEntry.isAtLeast(floor.entry());
+    return floor != null && !abstains && candidateLastEntry.isAtLeast(floor.entry());
   }
 
   public synchronized boolean acceptsCandidate(long term, EntryPosition candidateLastEntry) {

@@ -20,13 +20,13 @@ public final class PeerLink implements AutoCloseable {
   private final BrokerAddress address;
   private final List<ReconnectingConnection> connections;
 
-  PeerLink(Transport transport, BrokerAddress address) {
+  PeerLink(Transport transport, BrokerAddress address, int port) {
     this.address = address;
     this.connections =
         Stream.generate(
                 () ->
                     ReconnectingConnection.open(
-                        transport, address.host(), address.getRaftPort(), new MessageHandlers()))
+                        transport, address.host(), port, new MessageHandlers()))
             .limit(FIRST_SHARD_CONNECTION + SHARD_CONNECTION_COUNT)
             .toList();
   }

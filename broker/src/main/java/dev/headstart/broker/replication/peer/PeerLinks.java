@@ -14,13 +14,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /** The links to all other brokers, by broker id. Thread-safe. */
 public final class PeerLinks implements AutoCloseable {
   private final Transport transport;
+  private final ToIntFunction<BrokerAddress> raftPorts;
   private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
 
-  public PeerLinks(Transport transport) {
+  /** {@code raftPorts} gives the port to dial for each broker. */
+  public PeerLinks(Transport transport, ToIntFunction<BrokerAddress> raftPorts) {
+    this.raftPorts = raftPorts;
     this.transport = transport;
   }
 
@@ -33,7 +37,8 @@ public final class PeerLinks implements AutoCloseable {
       }
     }
     for (BrokerAddress address : addresses) {
-      links.computeIfAbsent(address.id(), id -> new PeerLink(transport, address));
+      links.computeIfAbsent(
+          address.id(), id -> new PeerLink(transport, address, raftPorts.applyAsInt(address)));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.headstart.broker.replication.replica;
 
 import dev.headstart.broker.replication.EntryPosition;
+import java.util.List;
 
 /**
  * An operator's decision to continue a group without its lost replicas.
@@ -8,11 +9,12 @@ import dev.headstart.broker.replication.EntryPosition;
  * @param term the term at which the group continues, far above any earlier one
  * @param lastEntry the end of the most recent surviving log. A log of an earlier term that ends
  *     after it holds entries that the group has given up.
+ * @param survivorIds the brokers whose logs the group continues from, and which never discard them
  */
-public record Recovery(long term, EntryPosition lastEntry) {
-  public static final Recovery NONE = new Recovery(0, EntryPosition.NONE);
+public record Recovery(long term, EntryPosition lastEntry, List<Integer> survivorIds) {
+  public static final Recovery NONE = new Recovery(0, EntryPosition.NONE, List.of());
 
-  boolean abandons(EntryPosition logEnd) {
-    return logEnd.term() < term && !lastEntry.isAtLeast(logEnd);
+  boolean abandons(int brokerId, EntryPosition logEnd) {
+    return !survivorIds.contains(brokerId) && logEnd.term() < term && !lastEntry.isAtLeast(logEnd);
   }
 }

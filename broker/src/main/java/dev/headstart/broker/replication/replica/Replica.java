@@ -1,6 +1,7 @@
 package dev.headstart.broker.replication.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.StateMachineFactory;
@@ -37,6 +38,7 @@ public final class Replica implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final long STEP_INTERVAL_MS = 50;
   private static final long RETRY_DELAY_MS = 1000;
+  private static final long REPAIR_TIMEOUT_SECONDS = 30;
 
   private final ReplicaContext context;
   private final GroupId group;
@@ -52,6 +54,7 @@ public final class Replica implements AutoCloseable {
   private volatile String stoppedReason = "starting";
   private @Nullable SnapshotSchedule schedule;
   private long guardedSinceNs = System.nanoTime();
+  private long repairsPausedUntilNs = System.nanoTime();
   private boolean verifyFilesAtStart;
 
   private Replica(ReplicaContext context, GroupId group, StateMachineFactory factory) {
@@ -155,7 +158,11 @@ public final class Replica implements AutoCloseable {
       return true;
     }
     long minIndex = requiredSnapshotIndex.getAndSet(-1);
-    Set<String> damagedNames = repairRequestedFiles();
+    if (repairRequests.values().removeIf(CompletableFuture::isDone)) {
+      repairsPausedUntilNs = System.nanoTime() + SECONDS.toNanos(2);
+    }
+    Set<String> damagedNames =
+        System.nanoTime() - repairsPausedUntilNs < 0 ? Set.of() : repairRequestedFiles();
     if (!damagedNames.isEmpty() || minIndex > running.getAppliedPosition().index()) {
       // No local snapshot is saved meanwhile, or it could stay ahead of every source.
       return installSnapshot(minIndex, damagedNames);
@@ -209,7 +216,7 @@ public final class Replica implements AutoCloseable {
         storage.getLogFiles(),
         getSnapshots(),
         context.timer(),
-        name -> repairRequests.computeIfAbsent(name, key -> new CompletableFuture<>()).copy(),
+        this::requestRepair,
         context.leadershipListener());
   }
 
@@ -219,7 +226,7 @@ public final class Replica implements AutoCloseable {
         guard.hasRejoined() ? Map.of() : context.groups().getPeerReports(group, guardedSinceNs);
     Recovery recovery = context.groups().getRecovery(group);
     LogState own = running.readLogState(storage.isBlank());
-    if (recovery.abandons(own.lastEntry())) {
+    if (recovery.abandons(context.brokerId(), own.lastEntry())) {
       stopNode("discarding entries that a recovery gave up");
       resetGuard();
       LOG.warn(
@@ -242,6 +249,14 @@ public final class Replica implements AutoCloseable {
       }
     }
     return true;
+  }
+
+  /** A request expires, because snapshots and retention wait while it is pending. */
+  private CompletableFuture<Void> requestRepair(String name) {
+    return repairRequests
+        .computeIfAbsent(
+            name, key -> new CompletableFuture<Void>().orTimeout(REPAIR_TIMEOUT_SECONDS, SECONDS))
+        .copy();
   }
 
   /** Returns the reported files that only another replica's whole snapshot can replace. */

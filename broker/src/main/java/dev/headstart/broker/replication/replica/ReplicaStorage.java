@@ -16,6 +16,8 @@ import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -132,7 +134,13 @@ final class ReplicaStorage {
   /** Stages another replica's snapshot that is not older than the local one or {@code minIndex}. */
   Optional<SnapshotManifest> stageSnapshot(long minIndex, Set<String> damagedNames) {
     long requiredIndex = Math.max(Math.max(0, minIndex), snapshots.getPosition().index());
-    for (SnapshotSource source : listSources(requiredIndex)) {
+    List<SnapshotSource> sources = new ArrayList<>(listSources(requiredIndex));
+    if (!damagedNames.isEmpty()) {
+      // Bytes damaged before their first snapshot pass its checksum, so a source can share the
+      // damage.
+      Collections.shuffle(sources);
+    }
+    for (SnapshotSource source : sources) {
       try {
         SnapshotManifest manifest = fetcher.stageSnapshot(source, requiredIndex, damagedNames);
         LOG.info(

@@ -1,0 +1,60 @@
+package dev.headstart.cli.membership;
+
+import dev.headstart.cli.client.ClientOptions;
+import dev.headstart.client.Role;
+import dev.headstart.core.membership.ClusterLayout;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The admin routes, as the membership commands call them. */
+final class AdminClient {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(8);
+  private static final long POLL_INTERVAL_MS = 500;
+
+  @Mixin ClientOptions clientOptions = new ClientOptions();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description =
+          "How long to wait for moves (default: 1h). They continue after the command ends.")
+  Duration timeout = Duration.ofHours(1);
+
+  ClusterLayout getLayout() throws IOException {
+    return sendCommand("GET", "cluster", null);
+  }
+
+  ClusterLayout sendCommand(String method, String path, @Nullable Object body) throws IOException {
+    return clientOptions.requestJson(
+        Role.ADMIN, method, "/v1/admin/" + path, body, ATTEMPT_TIMEOUT, ClusterLayout.class);
+  }
+
+  /**
+   * Polls until {@code findPending} returns nothing, and prints what is pending when that changes.
+   */
+  ClusterLayout waitUntilDone(Function<ClusterLayout, List<String>> findPending)
+      throws IOException, InterruptedException {
+    long startNs = System.nanoTime();
+    List<String> printed = List.of();
+    while (true) {
+      ClusterLayout layout = getLayout();
+      List<String> pending = findPending.apply(layout);
+      if (pending.isEmpty()) {
+        return layout;
+      }
+      if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(timeout) >= 0) {
+        throw new IOException("--timeout passed while waiting for " + String.join(", ", pending));
+      }
+      if (!pending.equals(printed)) {
+        System.out.println("Waiting for " + String.join(", ", pending));
+        printed = pending;
+      }
+      Thread.sleep(POLL_INTERVAL_MS);
+    }
+  }
+}

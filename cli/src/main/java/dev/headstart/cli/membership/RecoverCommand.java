@@ -1,0 +1,62 @@
+package dev.headstart.cli.membership;
+
+import dev.headstart.cli.client.ClientOptions;
+import dev.headstart.client.Role;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.membership.RecoveryResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Continues the groups that wait for brokers which will not return. */
+@Command(
+    name = "recover",
+    description =
+        "Restarts the groups that wait for lost brokers, and raises the controller epoch above every agent's.")
+public final class RecoverCommand implements Callable<Integer> {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
+
+  @Mixin ClientOptions clientOptions = new ClientOptions();
+
+  @Option(
+      names = "--accept-data-loss",
+      description = "Required. Acknowledged messages that only lost disks held are given up.")
+  boolean acceptDataLoss;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!acceptDataLoss) {
+      throw new InvalidInputException(
+          "recover gives up acknowledged messages that only the lost disks held. Bring those brokers back if you can; otherwise add --accept-data-loss");
+    }
+    RecoveryResult result =
+        clientOptions.requestJson(
+            Role.ADMIN,
+            "POST",
+            "/v1/admin/recover",
+            Map.of("accept_data_loss", true),
+            ATTEMPT_TIMEOUT,
+            RecoveryResult.class);
+    if (result.groups().isEmpty()) {
+      System.out.println("No group needs recovery.");
+    }
+    for (RecoveryResult.RecoveredGroup group : result.groups()) {
+      System.out.println(
+          group.name()
+              + " continues above term "
+              + group.term()
+              + (group.missingIds().isEmpty()
+                  ? " with all its data."
+                  : " from log index "
+                      + group.lastIndex()
+                      + ", without the data of brokers "
+                      + group.missingIds()
+                      + "."));
+    }
+    return 0;
+  }
+}
