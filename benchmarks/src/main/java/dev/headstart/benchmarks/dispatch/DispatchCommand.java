@@ -80,7 +80,7 @@ public final class DispatchCommand implements Callable<Integer> {
     long launchNs = System.nanoTime();
     testbed.sendCommand(1, 0, workerCount, WorkerTarget.WARM);
     testbed.waitForWorkers(workerCount, WorkerState.WARM);
-    FleetSample warm = FleetSample.collect(testbed, testbed.getWorkerProcesses());
+    UsageSample warm = UsageSample.collect(testbed, testbed.getWorkerProcesses());
     System.out.printf(
         Locale.ROOT,
         "launch: %d workers warm after %.1f s, %.2f CPU s each%n",
@@ -103,12 +103,15 @@ public final class DispatchCommand implements Callable<Integer> {
   private void measureLoad(WorkerTestbed testbed, LoadGenerator load)
       throws IOException, InterruptedException {
     List<ProcessHandle> workers = testbed.getWorkerProcesses();
+    UsageSample resumed = UsageSample.collect(testbed, workers);
     Thread.sleep(duration.toMillis());
     printLatencies("warm-up", load.drainLatencies());
-    FleetSample start = FleetSample.collect(testbed, workers);
+    UsageSample start = UsageSample.collect(testbed, workers);
+    System.out.printf(
+        Locale.ROOT, "warm-up cores: workers %.2f%n", start.computeWorkerCores(resumed));
     injectFault(workers.subList(0, workerCount / 10), load);
     Thread.sleep(duration.toMillis());
-    FleetSample end = FleetSample.collect(testbed, workers);
+    UsageSample end = UsageSample.collect(testbed, workers);
     System.out.printf(
         Locale.ROOT,
         "%d workers ended, %d tasks reissued%n",
@@ -137,9 +140,9 @@ public final class DispatchCommand implements Callable<Integer> {
     }
   }
 
-  private void printCosts(FleetSample start, FleetSample end) {
+  private void printCosts(UsageSample start, UsageSample end) {
     double elapsedNs = (double) (end.timeNs() - start.timeNs());
-    double workerCores = (end.workerCpuNs() - start.workerCpuNs()) / elapsedNs;
+    double workerCores = end.computeWorkerCores(start);
     double otherThreadShare =
         (workerCores - (end.scoringThreadCpuNs() - start.scoringThreadCpuNs()) / elapsedNs)
             / workerCount;
@@ -169,8 +172,8 @@ public final class DispatchCommand implements Callable<Integer> {
         Locale.ROOT,
         "%s: %d MiB PSS, %d threads%n",
         label,
-        FleetSample.readProcField(process, "smaps_rollup", "Pss:") / 1024,
-        FleetSample.readProcField(process, "status", "Threads:"));
+        UsageSample.readProcField(process, "smaps_rollup", "Pss:") / 1024,
+        UsageSample.readProcField(process, "status", "Threads:"));
   }
 
   private static void printLatencies(String label, Histogram latenciesMs) {

@@ -14,7 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Cumulative counters of a testbed at one time. The process figures come from Linux's /proc. */
-record FleetSample(
+record UsageSample(
     long timeNs,
     long scoredMessages,
     long busyMicros,
@@ -23,20 +23,24 @@ record FleetSample(
     long agentCpuNs,
     long schedulerCpuNs,
     long transportCpuNs) {
-  static FleetSample collect(WorkerTestbed testbed, List<ProcessHandle> workers) {
+  static UsageSample collect(WorkerTestbed testbed, List<ProcessHandle> workers) {
     List<WorkerStatistics> statistics =
         testbed.getNodes().stream()
             .flatMap(node -> node.getDispatcher().getStatistics().workers().stream())
             .toList();
-    return new FleetSample(
+    return new UsageSample(
         System.nanoTime(),
         statistics.stream().mapToLong(WorkerStatistics::scoredMessages).sum(),
         statistics.stream().mapToLong(WorkerStatistics::busyMicros).sum(),
-        workers.stream().mapToLong(FleetSample::readProcessCpuNs).sum(),
-        workers.stream().mapToLong(FleetSample::readMainThreadCpuNs).sum(),
+        workers.stream().mapToLong(UsageSample::readProcessCpuNs).sum(),
+        workers.stream().mapToLong(UsageSample::readMainThreadCpuNs).sum(),
         readProcessCpuNs(testbed.getAgent().getProcess().toHandle()),
         readOwnThreadCpuNs("dispatcher"),
         readOwnThreadCpuNs("transport"));
+  }
+
+  double computeWorkerCores(UsageSample earlier) {
+    return (double) (workerCpuNs - earlier.workerCpuNs) / (timeNs - earlier.timeNs);
   }
 
   /** Returns the number after {@code field} in a /proc file, or 0 if the process has ended. */
