@@ -1,5 +1,7 @@
 package dev.headstart.cli;
 
+import static dev.headstart.cli.local.LocalProfile.REFERENCE_BURST_FACTOR;
+
 import dev.headstart.autoscaler.FleetSizing;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.AutoscalerConfig;
@@ -22,8 +24,6 @@ import picocli.CommandLine.Option;
       "Exits 1 if autoscaler.max_workers cannot reach the ceiling."
     })
 final class PlanCommand implements Callable<Integer> {
-  private static final int REFERENCE_BURST_FACTOR = 15;
-
   @Mixin ConfigOptions configOptions = new ConfigOptions();
 
   @Option(

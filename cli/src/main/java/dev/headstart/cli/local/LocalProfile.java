@@ -12,6 +12,9 @@ public enum LocalProfile {
   /** The reference parameters, with {@code paced} workers. */
   REFERENCE;
 
+  /** The ratio of the reference ceiling to the reference baseline. */
+  public static final int REFERENCE_BURST_FACTOR = 15;
+
   /** A low estimate for the default scorer; the controller measures the real rate. */
   private static final int MODEL_RATE_PER_CORE = 500;
 
@@ -57,7 +60,17 @@ public enum LocalProfile {
         .with("prices.broker_cores", String.valueOf(base.cluster().brokers().size()));
   }
 
+  /**
+   * Adds the reference delays, and a hot floor that scores the baseline: a trace opens at that rate
+   * with no warning, sooner than a warm worker could resume.
+   */
   private static HeadstartConfig addReferenceDelays(HeadstartConfig config) {
-    return config.with("agent.cold_start_delay", "60s").with("agent.resume_delay", "10s");
+    double baselineRate = config.admission().ceiling().perSecond() / REFERENCE_BURST_FACTOR;
+    FleetSizing fleet =
+        FleetSizing.compute(config.autoscaler(), config.admission(), config.prices(), baselineRate);
+    return config
+        .with("agent.cold_start_delay", "60s")
+        .with("agent.resume_delay", "10s")
+        .with("autoscaler.min_workers", String.valueOf(fleet.hotWorkers()));
   }
 }

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
@@ -88,9 +89,10 @@ public final class Transport implements AutoCloseable {
 
   /** Opens a connection whose incoming messages go to {@code handlers}. */
   public CompletableFuture<Connection> connect(String host, int port, MessageHandlers handlers) {
+    EventLoop eventLoop = eventLoops.next();
     Bootstrap bootstrap =
         new Bootstrap()
-            .group(eventLoops)
+            .group(eventLoop)
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
             .disableResolver()
@@ -103,9 +105,8 @@ public final class Transport implements AutoCloseable {
                                 channel
                                     .pipeline()
                                     .addLast(tls.newHandler(channel.alloc(), host, port)))));
-    return CompletableFuture.supplyAsync(
-            () -> bootstrap.connect(new InetSocketAddress(host, port)), RESOLVER)
-        .thenCompose(Transport::awaitConnection);
+    return CompletableFuture.supplyAsync(() -> new InetSocketAddress(host, port), RESOLVER)
+        .thenComposeAsync(address -> awaitConnection(bootstrap.connect(address)), eventLoop);
   }
 
   /** Listens on {@code host}; port 0 picks a free port. */
