@@ -84,12 +84,12 @@ public final class ControllerCommand implements Callable<Integer> {
             "a quiet fleet with its reserve",
             status ->
                 status.fleet().reserveComplete()
-                    && status.phase().equals("quiet")
+                    && !status.phase().equals("burst")
                     && status.workers().starting() == 0
                     && status.workers().warm() >= getResumeCount()
                     && status.load().scoredRate() > 0.9 * ControllerRig.MESSAGE_RATE);
     long termsBefore = rig.sumTerms();
-    int hotCount = quiet.workers().hot() + quiet.workers().warm();
+    int hotCount = quiet.workers().hot() + getResumeCount();
     rig.pinWorkers(hotCount, PIN_DURATION);
     ClusterStatus resumed =
         rig.waitForStatus("the resumed workers", status -> status.workers().hot() >= hotCount);
@@ -124,9 +124,10 @@ public final class ControllerCommand implements Callable<Integer> {
     System.out.printf(
         "SIG%s: all agents fenced %d ms after the signal; reconciled %d ms after the election%n",
         signal, failoverMs, successor.reconcileMs());
-    if (broker.isAlive()) {
+    if (signal.equals("STOP")) {
       sendSignal(broker, "CONT");
     } else {
+      broker.getProcess().waitFor();
       broker.start();
     }
     return failoverMs;

@@ -39,6 +39,7 @@ public final class Controller {
 
   private final int brokerId;
   private final int shardCount;
+  private final int maxWorkers;
   private final ControllerOutput output;
   private final Autoscaler autoscaler;
   private final CostMeter cost;
@@ -60,6 +61,7 @@ public final class Controller {
     this.brokerId = brokerId;
     this.output = output;
     shardCount = config.cluster().shards();
+    maxWorkers = config.autoscaler().maxWorkers();
     autoscaler = new Autoscaler(config.autoscaler(), config.admission(), AutoscalerState.INITIAL);
     cost = new CostMeter(config.prices());
     status = new StatusCalculator(config.autoscaler());
@@ -149,8 +151,7 @@ public final class Controller {
                     || agent.epoch() == acting.epoch,
             nowMs);
     cost.addInterval(fleet.counts(), Math.min(elapsedMs, MAX_DECISION_GAP_MS));
-    Decision decision =
-        autoscaler.decide(createObservation(fleet, shards, wallClockMs, nowMs), nowMs);
+    Decision decision = autoscaler.decide(createObservation(fleet, shards, wallClockMs), nowMs);
     List<String> unhealthyIds = workerHealth.selectReplacements(fleet.workers(), nowMs);
     LoadStatus loadStatus = load.measureLoad(decision.inputs(), shards, nowMs);
     FleetStatus fleetStatus = status.describeFleet(state.fleet(), fleet, decision, nowMs);
@@ -186,7 +187,7 @@ public final class Controller {
   }
 
   private Observation createObservation(
-      FleetView fleet, List<ShardStatistics> shards, long wallClockMs, long nowMs) {
+      FleetView fleet, List<ShardStatistics> shards, long wallClockMs) {
     List<MatchEvent> events = List.of();
     if (hasUnhandledEvents()) {
       events =
@@ -195,15 +196,13 @@ public final class Controller {
               .toList();
       handledEventCount = state.events().totalCount();
     }
-    // Workers whose agents have had no time to report are not replaced by cold starts.
-    boolean launchesAllowed =
-        fleet.complete() || nowMs - listeningSinceMs > AgentTable.REPORT_TIMEOUT_MS;
+    int allowedLaunchCount = Math.max(0, maxWorkers - state.fleet().workers().size());
     Observation observation =
         new Observation(
             newReports.stream().map(BrokerReport::digest).filter(Objects::nonNull).toList(),
             events,
             fleet.workers(),
-            launchesAllowed ? fleet.countFreeSlots() : 0,
+            Math.min(fleet.countFreeSlots(), allowedLaunchCount),
             newReports.stream()
                 .map(BrokerReport::dispatch)
                 .filter(Objects::nonNull)

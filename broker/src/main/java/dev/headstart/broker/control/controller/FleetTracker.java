@@ -10,6 +10,7 @@ import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.control.WorkerTarget;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +20,11 @@ import java.util.function.Predicate;
 
 /** Builds each {@link FleetView}, and remembers when each worker changed state. Not thread-safe. */
 final class FleetTracker {
+  /** How long a silent or unfenced agent may take before cold starts replace its workers. */
+  static final long REPLACEMENT_DELAY_MS = 12_000;
+
   private final AgentTable agents;
+  private Map<String, Long> previousUnusableSinceMs = Map.of();
   private Map<String, PoolWorker> previousWorkers = Map.of();
 
   FleetTracker(AgentTable agents) {
@@ -37,9 +42,13 @@ final class FleetTracker {
     Set<String> unscoredIds = new HashSet<>();
     List<String> exitedIds = new ArrayList<>();
     List<String> expiredIds = new ArrayList<>();
+    Map<String, Long> unusableSinceMs = new HashMap<>();
     for (WorkerAssignment assignment : intent.workers().values()) {
       String workerId = assignment.intent().workerId();
       AgentTable.Entry agent = agents.getEntry(assignment.agentId());
+      if (!freeSlots.containsKey(assignment.agentId())) {
+        unusableSinceMs.put(workerId, previousUnusableSinceMs.getOrDefault(workerId, nowMs));
+      }
       if (agent == null) {
         expiredIds.add(workerId);
       } else if (freeSlots.containsKey(assignment.agentId())) {
@@ -66,6 +75,7 @@ final class FleetTracker {
       }
     }
     previousWorkers = workers;
+    previousUnusableSinceMs = unusableSinceMs;
     return new FleetView(
         List.copyOf(workers.values()),
         usableAgents,
@@ -73,7 +83,10 @@ final class FleetTracker {
         unscoredIds,
         exitedIds,
         expiredIds,
-        workers.size() + exitedIds.size() == intent.workers().size(),
+        (int)
+            unusableSinceMs.values().stream()
+                .filter(sinceMs -> nowMs - sinceMs < REPLACEMENT_DELAY_MS)
+                .count(),
         countBilledWorkers());
   }
 

@@ -17,7 +17,7 @@ import java.util.Set;
  * @param unscoredIds workers that may not be suspended, because they have not scored a task yet
  * @param exitedIds intended workers that their agent no longer runs
  * @param expiredIds intended workers whose agent has not reported for {@link AgentTable#EXPIRY_MS}
- * @param complete whether the agent of every intended worker is in {@code agents}
+ * @param uncertainCount intended workers whose agent has only recently left {@code agents}
  * @param counts the billed pool sizes, from the last report of every agent
  */
 record FleetView(
@@ -27,7 +27,7 @@ record FleetView(
     Set<String> unscoredIds,
     List<String> exitedIds,
     List<String> expiredIds,
-    boolean complete,
+    int uncertainCount,
     ClusterStatus.Workers counts) {
 
   int countFreeSlots() {

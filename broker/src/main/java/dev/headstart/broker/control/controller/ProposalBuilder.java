@@ -52,7 +52,9 @@ final class ProposalBuilder {
     ScalingDecision.Actions counts =
         switch (action.type()) {
           case LAUNCH -> {
-            List<String> agentIds = selectAgents(action.count(), fleet.freeSlots());
+            // The planner omits uncertain workers: that justifies resumes, but not yet cold starts.
+            List<String> agentIds =
+                selectAgents(action.count() - fleet.uncertainCount(), fleet.freeSlots());
             change.launchAgentIds().addAll(agentIds);
             yield new ScalingDecision.Actions(agentIds.size(), 0, 0, 0);
           }

@@ -107,6 +107,7 @@ public final class StatusCalculator {
 
   private boolean isReserveComplete(FleetView fleet, Decision decision, long nowMs) {
     if (fleet.countWorkers(PoolState.STARTING) > 0
+        || !fleet.exitedIds().isEmpty()
         || decision.actions().stream()
             .anyMatch(action -> action.type() == PoolAction.Type.LAUNCH)) {
       warmUpDeadlineMs = nowMs + WARM_UP_TIMEOUT_MS;

@@ -111,6 +111,16 @@ class ControllerTest {
   }
 
   @Test
+  void briefSilenceOfAnAgentCausesNoColdStart() {
+    long coldStarts = buildReserve();
+    harness.reportingAgents.remove("a");
+    harness.advanceTime(FleetTracker.REPLACEMENT_DELAY_MS);
+
+    assertThat(harness.update.fleet().agents()).isEqualTo(2);
+    assertThat(harness.state.fleet().coldStarts()).isEqualTo(coldStarts);
+  }
+
+  @Test
   void replacesExitedWorkers() {
     long coldStarts = buildReserve();
     harness
