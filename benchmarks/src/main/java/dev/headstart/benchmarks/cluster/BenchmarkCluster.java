@@ -83,6 +83,10 @@ final class BenchmarkCluster implements AutoCloseable {
     return new BenchmarkCluster(resources, options, cluster, textsFile);
   }
 
+  LocalCluster getNodes() {
+    return cluster;
+  }
+
   Path getTraceFile() {
     return cluster.getConfig().node().dataDirectory().resolve("trace.jsonl");
   }

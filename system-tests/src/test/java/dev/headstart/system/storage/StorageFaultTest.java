@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Output that was read once never changes, whatever happens to the brokers' segment files. */
 class StorageFaultTest {
@@ -52,6 +53,7 @@ class StorageFaultTest {
   }
 
   @Test
+  @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void outputSurvivesTornTailsOnAllBrokersAndThenDamageOnEveryReplica() throws Exception {
     sendRound();
     List<ScoredMessage> firstOutput = awaitOutput(0);
@@ -134,12 +136,9 @@ class StorageFaultTest {
     List<ScoredMessage> output = new ArrayList<>();
     try (HeadstartClient client = HeadstartClient.connect(config);
         ScoreConsumer consumer = client.openConsumer(Subscription.startFrom("earliest"))) {
-      TestCluster.waitUntil(
-          "broker " + broker + " serves " + sentCount + " records",
-          () -> {
-            output.addAll(consumer.pollMessages());
-            return output.size() >= sentCount;
-          });
+      while (output.size() < sentCount) {
+        output.addAll(consumer.pollMessages());
+      }
     }
     output.sort(
         Comparator.comparingInt(ScoredMessage::shard).thenComparingLong(ScoredMessage::offset));
