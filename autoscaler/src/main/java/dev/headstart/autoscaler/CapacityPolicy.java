@@ -5,11 +5,13 @@ import dev.headstart.autoscaler.feedback.BacklogFeedback;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.forecast.ClusterForecast;
 import dev.headstart.autoscaler.forecast.Hedge;
+import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.pool.Fleet;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolTarget;
 import dev.headstart.autoscaler.pool.ReserveHolds;
+import dev.headstart.autoscaler.signal.SignalReading;
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.AutoscalerConfig;
 
@@ -21,6 +23,7 @@ import dev.headstart.core.config.AutoscalerConfig;
 final class CapacityPolicy {
   private static final double DRIFT_DEVIATIONS = 3;
   private static final double SHRINK_TOLERANCE = 0.06;
+  private static final double MASKING_RATE_RATIO = 2;
   private static final long WARNING_DETECTION_MS = 2000;
   // A new controller has no rate history, so it cannot see a ramp that is in progress.
   private static final long START_UP_HOLD_MS = 15_000;
@@ -37,6 +40,7 @@ final class CapacityPolicy {
   private final ReserveHolds holds;
   private double hotTarget;
   private long uptimeMs;
+  private long maskedUntilMs = Long.MIN_VALUE;
 
   CapacityPolicy(AutoscalerConfig config, AdmissionConfig admission, ReserveHolds holds) {
     this.config = config;
@@ -64,6 +68,11 @@ final class CapacityPolicy {
         elapsedMs,
         isMatchLive(observation, forecast, learned),
         forecast.alertAgeMs().isPresent() || feedback.isRefusing(nowMs));
+
+    if (config.hedgeAfterBurst()
+        && forecast.matches().stream().anyMatch(CapacityPolicy::isTextMasked)) {
+      maskedUntilMs = nowMs + config.maxLead().minus(config.minRamp()).toMillis();
+    }
 
     double peakCapacity =
         FleetSizing.getPeakCapacity(config, ceiling) / (1 - learned.resumeFailureShare());
@@ -121,6 +130,11 @@ final class CapacityPolicy {
               load + config.alertHedge() * computeHedge(load, ceiling, rampMs, learned),
               "hedge against the steepest ramp");
     }
+    if (nowMs < maskedUntilMs) {
+      demand =
+          demand.raiseTo(
+              load + computeHedge(load, ceiling, learned.rampMs(), learned), "hedge after a burst");
+    }
     if (holds.getCoverHoldMs() > 0 && holds.isReserveNeeded()) {
       demand =
           demand.raiseTo(
@@ -131,6 +145,12 @@ final class CapacityPolicy {
     return feedback.isRefusing(nowMs)
         ? demand.raiseTo(peakCapacity, "capacity refusals hide the demand")
         : demand;
+  }
+
+  private static boolean isTextMasked(MatchForecast match) {
+    SignalReading reading = match.signals();
+    return reading.textQuality() == SignalReading.TextQuality.AFTER_BURST
+        && reading.rate() > MASKING_RATE_RATIO * reading.baselineRate();
   }
 
   private double computeHedge(double load, double ceiling, long rampMs, LearnedValues learned) {

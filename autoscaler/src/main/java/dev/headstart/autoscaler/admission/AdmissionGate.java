@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdmissionGate {
   // The remainder of the deadline is for batching, replication and delivery.
   private static final double MAX_WAIT_OF_DEADLINE = 0.8;
-  private static final double SPARED_WAIT_MULTIPLIER = 1.08;
+  private static final double EXTENDED_WAIT_MULTIPLIER = 1.1;
   private static final long MIN_RETRY_AFTER_MS = 100;
   private static final long MAX_RETRY_AFTER_MS = 5000;
   private static final long CAPACITY_RETRY_AFTER_MS = 500;
@@ -138,10 +138,11 @@ public final class AdmissionGate {
     if (capacityAllocation == null) {
       return false;
     }
-    double multiplier = capacityAllocation.sparesBatch(countsByMatch) ? SPARED_WAIT_MULTIPLIER : 1;
-    double scoredCount =
-        capacity.predictScoredCount(
-            intervalStartMs, nowMs + Math.round(multiplier * getMaxWaitMs(config)));
+    long maxWaitMs = getMaxWaitMs(config);
+    // The end of a resume is known more exactly than the rate of a saturated fleet.
+    long extendedEndMs = nowMs + Math.round(EXTENDED_WAIT_MULTIPLIER * maxWaitMs);
+    long endMs = capacityAllocation.sparesBatch(countsByMatch) ? extendedEndMs : nowMs + maxWaitMs;
+    double scoredCount = capacity.predictScoredCount(intervalStartMs, endMs, extendedEndMs);
     double queuedCount =
         backlogCount + admittedCount + peerAdmittedRate * (nowMs - intervalStartMs) / 1000;
     // A batch too large for the deadline is admitted on a short queue, or it could never be.

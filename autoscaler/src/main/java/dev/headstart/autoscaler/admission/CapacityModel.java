@@ -29,21 +29,24 @@ final class CapacityModel {
     return connectedWorkerCount * outlook.workerRate();
   }
 
-  /** Returns how many messages the connected and the arriving workers score in the interval. */
-  double predictScoredCount(long startMs, long endMs) {
+  /**
+   * Returns how many messages are scored from {@code startMs} on: by the connected workers until
+   * {@code endMs}, and by the arriving workers until {@code arrivalEndMs}.
+   */
+  double predictScoredCount(long startMs, long endMs, long arrivalEndMs) {
     double count = getCapacity() * (endMs - startMs) / 1000;
     // Workers that connected after the outlook was made are still among its arrivals.
     double arrivedCapacity =
         Math.max(0, connectedWorkerCount - outlook.hotWorkerCount()) * outlook.workerRate();
     for (CapacityOutlook.Arrival arrival : outlook.arrivals()) {
       long arrivalMs = outlookMs + arrival.delayMs();
-      if (arrivalMs >= endMs) {
+      if (arrivalMs >= arrivalEndMs) {
         break;
       }
       double capacity = Math.max(0, arrival.capacity() - arrivedCapacity);
       arrivedCapacity -= arrival.capacity() - capacity;
       if (arrivalMs >= startMs - ARRIVAL_TIMEOUT_MS) {
-        count += capacity * (endMs - Math.max(startMs, arrivalMs)) / 1000;
+        count += capacity * (arrivalEndMs - Math.max(startMs, arrivalMs)) / 1000;
       }
     }
     return count;

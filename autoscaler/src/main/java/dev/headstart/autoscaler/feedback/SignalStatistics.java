@@ -17,12 +17,18 @@ public final class SignalStatistics {
     savedOutcomes.forEach(this::addOutcome);
   }
 
-  public void recordHit(SignalKind signal, long leadMs) {
-    addOutcome(new SignalOutcome(signal, 1, 0, leadMs));
+  public void recordHit(SignalKind signal, long leadMs, boolean hedged) {
+    addOutcome(new SignalOutcome(signal, 1, hedged ? 0 : 1, 0, leadMs));
+  }
+
+  /** Returns whether more than one in a hundred hits had been dismissed as harmless. */
+  public boolean hasDismissedHit() {
+    return outcomes.values().stream()
+        .anyMatch(outcome -> 100 * outcome.dismissedHitCount() > outcome.hitCount());
   }
 
   public void recordFalseAlarm(SignalKind signal) {
-    addOutcome(new SignalOutcome(signal, 0, 1, 0));
+    addOutcome(new SignalOutcome(signal, 0, 0, 1, 0));
   }
 
   public List<SignalOutcome> getOutcomes() {

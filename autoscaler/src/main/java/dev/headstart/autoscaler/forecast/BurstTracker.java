@@ -18,7 +18,9 @@ final class BurstTracker {
   private static final double QUIET_ONSET_SIGNIFICANCE = 6;
   private static final double SLOPE_MULTIPLIER = 1.5;
   private static final long PEAK_AFTER_MS = 1500;
-  private static final long MIN_BURST_DURATION_MS = 9000;
+  private static final long MIN_BURST_DURATION_MS = 7000;
+  private static final long PEAK_CERTAIN_AFTER_MS = 3000;
+  private static final long MAX_COMMIT_MS = 22_000;
   private static final long MAX_DECAY_MS = 180_000;
 
   private final RateDetector rates = new RateDetector();
@@ -28,12 +30,13 @@ final class BurstTracker {
   private double onsetRate;
   private double peakRate;
   private double steepestRise;
+  // Too large for noise and too long for a bot spike, and not yet past its peak.
   private boolean confirmed;
 
   /**
    * Adds one interval's rate.
    *
-   * @return true once per burst, when it is too large for noise and too long for a bot spike
+   * @return true once per confirmed burst, when it has passed its peak
    */
   boolean addRate(double rate, boolean alerted, double ceiling, long nowMs) {
     double precedingRate = rates.getRate(4);
@@ -44,9 +47,10 @@ final class BurstTracker {
         >= (alerted || phase == Phase.BURST
             ? ALERT_ONSET_SIGNIFICANCE
             : QUIET_ONSET_SIGNIFICANCE)) {
-      if (phase != Phase.BURST) {
+      if (!isBeforePeak()) {
         beginBurst(precedingRate, nowMs);
       }
+      phase = Phase.BURST;
       lastRiseMs = nowMs;
     }
     if (phase == Phase.QUIET) {
@@ -65,8 +69,10 @@ final class BurstTracker {
             || nowMs - lastRiseMs > MAX_DECAY_MS)) {
       phase = Phase.QUIET;
     }
-    if (!confirmed && nowMs - onsetMs >= MIN_BURST_DURATION_MS && isLarge(currentRate, ceiling)) {
-      confirmed = true;
+    if (phase == Phase.BURST) {
+      confirmed |= nowMs - onsetMs >= MIN_BURST_DURATION_MS && isLarge(currentRate, ceiling);
+    } else if (confirmed && nowMs - lastRiseMs > PEAK_CERTAIN_AFTER_MS) {
+      confirmed = false;
       return true;
     }
     return false;
@@ -78,11 +84,11 @@ final class BurstTracker {
    * <p>The first seconds of a ramp do not reveal its peak: an accelerating ramp to the ceiling
    * starts more slowly than a small linear one. So an onset during an alert forecasts the ceiling.
    */
-  double forecastRate(boolean alerted, double ceiling, long horizonMs) {
+  double forecastRate(boolean alerted, double ceiling, long horizonMs, long nowMs) {
     if (phase != Phase.BURST) {
       return getLoad();
     }
-    if (alerted && !confirmed) {
+    if (alerted && nowMs - onsetMs < MAX_COMMIT_MS) {
       return ceiling;
     }
     return Math.min(
@@ -102,6 +108,14 @@ final class BurstTracker {
     return phase;
   }
 
+  boolean isConfirmedAndRising() {
+    return confirmed && phase == Phase.BURST;
+  }
+
+  boolean isBeforePeak() {
+    return confirmed || phase == Phase.BURST;
+  }
+
   long getOnsetMs() {
     return onsetMs;
   }
@@ -116,11 +130,9 @@ final class BurstTracker {
   }
 
   private void beginBurst(double precedingRate, long nowMs) {
-    phase = Phase.BURST;
     onsetMs = nowMs;
     onsetRate = precedingRate;
     peakRate = 0;
     steepestRise = 0;
-    confirmed = false;
   }
 }

@@ -70,7 +70,7 @@ public final class Forecaster {
           .removeIf(
               match ->
                   nowMs - match.getLastActivityMs() > MATCH_IDLE_TIMEOUT_MS
-                      && match.getAlert().getWarnings().isEmpty());
+                      && match.getAlert().getActiveWarnings().isEmpty());
     }
   }
 
@@ -90,7 +90,7 @@ public final class Forecaster {
       load += match.getBurst().getLoad();
       forecastRate += forecast.forecastRate();
       driftDeviation = Math.hypot(driftDeviation, match.getBurst().getRates().getDriftDeviation());
-      for (Warning warning : match.getAlert().getWarnings()) {
+      for (Warning warning : match.getAlert().getActiveWarnings()) {
         alertAgeMs = Math.max(alertAgeMs, nowMs - warning.startMs());
       }
     }
@@ -111,7 +111,7 @@ public final class Forecaster {
         (name, match) ->
             saved.put(
                 name,
-                match.getAlert().getWarnings().stream()
+                match.getAlert().getActiveWarnings().stream()
                     .map(warning -> warning.shiftTimes(-nowMs))
                     .toList()));
     saved.values().removeIf(List::isEmpty);
@@ -124,7 +124,9 @@ public final class Forecaster {
         (match, warnings) ->
             warnings.forEach(
                 warning ->
-                    getMatch(match, nowMs).getAlert().restoreWarning(warning.shiftTimes(nowMs))));
+                    getMatch(match, nowMs)
+                        .getAlert()
+                        .addCredibleWarning(warning.shiftTimes(nowMs), nowMs)));
   }
 
   private MatchForecaster getMatch(String match, long nowMs) {

@@ -2,79 +2,99 @@ package dev.headstart.autoscaler.forecast;
 
 import dev.headstart.autoscaler.feedback.SignalStatistics;
 import dev.headstart.autoscaler.signal.SignalKind;
+import dev.headstart.autoscaler.signal.SignalReading;
 import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.SignalsConfig;
 import dev.headstart.core.message.MatchEvent;
+import dev.headstart.core.message.MatchEventType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The open warnings of one match. The match is alerted while it has any. Not thread-safe.
+ * The open warnings of one match. The match is alerted while any of them is active. Not
+ * thread-safe.
  *
- * <p>A warning stays open until its burst arrives, or until a burst that began now would peak later
- * than {@code max_lead} after it.
+ * <p>A warning stays open until its burst has peaked, or until a burst that began now would peak
+ * later than {@code max_lead} after it.
  */
 final class MatchAlert {
   private static final int MAX_WARNING_COUNT = 16;
   private static final long DUPLICATE_WINDOW_MS = 15_000;
+  private static final long SAME_INCIDENT_MS = 5000;
   private static final long ONSET_DETECTION_MS = 3000;
-  private static final double RELEASE_STRENGTH = 0.5;
 
-  private final AutoscalerConfig config;
+  /** A threshold with hysteresis, and the warning that its current firing opened. */
+  private static final class Trigger {
+    boolean firing;
+    @Nullable OpenWarning warning;
+
+    boolean detectRisingEdge(double strength) {
+      boolean wasFiring = firing;
+      firing = strength >= (wasFiring ? 0.5 : 1);
+      warning = firing ? warning : null;
+      return firing && !wasFiring;
+    }
+  }
+
+  private final SignalsConfig config;
+  private final long lifetimeMs;
   private final SignalStatistics statistics;
-  private final List<Warning> warnings = new ArrayList<>();
-  private final Set<SignalKind> firingSignals = EnumSet.noneOf(SignalKind.class);
+  private final List<OpenWarning> warnings = new ArrayList<>();
+  private final Trigger sentiment = new Trigger();
+  private final Trigger keyword = new Trigger();
+  private final Trigger keywordStep = new Trigger();
+  private List<Warning> activeWarnings = List.of();
 
   MatchAlert(AutoscalerConfig config, SignalStatistics statistics) {
-    this.config = config;
+    this.config = config.signals();
+    this.lifetimeMs = config.maxLead().minus(config.minRamp()).toMillis() + ONSET_DETECTION_MS;
     this.statistics = statistics;
   }
 
-  /** Adds another controller's warning, unless this instance has detected the same one. */
-  void restoreWarning(Warning saved) {
-    if (!isDuplicate(saved)) {
-      addWarning(saved);
-      warnings.sort(Comparator.comparingLong(Warning::startMs));
-    }
-  }
-
-  private boolean isDuplicate(Warning candidate) {
-    return warnings.stream()
-        .anyMatch(
+  /** Adds an event's or another controller's warning, unless the same one is already open. */
+  void addCredibleWarning(Warning added, long nowMs) {
+    if (warnings.stream()
+        .map(OpenWarning::getWarning)
+        .noneMatch(
             warning ->
-                warning.signal() == candidate.signal()
-                    && Objects.equals(warning.event(), candidate.event())
-                    && Math.abs(candidate.startMs() - warning.startMs()) <= DUPLICATE_WINDOW_MS);
-  }
-
-  private void addWarning(Warning warning) {
-    if (warnings.size() == MAX_WARNING_COUNT) {
-      // The oldest warning sizes the hedge and the newest one ends it.
-      warnings.remove(MAX_WARNING_COUNT / 2);
+                warning.signal() == added.signal()
+                    && Objects.equals(warning.event(), added.event())
+                    && Math.abs(added.startMs() - warning.startMs()) <= DUPLICATE_WINDOW_MS)) {
+      addWarning(new OpenWarning(added, true, config, nowMs));
+      updateActiveWarnings(nowMs);
     }
-    warnings.add(warning);
   }
 
   void addEvent(MatchEvent event, long nowMs) {
     switch (event.event()) {
-      case GOAL, RED_CARD, PENALTY -> {
-        Warning warning = new Warning(SignalKind.EVENT, event, nowMs, nowMs);
-        if (!isDuplicate(warning)) {
-          addWarning(warning);
-        }
-      }
+      case GOAL, RED_CARD, PENALTY ->
+          addCredibleWarning(new Warning(SignalKind.EVENT, event, nowMs, nowMs), nowMs);
+      case GOAL_DISALLOWED -> reverseGoal();
       default -> {}
     }
   }
 
-  void addStrength(SignalKind signal, double strength, long nowMs) {
-    if (strength < RELEASE_STRENGTH) {
-      firingSignals.remove(signal);
-    } else if (strength >= 1 && firingSignals.add(signal)) {
-      addWarning(new Warning(signal, null, nowMs, nowMs));
+  void addReading(SignalReading reading, long nowMs) {
+    if (config.sentiment()) {
+      updateTrigger(sentiment, SignalKind.SENTIMENT, reading.sentimentStrength(), reading, nowMs);
+    }
+    if (!config.keywordVelocity()) {
+      return;
+    }
+    updateTrigger(keyword, SignalKind.KEYWORD, reading.keywordStrength(), reading, nowMs);
+    if (keywordStep.detectRisingEdge(reading.keywordStepStrength())) {
+      if (keyword.warning == null) {
+        addCredibleWarning(new Warning(SignalKind.KEYWORD, null, nowMs, nowMs), nowMs);
+      } else if (nowMs - keyword.warning.getWarning().startMs() > DUPLICATE_WINDOW_MS) {
+        keyword.warning.renewAt(nowMs);
+      }
     }
   }
 
@@ -83,27 +103,97 @@ final class MatchAlert {
    */
   void resolveBurst(long onsetMs) {
     warnings.removeIf(
-        warning ->
-            warning.signal() != SignalKind.EVENT
-                && warning.startMs() >= onsetMs - ONSET_DETECTION_MS);
+        open ->
+            open.getWarning().signal() != SignalKind.EVENT
+                && open.getWarning().startMs() >= onsetMs - ONSET_DETECTION_MS);
+    List<OpenWarning> candidates =
+        warnings.stream().filter(open -> open.getWarning().startMs() <= onsetMs).toList();
+    boolean hedged = candidates.stream().anyMatch(open -> open.isActive(onsetMs));
     Set<SignalKind> resolved = EnumSet.noneOf(SignalKind.class);
-    for (Warning warning : List.copyOf(warnings)) {
-      if (warning.startMs() <= onsetMs && resolved.add(warning.signal())) {
-        warnings.remove(warning);
-        statistics.recordHit(warning.signal(), onsetMs - warning.startMs());
+    for (OpenWarning open : candidates) {
+      if (open.isActive(onsetMs) == hedged && resolved.add(open.getWarning().signal())) {
+        warnings.remove(open);
+        statistics.recordHit(
+            open.getWarning().signal(), onsetMs - open.getWarning().startMs(), hedged);
       }
     }
   }
 
   void expireWarnings(long nowMs) {
-    long lifetimeMs = config.maxLead().minus(config.minRamp()).toMillis() + ONSET_DETECTION_MS;
-    while (!warnings.isEmpty() && nowMs - warnings.get(0).startMs() > lifetimeMs) {
-      statistics.recordFalseAlarm(warnings.remove(0).signal());
+    closeAsFalseAlarms(
+        open -> nowMs - open.getWarning().renewedMs() > lifetimeMs && !isFiring(open));
+  }
+
+  void updateActiveWarnings(long nowMs) {
+    activeWarnings =
+        warnings.isEmpty()
+            ? List.of()
+            : warnings.stream()
+                .filter(open -> open.isActive(nowMs))
+                .map(OpenWarning::getWarning)
+                .toList();
+  }
+
+  /** Returns the hedged warnings as of the latest update, oldest first. */
+  List<Warning> getActiveWarnings() {
+    return activeWarnings;
+  }
+
+  private void updateTrigger(
+      Trigger trigger, SignalKind signal, double strength, SignalReading reading, long nowMs) {
+    if (trigger.detectRisingEdge(strength)) {
+      trigger.warning =
+          new OpenWarning(
+              new Warning(signal, null, nowMs, nowMs), statistics.hasDismissedHit(), config, nowMs);
+      addWarning(trigger.warning);
+    }
+    if (trigger.warning != null) {
+      trigger.warning.addEvidence(reading, nowMs);
     }
   }
 
-  /** Returns the open warnings, oldest first. */
-  List<Warning> getWarnings() {
-    return warnings;
+  /**
+   * Closes a goal's warning, and the text warnings that began with it, if only one goal is open.
+   */
+  private void reverseGoal() {
+    List<Warning> goals =
+        warnings.stream()
+            .map(OpenWarning::getWarning)
+            .filter(
+                warning ->
+                    warning.event() != null && warning.event().event() == MatchEventType.GOAL)
+            .toList();
+    if (goals.size() == 1) {
+      Warning goal = goals.get(0);
+      closeAsFalseAlarms(
+          open ->
+              open.getWarning().equals(goal)
+                  || (open.getWarning().event() == null
+                      && Math.abs(open.getWarning().renewedMs() - goal.startMs())
+                          <= SAME_INCIDENT_MS));
+    }
+  }
+
+  private boolean isFiring(OpenWarning open) {
+    return open.equals(keyword.warning) || open.equals(sentiment.warning);
+  }
+
+  private void closeAsFalseAlarms(Predicate<OpenWarning> condition) {
+    for (Iterator<OpenWarning> iterator = warnings.iterator(); iterator.hasNext(); ) {
+      OpenWarning open = iterator.next();
+      if (condition.test(open)) {
+        iterator.remove();
+        statistics.recordFalseAlarm(open.getWarning().signal());
+      }
+    }
+  }
+
+  private void addWarning(OpenWarning open) {
+    if (warnings.size() == MAX_WARNING_COUNT) {
+      // The oldest warning sizes the hedge and the newest one ends it.
+      warnings.remove(MAX_WARNING_COUNT / 2);
+    }
+    warnings.add(open);
+    warnings.sort(Comparator.comparingLong(element -> element.getWarning().startMs()));
   }
 }

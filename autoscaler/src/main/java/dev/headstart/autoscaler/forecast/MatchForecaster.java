@@ -42,31 +42,30 @@ final class MatchForecaster {
     }
     if (burst.addRate(traffic.rate(), isHedged(), ceiling, nowMs)) {
       alert.resolveBurst(burst.getOnsetMs());
-      textSignals.markBurstText();
+
       ramp.recordRise(burst.getSteepestRise() / ceiling, BurstTracker.RISE_SECONDS * 1000L);
     }
+    if (burst.isConfirmedAndRising()) {
+      textSignals.markBurstText();
+    }
     if (usesSignals()) {
-      textSignals.addSamples(traffic.samples());
+      textSignals.addSamples(traffic.samples(), burst.getRates());
     }
   }
 
   MatchForecast updateForecast(String match, double ceiling, long horizonMs, long nowMs) {
     SignalReading reading = textSignals.createReading(burst.getRates());
-    if (config.signals().keywordVelocity()) {
-      alert.addStrength(SignalKind.KEYWORD, reading.keywordStrength(), nowMs);
-    }
-    if (config.signals().sentiment()) {
-      alert.addStrength(SignalKind.SENTIMENT, reading.sentimentStrength(), nowMs);
-    }
-    if (burst.getPhase() != Phase.BURST) {
+    alert.addReading(reading, nowMs);
+    if (!burst.isBeforePeak()) {
       alert.expireWarnings(nowMs);
     }
+    alert.updateActiveWarnings(nowMs);
     List<SignalKind> signals =
-        alert.getWarnings().stream().map(Warning::signal).distinct().toList();
+        alert.getActiveWarnings().stream().map(Warning::signal).distinct().toList();
     Phase phase =
         signals.isEmpty() || burst.getPhase() == Phase.BURST ? burst.getPhase() : Phase.ALERT;
     return new MatchForecast(
-        match, phase, reading, burst.forecastRate(isHedged(), ceiling, horizonMs), signals);
+        match, phase, reading, burst.forecastRate(isHedged(), ceiling, horizonMs, nowMs), signals);
   }
 
   BurstTracker getBurst() {
@@ -82,7 +81,7 @@ final class MatchForecaster {
   }
 
   private boolean isHedged() {
-    return !alert.getWarnings().isEmpty() || config.standingHedge() > 0;
+    return !alert.getActiveWarnings().isEmpty() || config.standingHedge() > 0;
   }
 
   private boolean usesSignals() {

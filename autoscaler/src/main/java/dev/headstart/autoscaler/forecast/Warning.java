@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param event the match event, if {@code signal} is {@link SignalKind#EVENT}
  * @param startMs when the signal began to fire
- * @param endMs when the signal last fired
+ * @param renewedMs when the signal last rose further; the warning's lifetime counts from here
  */
-public record Warning(SignalKind signal, @Nullable MatchEvent event, long startMs, long endMs) {
-  /** Returns this warning with {@code offsetMs} added to its times. */
-  public Warning shiftTimes(long offsetMs) {
-    return new Warning(signal, event, startMs + offsetMs, endMs + offsetMs);
+public record Warning(SignalKind signal, @Nullable MatchEvent event, long startMs, long renewedMs) {
+  Warning shiftTimes(long offsetMs) {
+    return new Warning(signal, event, startMs + offsetMs, renewedMs + offsetMs);
+  }
+
+  Warning renewAt(long nowMs) {
+    return new Warning(signal, event, startMs, nowMs);
   }
 }

@@ -23,6 +23,10 @@ final class KeywordDetector {
   // The tokenizer never produces a token with a space.
   private static final String ANY_KEYWORD = "configured keywords";
   private static final double MIN_BASELINE_OBSERVATIONS = 30;
+  private static final double MEASURABLE_RECENT_OBSERVATIONS = 140;
+  private static final double MEASURABLE_BASELINE_OBSERVATIONS = 3000;
+  private static final double SURGE_LOG_LIKELIHOOD = 4.5;
+  private static final double NEW_SURGE_LOG_LIKELIHOOD = 6;
   private static final int REPORTED_KEYWORD_COUNT = 5;
 
   private record CountedSample(List<TokenTable.Counts> tokens, double weight) {}
@@ -39,27 +43,29 @@ final class KeywordDetector {
   private final Deque<Interval> unlearnedIntervals = new ArrayDeque<>();
   private final Map<String, TokenTable.Counts> surgingTokens = new HashMap<>();
   private final MovingAverage surgingShare = new MovingAverage(150);
-  private final ShareCusum surge;
-  private final ShareCusum newSurge;
+  private final BaselineShareDetector surge = new BaselineShareDetector();
+  private final BaselineShareDetector newSurge = new BaselineShareDetector();
+  private final ShareStepDetector step = new ShareStepDetector();
+  private final double minShare;
 
   KeywordDetector(SignalsConfig config) {
     config.keywords().forEach(keyword -> keywords.addAll(Tokenizer.splitTokens(keyword)));
-    surge = new ShareCusum(config.minKeywordShare());
-    newSurge = new ShareCusum(config.minKeywordShare());
+    minShare = config.minKeywordShare();
   }
 
   /** Adds one interval's normalized samples. The baseline changes only while {@code learning}. */
-  void addSamples(List<TextSample> samples, boolean learning) {
+  void addSamples(List<TextSample> samples, double dilution, boolean learning) {
     double observationCount = 0;
     for (TextSample sample : samples) {
       observationCount += sample.weight();
     }
     table.advanceWindow(TokenTable.Window.RECENT, observationCount);
-    surgingTokens.values().removeIf(counts -> !table.isSurging(counts, TokenTable.Window.BASELINE));
-    Interval interval = countTokens(samples, observationCount);
+    surgingTokens.values().removeIf(counts -> !isSurging(counts, dilution));
+    Interval interval = countTokens(samples, observationCount, dilution);
     if (interval.tested() && observationCount > 0) {
-      surge.addObservations(interval.surgingCount(), observationCount);
-      newSurge.addObservations(interval.newlySurgingCount(), observationCount);
+      surge.addObservations(interval.surgingCount(), observationCount, minShare);
+      step.addObservations(interval.surgingCount(), observationCount);
+      newSurge.addObservations(interval.newlySurgingCount(), observationCount, minShare / dilution);
       surgingShare.addValue(
           interval.surgingCount() / observationCount, Math.max(10, Math.min(observationCount, 40)));
     }
@@ -79,6 +85,18 @@ final class KeywordDetector {
     return newSurge.getStrength();
   }
 
+  /** Returns the strength of a further rise during a surge. */
+  double getStepStrength() {
+    return Math.min(step.getStrength(), surge.getStrength());
+  }
+
+  /** Returns whether the windows hold enough observations to find most of the surging tokens. */
+  boolean isShareMeasurable() {
+    return table.getObservationCount(TokenTable.Window.RECENT) >= MEASURABLE_RECENT_OBSERVATIONS
+        && table.getObservationCount(TokenTable.Window.BASELINE)
+            >= MEASURABLE_BASELINE_OBSERVATIONS;
+  }
+
   double getExcessShare() {
     return surge.getExcessShare(surgingShare.getMean());
   }
@@ -94,7 +112,16 @@ final class KeywordDetector {
         .toList();
   }
 
-  private Interval countTokens(List<TextSample> samples, double observationCount) {
+  /** Shortens the preceding window, so that it follows the text of a burst that is still rising. */
+  void discountPrecedingText() {
+    table.decayWindow(TokenTable.Window.PRECEDING, 1.2);
+  }
+
+  private boolean isSurging(TokenTable.Counts counts, double dilution) {
+    return table.isSurging(counts, TokenTable.Window.BASELINE, dilution, SURGE_LOG_LIKELIHOOD);
+  }
+
+  private Interval countTokens(List<TextSample> samples, double observationCount, double dilution) {
     List<CountedSample> counted = new ArrayList<>(samples.size());
     double surgingCount = 0;
     double newlySurgingCount = 0;
@@ -106,9 +133,12 @@ final class KeywordDetector {
         TokenTable.Counts counts = table.getCounts(token);
         table.addCount(counts, TokenTable.Window.RECENT, sample.weight());
         tokenCounts.add(counts);
-        if (table.isSurging(counts, TokenTable.Window.BASELINE)) {
-          surging = true;
-          newlySurging = newlySurging || table.isSurging(counts, TokenTable.Window.PRECEDING);
+        if (isSurging(counts, dilution)) {
+          surging = surging || dilution == 1 || isSurging(counts, 1);
+          newlySurging =
+              newlySurging
+                  || table.isSurging(
+                      counts, TokenTable.Window.PRECEDING, 1, NEW_SURGE_LOG_LIKELIHOOD);
           surgingTokens.put(token, counts);
         }
       }
@@ -132,6 +162,7 @@ final class KeywordDetector {
 
   private void learnInterval(Interval interval, boolean learning) {
     addToWindow(interval, TokenTable.Window.PRECEDING);
+    step.learnPrecedingShare(interval.surgingCount(), interval.observationCount());
     if (learning) {
       addToWindow(interval, TokenTable.Window.BASELINE);
       if (interval.tested()) {

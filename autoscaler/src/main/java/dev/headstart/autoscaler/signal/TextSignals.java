@@ -7,23 +7,26 @@ import java.util.List;
  * The sentiment and keyword detectors of one match, and the rules for their baselines. Not
  * thread-safe.
  *
- * <p>Baselines learn with a lag and pause while a detector fires. Otherwise repeated decoys would
- * become the baseline and hide a real warning in the same words.
+ * <p>Baselines learn with a lag and pause while a detector fires. Otherwise repeated decoys, or a
+ * burst, would become the baseline and hide a real warning in the same words.
  */
 public final class TextSignals {
   static final int LEARNING_LAG_INTERVALS = 16;
   private static final long MAX_LEARNING_PAUSE_MS = 150_000;
+  private static final long MAX_LEARNING_PAUSE_AFTER_BURST_MS = 400_000;
   private static final long MAX_SAMPLE_AGE_MS = 5000;
   private static final double SETTLED_STRENGTH = 0.3;
   private static final long SETTLING_MS = 10_000;
+  private static final double MAX_DILUTION = 6;
 
   private final SampleNormalizer normalizer = new SampleNormalizer();
+  private final MovingAverage repeatedShare = new MovingAverage(6);
   private final KeywordDetector keywords;
   private final SentimentDetector sentiment;
   private long firingMs;
   private long settledMs;
   private long sampleAgeMs;
-  private boolean burstTextPresent;
+  private boolean afterBurst;
 
   public TextSignals(SignalsConfig config) {
     keywords = new KeywordDetector(config);
@@ -31,7 +34,7 @@ public final class TextSignals {
   }
 
   /** Adds the samples of one digest interval. */
-  public void addSamples(List<TextSample> samples) {
+  public void addSamples(List<TextSample> samples, RateDetector rates) {
     double strength = Math.max(keywords.getStrength(), sentiment.getStrength());
     settledMs =
         keywords.getStrength() < SETTLED_STRENGTH && strength < 1
@@ -39,37 +42,67 @@ public final class TextSignals {
             : 0;
     firingMs = settledMs > 0 ? 0 : firingMs + TrafficDigest.INTERVAL_MS;
     sampleAgeMs = samples.isEmpty() ? sampleAgeMs + TrafficDigest.INTERVAL_MS : 0;
-    burstTextPresent &= settledMs < SETTLING_MS;
-    boolean learning = strength < 1 || firingMs > MAX_LEARNING_PAUSE_MS;
+    afterBurst &= settledMs < SETTLING_MS;
+    boolean learning =
+        strength < 1
+            || firingMs > (afterBurst ? MAX_LEARNING_PAUSE_AFTER_BURST_MS : MAX_LEARNING_PAUSE_MS);
+    double dilution = afterBurst ? rates.getRate(2) / Math.max(1, rates.getBaselineRate()) : 1;
     List<TextSample> normalized = normalizer.normalizeWeights(samples);
-    keywords.addSamples(normalized, learning);
+    keywords.addSamples(normalized, Math.max(1, Math.min(dilution, MAX_DILUTION)), learning);
     sentiment.addSamples(normalized, learning);
+    if (!samples.isEmpty()) {
+      repeatedShare.addValue(computeRepeatedShare(samples));
+    }
   }
 
   /**
-   * Declares the current text a reaction to a burst, which is not a warning. Until the text returns
-   * to its baseline, only tokens that also surge against the preceding seconds fire.
+   * Declares the current text a reaction to a rising burst, which is not a warning. Until the text
+   * returns to its baseline, only tokens that also surge against the preceding seconds fire.
    */
   public void markBurstText() {
-    burstTextPresent = true;
+    afterBurst = true;
     settledMs = 0;
     firingMs = 0;
+    keywords.discountPrecedingText();
   }
 
   /** Returns the current outputs of these detectors together with those of {@code rates}. */
   public SignalReading createReading(RateDetector rates) {
     boolean current = sampleAgeMs <= MAX_SAMPLE_AGE_MS;
-    double keywordStrength =
-        !current ? 0 : burstTextPresent ? keywords.getNewSurgeStrength() : keywords.getStrength();
-    double sentimentStrength = !current || burstTextPresent ? 0 : sentiment.getStrength();
+    double keywordStrength = afterBurst ? keywords.getNewSurgeStrength() : keywords.getStrength();
     return new SignalReading(
         rates.getRate(1),
         rates.getSlope(),
         rates.getBaselineRate(),
         sentiment.getSentiment(),
-        sentimentStrength,
-        keywordStrength,
+        current && !afterBurst ? sentiment.getStrength() : 0,
+        current ? keywordStrength : 0,
+        current ? keywords.getStepStrength() : 0,
         keywords.getExcessShare(),
-        keywordStrength >= 1 ? keywords.getTopKeywords() : List.of());
+        repeatedShare.getMean(),
+        getTextQuality(),
+        current && keywordStrength >= 1 ? keywords.getTopKeywords() : List.of());
+  }
+
+  private SignalReading.TextQuality getTextQuality() {
+    if (afterBurst) {
+      return SignalReading.TextQuality.AFTER_BURST;
+    }
+    return keywords.isShareMeasurable()
+        ? SignalReading.TextQuality.MEASURABLE
+        : SignalReading.TextQuality.SPARSE;
+  }
+
+  /** Returns the lead of the most frequent text over the second, as a share of all messages. */
+  private static double computeRepeatedShare(List<TextSample> samples) {
+    double total = 0;
+    double first = 0;
+    double second = 0;
+    for (TextSample sample : samples) {
+      total += sample.weight();
+      second = Math.max(second, Math.min(first, sample.weight()));
+      first = Math.max(first, sample.weight());
+    }
+    return (first - second) / total;
   }
 }

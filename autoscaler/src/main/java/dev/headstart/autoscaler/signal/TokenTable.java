@@ -14,12 +14,11 @@ final class TokenTable {
   private static final double MAX_SCALE = 1e30;
   private static final double MIN_SURGE_COUNT = 1.5;
   private static final double MIN_SURGE_RATIO = 2;
-  private static final double MIN_SURGE_LOG_LIKELIHOOD = 4.5;
 
   /** A window spans {@code durationMs}, or longer if it would hold too few observations. */
   enum Window {
     RECENT(4000, 60),
-    PRECEDING(5000, 75),
+    PRECEDING(20_000, 300),
     BASELINE(120_000, 2000);
 
     private final double durationMs;
@@ -82,12 +81,18 @@ final class TokenTable {
 
   /** Decays {@code window} by one interval that holds {@code observationCount} observations. */
   void advanceWindow(Window window, double observationCount) {
-    double scale =
-        scales.getValue(window)
-            * Math.exp(
-                Math.min(
-                    TrafficDigest.INTERVAL_MS / window.durationMs,
-                    observationCount / window.minObservationCount));
+    decayWindow(
+        window,
+        Math.exp(
+            Math.min(
+                TrafficDigest.INTERVAL_MS / window.durationMs,
+                observationCount / window.minObservationCount)));
+    addCount(totals, window, observationCount);
+  }
+
+  /** Divides every count of {@code window} by {@code divisor}. */
+  void decayWindow(Window window, double divisor) {
+    double scale = scales.getValue(window) * divisor;
     if (scale > MAX_SCALE) {
       for (Counts counts : countsByToken.values()) {
         counts.setValue(window, counts.getValue(window) / scale);
@@ -96,7 +101,6 @@ final class TokenTable {
       scale = 1;
     }
     scales.setValue(window, scale);
-    addCount(totals, window, observationCount);
   }
 
   void addCount(Counts counts, Window window, double weight) {
@@ -112,16 +116,17 @@ final class TokenTable {
   }
 
   /**
-   * Tests whether a token's recent share exceeds its share in {@code reference} (Poisson G-test).
+   * Tests whether a token's recent share exceeds its share in {@code reference} divided by {@code
+   * dilution} (Poisson G-test).
    */
-  boolean isSurging(Counts counts, Window reference) {
+  boolean isSurging(Counts counts, Window reference, double dilution, double minLogLikelihood) {
     double recentCount = getCount(counts, Window.RECENT);
     if (recentCount < MIN_SURGE_COUNT) {
       return false;
     }
     double referenceCount = getCount(counts, reference);
     double recentTotal = getObservationCount(Window.RECENT);
-    double referenceTotal = getObservationCount(reference);
+    double referenceTotal = getObservationCount(reference) * dilution;
     if (recentCount * referenceTotal <= MIN_SURGE_RATIO * referenceCount * recentTotal) {
       return false;
     }
@@ -130,6 +135,6 @@ final class TokenTable {
     if (referenceCount > 1e-9) {
       logLikelihood += referenceCount * Math.log(referenceCount / (pooledShare * referenceTotal));
     }
-    return logLikelihood > MIN_SURGE_LOG_LIKELIHOOD;
+    return logLikelihood > minLogLikelihood;
   }
 }

@@ -1,6 +1,8 @@
 package dev.headstart.core.config;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The {@code autoscaler.signals} section.
@@ -10,8 +12,15 @@ import java.util.List;
  * @param events whether a match event opens an alert
  * @param keywords words that are also counted together, so that a rise spread over them is detected
  *     sooner; words outside this list are detected too
- * @param minKeywordShare smallest share of a match's messages with surging tokens that is a warning
- * @param minSentimentSwing smallest change of the mean lexicon score that is a warning
+ * @param minKeywordShare smallest share of a match's messages with surging tokens that fires
+ * @param minSentimentSwing smallest change of the mean lexicon score that fires
+ * @param warningShare share of a match's messages with surging tokens at which a signal is strong
+ * @param minWarningDuration time for which a text signal must be strong if its alert is to outlast
+ *     it; 0s treats every firing as a full warning
+ * @param maxSilence time after a text warning stops firing at which its alert ends. Unset by
+ *     default, because a warning that fades before its burst would lose its hedge. Set it, to 10s
+ *     for example, if recorded traffic shows that text warnings last until the onset: decoys then
+ *     cost less. See journal/hedge.md.
  */
 public record SignalsConfig(
     boolean sentiment,
@@ -19,7 +28,10 @@ public record SignalsConfig(
     boolean events,
     List<String> keywords,
     double minKeywordShare,
-    double minSentimentSwing) {
+    double minSentimentSwing,
+    double warningShare,
+    Duration minWarningDuration,
+    Optional<Duration> maxSilence) {
   public static final SignalsConfig DEFAULTS =
       new SignalsConfig(
           true,
@@ -27,7 +39,10 @@ public record SignalsConfig(
           true,
           List.of("goal", "gol", "golazo", "penalty", "penal", "red", "roja", "foul", "scores"),
           0.04,
-          0.1);
+          0.1,
+          0.1,
+          Duration.ofSeconds(4),
+          Optional.empty());
 
   public SignalsConfig {
     keywords = List.copyOf(keywords);
@@ -36,5 +51,9 @@ public record SignalsConfig(
         "min_keyword_share",
         "must be greater than 0 and at most 0.4");
     ConfigChecks.requirePositive(minSentimentSwing, "min_sentiment_swing");
+    ConfigChecks.require(
+        warningShare > 0 && warningShare <= 0.8,
+        "warning_share",
+        "must be greater than 0 and at most 0.8");
   }
 }
