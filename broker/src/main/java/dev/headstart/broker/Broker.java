@@ -5,6 +5,7 @@ import dev.headstart.broker.dispatch.DispatchService;
 import dev.headstart.broker.http.HealthRoutes;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.http.HttpServer;
+import dev.headstart.broker.http.Route;
 import dev.headstart.broker.ingress.IngressRoutes;
 import dev.headstart.broker.membership.ClusterReplication;
 import dev.headstart.broker.membership.MembershipRoutes;
@@ -23,12 +24,14 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** Starts the subsystems of one broker in dependency order, and stops them in reverse. */
 public final class Broker implements AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
+  private final HttpRouter router = new HttpRouter();
 
   private Broker() {}
 
@@ -44,6 +47,10 @@ public final class Broker implements AutoCloseable {
     }
   }
 
+  public List<Route> getRoutes() {
+    return router.getRoutes();
+  }
+
   @Override
   public void close() {
     resources.close();
@@ -56,7 +63,7 @@ public final class Broker implements AutoCloseable {
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     BrokerContext context =
         new BrokerContext(config, address, transport, new MessageHandlers(), meters);
-    HttpRouter router = new HttpRouter();
+
     Map<String, BooleanSupplier> readinessChecks = new HashMap<>();
 
     ClusterReplication replication =

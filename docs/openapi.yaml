@@ -1,0 +1,720 @@
+openapi: 3.1.0
+info:
+  title: Headstart
+  version: 0.1.0
+  description: >-
+    Every broker serves every operation. http-api.md has the retry rules and the limits. Tokens are
+    required only when the cluster has credentials, and the admin token is valid everywhere.
+servers:
+  - url: http://127.0.0.1:7400
+security: [{admin: []}]
+
+paths:
+  /v1/producers/{producer}/batches/{sequence}:
+    put:
+      operationId: putBatch
+      summary: Save a batch of messages, exactly once
+      security: [{produce: []}]
+      parameters:
+        - {name: producer, in: path, required: true, schema: {type: string}, example: kiosk-1}
+        - {name: sequence, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}, example: 1}
+        - {name: Content-Encoding, in: header, schema: {enum: [identity, gzip]}}
+      requestBody:
+        description: One message per line. The Content-Type header is ignored.
+        content:
+          application/x-ndjson:
+            schema: {$ref: "#/components/schemas/Message"}
+            example: {match: m1, player: p9, text: what a goal, id: a1, time_ms: 1234}
+      responses:
+        "200": {$ref: "#/components/responses/Accepted"}
+        "400": {$ref: "#/components/responses/Problem", description: "Nothing was saved; detail names the line and field."}
+        "409": {$ref: "#/components/responses/Problem", description: The sequence is below the latest or had another body.}
+        "413": {$ref: "#/components/responses/Problem", description: "Nothing was saved; detail names the limit."}
+        "429": {$ref: "#/components/responses/RetryLater", description: This attempt saved nothing.}
+        "503": {$ref: "#/components/responses/RetryLater", description: The outcome is unknown. Resend the same bytes.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events:
+    post:
+      operationId: postEvent
+      summary: Report a match event
+      security: [{produce: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Event"}
+            example: {match: m1, event: goal, player: p9}
+      responses:
+        "200": {$ref: "#/components/responses/Accepted"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/scores:
+    get:
+      operationId: getScores
+      summary: Stream scored messages
+      security: [{consume: []}]
+      parameters:
+        - name: from
+          in: query
+          description: "earliest, latest, or the next offset of each requested shard, such as 0:18,1:43."
+          schema: {type: string, default: earliest}
+        - {name: match, in: query, schema: {type: string}, example: m1}
+        - {name: shard, in: query, description: Comma-separated shard numbers., schema: {type: string}, example: "0,1,2"}
+        - name: stripe
+          in: query
+          description: I/N selects the records with (offset / 1024) mod N = I, for N up to 16.
+          schema: {type: string, default: 0/1}
+          example: 0/2
+        - {name: follow, in: query, schema: {type: boolean, default: true}, example: false}
+        - {name: Last-Event-ID, in: header, description: Replaces from., schema: {type: string}}
+      responses:
+        "200":
+          description: One record per line or per event. Empty lines are keep-alives.
+          headers:
+            Headstart-Offsets: {required: true, description: The starting offset of each shard., schema: {type: string}}
+            Headstart-End-Offsets: {description: "With follow=false, the offsets at which the response ends.", schema: {type: string}}
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/ScoredMessage"}}
+            text/event-stream: {schema: {type: string}}
+        "400": {$ref: "#/components/responses/Problem", description: "A parameter is invalid, or from omits a requested shard."}
+        "410": {$ref: "#/components/responses/Problem", description: Retention has removed a requested offset.}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/matches/{match}:
+    get:
+      operationId: getMatch
+      summary: Get each player's count and running score
+      security: [{consume: []}]
+      parameters:
+        - {name: match, in: path, required: true, schema: {type: string}, example: m1}
+      responses:
+        "200":
+          description: The keys of the match, sorted by player.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MatchSummary"}}}
+        "404": {$ref: "#/components/responses/Problem", description: The match has no scored message.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get the state of the cluster
+      security: [{consume: []}]
+      responses:
+        "200":
+          description: monitoring.md describes each field.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/brokers:
+    get:
+      operationId: getBrokers
+      summary: List the brokers, for a producer that has no consume token
+      security: [{produce: []}]
+      responses:
+        "200":
+          description: The brokers of GET /v1/status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Brokers"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/history:
+    get:
+      operationId: getHistory
+      summary: Get this broker's recent status samples
+      security: [{consume: []}]
+      parameters:
+        - {name: after_ms, in: query, schema: {type: integer, minimum: 0}, example: 0}
+      responses:
+        "200":
+          description: Oldest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/decisions:
+    get:
+      operationId: getDecisions
+      summary: Get the most recent scaling decisions
+      security: [{consume: []}]
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 0}, example: 10}
+      responses:
+        "200":
+          description: Oldest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Decisions"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/settings:
+    get:
+      operationId: getSettings
+      summary: Get the run-time settings in force
+      security: [{consume: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/settings/ceiling:
+    put:
+      operationId: putCeiling
+      summary: Override the admission ceiling
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/CeilingRequest"}
+            example: {ceiling: 3k/s}
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteCeiling
+      summary: Restore the configured ceiling
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/settings/retention:
+    put:
+      operationId: putRetention
+      summary: Override the retention
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RetentionRequest"}
+            example: {retention: 12h}
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteRetention
+      summary: Restore the configured retention
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/settings/schedule:
+    put:
+      operationId: putSchedule
+      summary: Replace the fixture schedule
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ScheduleRequest"}
+            example: {fixtures: [{match: m1, kickoff: "2099-05-29T20:00+02:00", duration: 3h}]}
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteSchedule
+      summary: Remove the fixture schedule
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/settings/pin:
+    put:
+      operationId: putPin
+      summary: Keep a minimum number of workers hot for a time
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/PinRequest"}
+            example: {workers: 4, duration: 10m}
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deletePin
+      summary: Remove the pin
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/admin/cluster:
+    get:
+      operationId: getCluster
+      summary: Get the brokers and the replicas of each group
+      responses:
+        "200": {$ref: "#/components/responses/Layout"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/admin/brokers/{id}:
+    put:
+      operationId: putBroker
+      summary: Add a broker
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}, example: 3}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/BrokerRequest"}
+            example: {host: 127.0.0.1, port: 7403}
+      responses:
+        "200": {$ref: "#/components/responses/Layout"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteBroker
+      summary: Remove a drained broker
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}, example: 3}
+      responses:
+        "200": {$ref: "#/components/responses/Layout"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/admin/brokers/{id}/drain:
+    post:
+      operationId: drainBroker
+      summary: Start to move every replica off a broker
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}, example: 3}
+      responses:
+        "200": {$ref: "#/components/responses/Layout"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/admin/shards/{shard}/move:
+    post:
+      operationId: moveShard
+      summary: Move a shard to a broker
+      parameters:
+        - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}, example: 0}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/MoveRequest"}
+            example: {to: 1}
+      responses:
+        "200": {$ref: "#/components/responses/Layout"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/admin/recover:
+    post:
+      operationId: recoverGroups
+      summary: Restart groups that have lost their majority, which may lose data
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RecoverRequest"}
+            example: {accept_data_loss: true}
+      responses:
+        "200":
+          description: The groups that needed recovery.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get this broker's metrics
+      security: [{consume: []}]
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Check that the process answers
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Check that the replicas are caught up and messages can be scored
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    produce: {type: http, scheme: bearer}
+    consume: {type: http, scheme: bearer}
+    admin: {type: http, scheme: bearer}
+
+  responses:
+    Accepted:
+      description: Saved on two machines.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Accepted"}}}
+    Settings:
+      description: The settings in force.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
+    Layout:
+      description: This broker's view of the cluster.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Layout"}}}
+    Health:
+      description: The check passed.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+    Problem:
+      description: An error.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    RetryLater:
+      description: A temporary error.
+      headers:
+        Retry-After: {required: true, description: Seconds., schema: {type: integer}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    Identifier: {type: [string, number]}
+    Message:
+      type: object
+      required: [match, text]
+      properties:
+        match: {$ref: "#/components/schemas/Identifier"}
+        text: {type: string}
+        player: {$ref: "#/components/schemas/Identifier"}
+        id: {$ref: "#/components/schemas/Identifier"}
+        time_ms: {type: integer}
+    Event:
+      type: object
+      required: [match, event]
+      properties:
+        match: {$ref: "#/components/schemas/Identifier"}
+        event: {enum: [kickoff, goal, red_card, penalty, var_review, goal_disallowed, half_time, second_half, full_time]}
+        player: {$ref: "#/components/schemas/Identifier"}
+        time_ms: {type: integer}
+    Accepted:
+      type: object
+      required: [accepted]
+      properties:
+        accepted: {type: integer}
+    ScoredMessage:
+      type: object
+      required: [shard, offset, match, text, key_sequence]
+      properties:
+        shard: {type: integer}
+        offset: {type: integer}
+        match: {type: string}
+        player: {type: string}
+        id: {type: string}
+        time_ms: {type: integer}
+        text: {type: string}
+        score: {type: number, minimum: -1, maximum: 1}
+        error: {type: string}
+        key_sequence: {type: integer}
+        key_score: {type: number, minimum: -1, maximum: 1}
+      oneOf: [{required: [score]}, {required: [error]}]
+    MatchSummary:
+      type: object
+      required: [match, players]
+      properties:
+        match: {type: string}
+        players:
+          type: array
+          items:
+            type: object
+            required: [count]
+            properties:
+              player: {type: string}
+              count: {type: integer}
+              key_score: {type: number, minimum: -1, maximum: 1}
+    Problem:
+      type: object
+      required: [title, status, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        reason: {enum: [ceiling, capacity, disk]}
+        retry_after_ms: {type: integer}
+        latest_sequence: {type: integer}
+        shard: {type: integer}
+        earliest_offset: {type: integer}
+    Health:
+      type: object
+      required: [status]
+      properties:
+        status: {enum: [ok, ready]}
+    Status:
+      type: object
+      required: [time_ms, brokers, workers, policy, phase, ceiling, load, fleet, cost, matches, events, signal_records, parameters, shards, replicas_share_machine, warnings]
+      properties:
+        time_ms: {type: integer}
+        age_ms: {type: integer}
+        controller:
+          type: object
+          required: [broker_id, epoch]
+          properties:
+            broker_id: {type: integer}
+            epoch: {type: integer}
+            reconcile_ms: {type: integer}
+            last_fan_out: {$ref: "#/components/schemas/FanOut"}
+            largest_fan_out: {$ref: "#/components/schemas/FanOut"}
+        brokers: {type: array, items: {$ref: "#/components/schemas/Broker"}}
+        workers: {$ref: "#/components/schemas/Workers"}
+        policy: {enum: [signal, feedback]}
+        phase: {type: string}
+        ceiling: {type: number}
+        load: {$ref: "#/components/schemas/Load"}
+        fleet:
+          type: object
+          required: [agents, slots, worker_rate, reserve_complete, ceiling_reachable, cold_starts, resumes, failed_workers, rejected_commands]
+          properties:
+            agents: {type: integer}
+            slots: {type: integer}
+            worker_rate: {type: number}
+            reserve_complete: {type: boolean}
+            ceiling_reachable: {type: boolean}
+            cold_starts: {type: integer}
+            resumes: {type: integer}
+            failed_workers: {type: integer}
+            rejected_commands: {type: integer}
+        cost:
+          type: object
+          required: [core_seconds, hot, starting, warm, broker]
+          properties:
+            core_seconds: {type: number}
+            hot: {type: number}
+            starting: {type: number}
+            warm: {type: number}
+            broker: {type: number}
+        matches: {type: array, items: {$ref: "#/components/schemas/MatchStatus"}}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        signal_records:
+          type: array
+          items:
+            type: object
+            required: [signal, hits, false_alarms, total_lead_ms]
+            properties:
+              signal: {type: string}
+              hits: {type: integer}
+              false_alarms: {type: integer}
+              total_lead_ms: {type: integer}
+        parameters:
+          type: object
+          required: [deadline_ms, cold_start_ms, resume_ms, prices, scorer]
+          properties:
+            deadline_ms: {type: integer}
+            cold_start_ms: {type: integer}
+            resume_ms: {type: integer}
+            prices: {type: object, additionalProperties: {type: number}}
+            scorer: {type: string}
+        shards:
+          type: array
+          items:
+            type: object
+            required: [id, replicas, backlog]
+            properties:
+              id: {type: integer}
+              leader: {type: integer}
+              replicas: {type: array, items: {type: integer}}
+              backlog: {type: integer}
+        replicas_share_machine: {type: boolean}
+        warnings: {type: array, items: {type: string}}
+    Broker:
+      type: object
+      required: [id, url, healthy]
+      properties:
+        id: {type: integer}
+        url: {type: string}
+        pid: {type: integer}
+        healthy: {type: boolean}
+    Brokers:
+      type: object
+      required: [brokers]
+      properties:
+        brokers: {type: array, items: {$ref: "#/components/schemas/Broker"}}
+    FanOut:
+      type: object
+      required: [agents, duration_ms]
+      properties:
+        agents: {type: integer}
+        duration_ms: {type: integer}
+    Workers:
+      type: object
+      required: [hot, starting, warm]
+      properties:
+        hot: {type: integer}
+        starting: {type: integer}
+        warm: {type: integer}
+    Load:
+      type: object
+      required: [offered_rate, admitted_rate, refused_rate, scored_rate, capacity, forecast, backlog]
+      properties:
+        offered_rate: {type: number}
+        admitted_rate: {type: number}
+        refused_rate: {type: number}
+        scored_rate: {type: number}
+        capacity: {type: number}
+        forecast: {type: number}
+        backlog: {type: integer}
+        p99_ms: {type: number}
+    MatchStatus:
+      type: object
+      required: [match, offered_rate, signals, alert]
+      properties:
+        match: {type: string}
+        offered_rate: {type: number}
+        signals: {type: object, additionalProperties: {type: number}}
+        alert: {type: boolean}
+    History:
+      type: object
+      required: [samples]
+      properties:
+        samples:
+          type: array
+          items:
+            type: object
+            required: [time_ms, phase, ceiling, workers, load, core_seconds, matches]
+            properties:
+              time_ms: {type: integer}
+              phase: {type: string}
+              ceiling: {type: number}
+              workers: {$ref: "#/components/schemas/Workers"}
+              load: {$ref: "#/components/schemas/Load"}
+              core_seconds: {type: number}
+              matches: {type: array, items: {$ref: "#/components/schemas/MatchStatus"}}
+    Decisions:
+      type: object
+      required: [decisions]
+      properties:
+        decisions:
+          type: array
+          items:
+            type: object
+            required: [epoch, index, time_ms, phase, actions, inputs, limits, reason]
+            properties:
+              epoch: {type: integer}
+              index: {type: integer}
+              time_ms: {type: integer}
+              phase: {type: string}
+              actions:
+                type: object
+                required: [launch, resume, suspend, terminate]
+                properties:
+                  launch: {type: integer}
+                  resume: {type: integer}
+                  suspend: {type: integer}
+                  terminate: {type: integer}
+              inputs: {type: object, additionalProperties: {type: number}}
+              limits: {type: array, items: {type: string}}
+              reason: {type: string}
+    Settings:
+      type: object
+      required: [ceiling, fixtures]
+      properties:
+        ceiling: {type: number}
+        retention_ms: {type: integer}
+        pin:
+          type: object
+          required: [workers, until]
+          properties:
+            workers: {type: integer}
+            until: {type: string}
+        fixtures:
+          type: array
+          items:
+            type: object
+            required: [match, kickoff, end]
+            properties:
+              match: {type: string}
+              kickoff: {type: string}
+              end: {type: string}
+    CeilingRequest:
+      type: object
+      required: [ceiling]
+      properties:
+        ceiling: {type: string}
+    RetentionRequest:
+      type: object
+      required: [retention]
+      properties:
+        retention: {type: string}
+    ScheduleRequest:
+      type: object
+      required: [fixtures]
+      properties:
+        fixtures:
+          type: array
+          items:
+            type: object
+            required: [match, kickoff]
+            properties:
+              match: {type: string}
+              kickoff: {type: string}
+              duration: {type: string}
+    PinRequest:
+      type: object
+      required: [workers, duration]
+      properties:
+        workers: {type: integer}
+        duration: {type: string}
+    BrokerRequest:
+      type: object
+      required: [host, port]
+      properties:
+        host: {type: string}
+        port: {type: integer}
+    MoveRequest:
+      type: object
+      required: [to]
+      properties:
+        to: {type: integer}
+    RecoverRequest:
+      type: object
+      required: [accept_data_loss]
+      properties:
+        accept_data_loss: {type: boolean}
+    Layout:
+      type: object
+      required: [brokers, groups]
+      properties:
+        brokers:
+          type: array
+          items:
+            type: object
+            required: [id, host, port, draining, reachable, stable_ms, accepts_leadership]
+            properties:
+              id: {type: integer}
+              host: {type: string}
+              port: {type: integer}
+              machine_id: {type: string}
+              draining: {type: boolean}
+              reachable: {type: boolean}
+              stable_ms: {type: integer}
+              accepts_leadership: {type: boolean}
+        groups:
+          type: array
+          items:
+            type: object
+            required: [name, term, leader_age_ms, replicas]
+            properties:
+              name: {type: string}
+              leader_id: {type: integer}
+              term: {type: integer}
+              leader_age_ms: {type: integer}
+              incoming_id: {type: integer}
+              replicas:
+                type: array
+                items:
+                  type: object
+                  required: [broker_id, applied_index]
+                  properties:
+                    broker_id: {type: integer}
+                    applied_index: {type: integer}
+                    problem: {type: string}
+    Recovery:
+      type: object
+      required: [groups]
+      properties:
+        groups:
+          type: array
+          items:
+            type: object
+            required: [name, term, last_index, missing_ids]
+            properties:
+              name: {type: string}
+              term: {type: integer}
+              last_index: {type: integer}
+              missing_ids: {type: array, items: {type: integer}}
