@@ -62,8 +62,7 @@ public final class BatchSender {
     Failover failover = new Failover(transport, affinity, transport.config.retryTimeout());
     while (true) {
       Response response =
-          failover.sendRequest(
-              request, transport.config.attemptTimeout(), () -> outcomeUnknown = true);
+          failover.sendRequest(request, transport.getBatchTimeout(), () -> outcomeUnknown = true);
       JsonNode accepted = response.getField("accepted");
       if (response.isSuccess() && accepted.isInt()) {
         outcomeUnknown = false;

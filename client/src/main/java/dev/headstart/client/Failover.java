@@ -55,10 +55,14 @@ final class Failover {
   }
 
   Endpoint selectEndpoint() throws IOException {
+    requireOpen();
+    return transport.endpoints.selectEndpoint(affinity);
+  }
+
+  private void requireOpen() throws IOException {
     if (transport.isClosed() || Thread.currentThread().isInterrupted()) {
       throw new InterruptedIOException("the client was closed or its thread was interrupted");
     }
-    return transport.endpoints.selectEndpoint(affinity);
   }
 
   Duration scaleTimeout(Duration attemptTimeout) {
@@ -68,9 +72,11 @@ final class Failover {
 
   /** Marks {@code endpoint} as suspected, and throws if the retry timeout has passed. */
   void recordFailure(Endpoint endpoint, IOException failure) throws IOException {
+    requireOpen();
     String description = endpoint.getUrl() + ": " + failure.getMessage();
     LOG.debug("An attempt failed at {}", description);
     endpoint.recordFailure(System.nanoTime());
+    transport.failedAttemptCount.incrementAndGet();
     long delayMs = 0;
     if (++failuresInRound >= transport.endpoints.listEndpoints().size()) {
       failuresInRound = 0;

@@ -43,6 +43,11 @@ public final class HeadstartClient implements AutoCloseable {
     return transport.endpoints.listMemberUrls();
   }
 
+  /** Returns how many attempts have timed out, lost their connection or got a 408 or 5xx. */
+  public long getFailedAttemptCount() {
+    return transport.failedAttemptCount.get();
+  }
+
   /** Creates a producer with a new random id. Close it before this client. */
   public Producer createProducer() {
     return Producer.start(createBatchSender(UUID.randomUUID().toString()));

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -23,6 +24,8 @@ final class HttpTransport implements AutoCloseable {
 
   final ClientConfig config;
   final EndpointSet endpoints;
+  final AtomicLong failedAttemptCount = new AtomicLong();
+  private final AtomicLong smoothedWriteNs = new AtomicLong();
   private final CloseableHttpClient http;
   private final Set<Attempt> attempts = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
@@ -69,10 +72,13 @@ final class HttpTransport implements AutoCloseable {
   /** Makes one attempt and reads its whole response. */
   Response sendRequest(Endpoint endpoint, Request request, Duration timeout) throws IOException {
     try (Attempt attempt = createAttempt(endpoint, request, timeout)) {
+      long startNs = System.nanoTime();
       startAttempt(attempt);
       Response response = attempt.readResponse();
       if (response.isSuccess() && request.method().equals("PUT")) {
-        endpoint.recordWrite(System.nanoTime());
+        long nowNs = System.nanoTime();
+        endpoint.recordWrite(nowNs);
+        smoothedWriteNs.updateAndGet(previousNs -> (previousNs + nowNs - startNs) / 2);
       }
       return response;
     }
@@ -88,6 +94,14 @@ final class HttpTransport implements AutoCloseable {
   /** Sends the attempt's request and returns the response's status. */
   int startAttempt(Attempt attempt) throws IOException {
     return attempt.sendRequest(http);
+  }
+
+  /**
+   * Returns the attempt timeout, or twice the recent acknowledgement time if that is longer.
+   * Otherwise every batch to a slow cluster would time out several times before it succeeds.
+   */
+  Duration getBatchTimeout() {
+    return Duration.ofNanos(Math.max(config.attemptTimeout().toNanos(), 2 * smoothedWriteNs.get()));
   }
 
   boolean isClosed() {

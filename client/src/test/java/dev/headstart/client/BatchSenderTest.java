@@ -130,4 +130,20 @@ class BatchSenderTest {
       assertThat(listed.requests).contains("/v1/producers/p/batches/1 body");
     }
   }
+
+  @Test
+  void lengthensItsTimeoutForASlowBroker() throws IOException {
+    try (StubBroker broker =
+            new StubBroker(
+                exchange -> {
+                  Thread.sleep(300);
+                  ACCEPTED.writeTo(exchange);
+                });
+        HttpTransport transport =
+            new HttpTransport(createConfig(broker).withAttemptTimeout(Duration.ofMillis(200)))) {
+      assertThat(transport.getBatchTimeout()).hasMillis(200);
+      new BatchSender(transport, "p", Affinity.createRandom()).sendBatch(BODY, 4, RETRY);
+      assertThat(transport.getBatchTimeout()).isGreaterThanOrEqualTo(Duration.ofMillis(300));
+    }
+  }
 }

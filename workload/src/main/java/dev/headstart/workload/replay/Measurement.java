@@ -51,5 +51,6 @@ sealed interface Measurement {
 
   record Decision(Report.Decision decision) implements Measurement {}
 
-  record End(CostStatus cost, AuditResult audit, @Nullable String failure) implements Measurement {}
+  record End(CostStatus cost, AuditResult audit, long failedAttempts, @Nullable String failure)
+      implements Measurement {}
 }

@@ -148,6 +148,7 @@ public final class Replayer {
             new Measurement.End(
                 sampler.computeCost(),
                 finishAudit(),
+                context.client().getFailedAttemptCount(),
                 failure == null ? null : String.valueOf(failure.getMessage())));
   }
 

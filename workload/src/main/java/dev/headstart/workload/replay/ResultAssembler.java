@@ -55,6 +55,8 @@ final class ResultAssembler {
     List<String> failures = ends.stream().flatMap(end -> Stream.ofNullable(end.failure())).toList();
     report.setParameter(
         "longest_stall_ms_by_shard", List.copyOf(new TreeMap<>(audit.longestStallsMs()).values()));
+    report.setParameter(
+        "failed_attempts", ends.stream().mapToLong(Measurement.End::failedAttempts).sum());
     report.setParameter("rechecked_records", audit.recheckedRecords());
     report.setParameter("unknown_outcome_messages", audit.unknownOutcome());
     if (!audit.examples().isEmpty()) {
