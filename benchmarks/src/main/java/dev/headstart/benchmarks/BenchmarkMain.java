@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       DispatchCommand.class,
       BurstCommand.class,
       LimitCommand.class,
+      FailoverCommand.class,
       SimulatorCommand.class,
       StagesCommand.class,
       ControllerCommand.class,

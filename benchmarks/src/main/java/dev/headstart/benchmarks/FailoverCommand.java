@@ -1,0 +1,121 @@
+package dev.headstart.benchmarks;
+
+import dev.headstart.cli.ConfigOptions;
+import dev.headstart.cli.local.ClusterProbe;
+import dev.headstart.cli.local.LocalCluster;
+import dev.headstart.cli.local.LocalProfile;
+import dev.headstart.cli.local.LoopbackPorts;
+import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.Rate;
+import dev.headstart.core.config.Units;
+import dev.headstart.core.membership.ClusterLayout;
+import dev.headstart.system.broker.BrokerFault;
+import dev.headstart.system.broker.BrokerFaultRig;
+import dev.headstart.workload.replay.ReplayResult;
+import dev.headstart.workload.report.Report;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Measures the output stall of each {@link BrokerFault}. Exits with 1 on an audit violation. */
+@Command(
+    name = "failover",
+    description =
+        "Measures output stalls while the hot shard's leader fails, with scoring made free.")
+final class FailoverCommand implements Callable<Integer> {
+  private static final int WORKER_COUNT = 8;
+
+  @Option(
+      names = "--rate",
+      defaultValue = "600k/s",
+      description = "The load (default: ${DEFAULT-VALUE}).")
+  Rate rate = Units.parseRate("600k/s");
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      defaultValue = "none,move_leader,crash,pause,empty_disk,full_disk,rolling_restart",
+      description =
+          "The faults in order, from ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+  List<BrokerFault> faults = new ArrayList<>();
+
+  @Option(
+      names = "--brokers",
+      paramLabel = "N",
+      description = "The broker count (default: ${DEFAULT-VALUE}).")
+  int brokerCount = ClusterConfig.REPLICA_COUNT;
+
+  @Mixin TextsOption texts = new TextsOption();
+  @Mixin ConfigOptions configOptions = new ConfigOptions();
+
+  @Override
+  public Integer call() throws Exception {
+    Path directory =
+        Files.createTempDirectory(Files.createDirectories(Path.of("target")), "failover-")
+            .toAbsolutePath();
+    HeadstartConfig base =
+        LocalProfile.createCappedFleetConfig(WORKER_COUNT, 500_000)
+            .with("worker.scorer", "paced")
+            .with("worker.scorer_options", "{wait_ms: 0}")
+            .with("autoscaler.min_workers", String.valueOf(WORKER_COUNT))
+            .with("storage.retention", "60s")
+            .with("node.data_directory", directory.toString());
+    LocalCluster cluster =
+        new LocalCluster(
+            LocalCluster.configureLoopback(
+                configOptions.loadConfig(base),
+                LoopbackPorts.findFirstPort(brokerCount),
+                brokerCount));
+    try {
+      System.out.println("Logs: " + directory);
+      cluster.startStoppedNodes();
+      new ClusterProbe(cluster).awaitReady(Duration.ofMinutes(3), status -> {});
+      return measureFaults(
+          new BrokerFaultRig(cluster, rate.perSecond(), texts.prepareFile(directory)));
+    } finally {
+      cluster.closeAndDeleteData();
+    }
+  }
+
+  private int measureFaults(BrokerFaultRig rig) throws Exception {
+    rig.replayWithFault(BrokerFault.NONE); // Warms up the JIT compiler.
+    long longestStallMs = 0;
+    for (BrokerFault fault : faults) {
+      long termsBefore = sumTerms(rig);
+      ReplayResult result = rig.replayWithFault(fault);
+      long stallMs = Collections.max(result.audit().longestStallsMs().values());
+      longestStallMs = Math.max(longestStallMs, stallMs);
+      Report.Totals totals = result.report().totals();
+      System.out.printf(
+          Locale.ROOT,
+          "fault=%s stall_ms=%d p99_ms=%d late=%d new_terms=%d contract_held=%b%n",
+          fault,
+          stallMs,
+          totals.p99Ms(),
+          totals.late(),
+          sumTerms(rig) - termsBefore,
+          result.report().contractHeld());
+      if (!result.failures().isEmpty() || result.audit().toReportAudit().countViolations() > 0) {
+        System.out.println(result.formatSummary());
+        return 1;
+      }
+    }
+    System.out.println("longest_stall_ms=" + longestStallMs);
+    return 0;
+  }
+
+  private static long sumTerms(BrokerFaultRig rig) throws IOException {
+    return rig.fetchLayout().groups().stream().mapToLong(ClusterLayout.GroupView::term).sum();
+  }
+}
