@@ -1,18 +1,29 @@
 package dev.headstart.benchmarks.cluster;
 
 import dev.headstart.autoscaler.FleetSizing;
+import dev.headstart.benchmarks.ScratchDirectory;
+import dev.headstart.cli.ConfigOptions;
+import dev.headstart.cli.NodeLifecycle;
+import dev.headstart.cli.local.ClusterProbe;
+import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.LocalProfile;
+import dev.headstart.cli.local.LoopbackPorts;
+import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.io.ResourceStack;
 import dev.headstart.simulator.Simulator;
 import dev.headstart.simulator.Trial;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.Names;
 import dev.headstart.workload.generator.Scenario;
 import dev.headstart.workload.generator.TracePlan;
+import dev.headstart.workload.replay.ReplaySettings;
+import dev.headstart.workload.replay.Replayer;
 import dev.headstart.workload.report.Report;
 import dev.headstart.workload.report.ReportFiles;
 import java.io.IOException;
-import java.security.GeneralSecurityException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -26,6 +37,7 @@ import picocli.CommandLine.Option;
         "Replays a scaled-down scenario on paced workers, and compares it with its simulation.")
 public final class SimulatorCommand implements Callable<Integer> {
   private static final double MAX_COST_ERROR = 0.1;
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
 
   @Option(
       names = "--scenario",
@@ -40,21 +52,29 @@ public final class SimulatorCommand implements Callable<Integer> {
           "Multiplies the load, the ceiling and the brokers' price (default: ${DEFAULT-VALUE}).")
   double scale = 0.05;
 
-  @Mixin ClusterOptions options = new ClusterOptions();
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "The trace's seed (default: ${DEFAULT-VALUE}).")
+  long seed = 1001;
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      description = "Receives both reports (default: ${DEFAULT-VALUE}).")
+  Path outputDirectory = Path.of("target", "benchmark");
+
+  @Mixin ConfigOptions configOptions = new ConfigOptions();
 
   @Override
-  public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
-    TracePlan plan =
-        Names.parseName(Scenario.class, "scenario", scenarioName).createPlan(options.seed);
+  public Integer call() throws IOException, InterruptedException {
+    TracePlan plan = Names.parseName(Scenario.class, "scenario", scenarioName).createPlan(seed);
     Workload workload = Workload.fromPlan(plan, scale);
     HeadstartConfig config = createConfig(workload.getOpeningRate());
     Report simulated = Simulator.createReport(workload, Trial.ofConfiguredPolicy(config));
-    ReportFiles.writeReport(simulated, options.outputDirectory.resolve("simulated.json"));
-    Report live;
-    try (BenchmarkCluster cluster = BenchmarkCluster.start(config, options)) {
-      plan.writeFiles(cluster.getTraceFile());
-      live = cluster.replayTrace(scale).result().report();
-    }
+    ReportFiles.writeReport(simulated, outputDirectory.resolve("simulated.json"));
+    Report live = replayPlan(plan, config);
+    ReportFiles.writeReport(live, outputDirectory.resolve("report.json"));
     double costError = simulated.cost().coreSeconds() / live.cost().coreSeconds() - 1;
     System.out.printf(
         Locale.ROOT,
@@ -67,11 +87,35 @@ public final class SimulatorCommand implements Callable<Integer> {
         : 1;
   }
 
+  /** Unlike the speed benchmarks, it sends the trace's own texts, which carry the signals. */
+  private Report replayPlan(TracePlan plan, HeadstartConfig config)
+      throws IOException, InterruptedException {
+    try (ResourceStack resources = new ResourceStack()) {
+      NodeLifecycle.closeOnExit(resources);
+      Path directory = resources.add(ScratchDirectory.create()).path();
+      Path trace = directory.resolve("trace.jsonl");
+      plan.writeFiles(trace);
+      LocalCluster cluster =
+          resources.add(
+              new LocalCluster(
+                  LocalCluster.configureLoopback(
+                      config.with("node.data_directory", directory.toString()),
+                      LoopbackPorts.findFirstPort(ClusterConfig.REPLICA_COUNT),
+                      ClusterConfig.REPLICA_COUNT)));
+      cluster.startStoppedNodes();
+      ClusterProbe probe = new ClusterProbe(cluster);
+      probe.awaitReady(READY_TIMEOUT, status -> {});
+      return Replayer.replayTrace(
+              probe.getClientConfig(), ReplaySettings.of(trace, scale), System.out::println)
+          .report();
+    }
+  }
+
   private HeadstartConfig createConfig(double openingRate) {
     HeadstartConfig reference =
         LocalProfile.REFERENCE.createConfig(Runtime.getRuntime().availableProcessors());
     HeadstartConfig config =
-        options.config.loadConfig(
+        configOptions.loadConfig(
             reference
                 .with(
                     "admission.ceiling",
