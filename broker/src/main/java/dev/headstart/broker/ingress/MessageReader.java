@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.headstart.broker.http.ApiException;
+import dev.headstart.broker.http.ByteSearch;
 import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.Utf8Slice;
@@ -20,7 +21,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** Parses and validates the JSON Lines of one batch, a message at a time. Not thread-safe. */
+/**
+ * Parses and validates the JSON Lines of one batch, a message at a time. Not thread-safe.
+ *
+ * <p>Jackson checks the syntax of every token, but decodes only the strings that hold an escape
+ * sequence. Any other string is used where it lies in the body (journal/ingress-parsing.md).
+ */
 final class MessageReader implements Closeable {
   private static final List<String> FIELD_NAMES =
       List.of("match", "player", "text", "id", "time_ms");
@@ -31,19 +37,20 @@ final class MessageReader implements Closeable {
   // The factory keeps up to 12,000 field names across parsers, so their length is bounded.
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
           .streamReadConstraints(StreamReadConstraints.builder().maxNameLength(256).build())
           .build();
 
   private final CharsetEncoder encoder = UTF_8.newEncoder();
-  private final LineReader lines;
+  private final byte[] body;
   private final JsonParser parser;
   private final long maxIdentifierBytes;
   private ByteBuffer fieldBytes = ByteBuffer.allocate(2048);
   private int lineNumber;
 
   MessageReader(byte[] body, LimitsConfig limits) throws IOException {
-    lines = new LineReader(body, limits.maxLineSize().bytes());
-    parser = FACTORY.createParser(lines);
+    this.body = LineValidator.validateLines(body, limits.maxLineSize().bytes());
+    parser = FACTORY.createParser(this.body);
     maxIdentifierBytes = limits.maxIdentifierSize().bytes();
   }
 
@@ -56,7 +63,7 @@ final class MessageReader implements Closeable {
     int previousLineNumber = lineNumber;
     try {
       JsonToken first = parser.nextToken();
-      lineNumber = lines.getLineNumber();
+      lineNumber = parser.currentLocation().getLineNr();
       if (first == null) {
         return false;
       }
@@ -72,7 +79,7 @@ final class MessageReader implements Closeable {
       return true;
     } catch (JsonProcessingException e) {
       if (lineNumber == previousLineNumber) {
-        lineNumber = lines.getLineNumber();
+        lineNumber = parser.currentLocation().getLineNr();
       }
       requireSameLine();
       throw createError("invalid JSON: " + e.getOriginalMessage());
@@ -91,7 +98,6 @@ final class MessageReader implements Closeable {
     int wrongCaseMask = 0;
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       JsonToken value = parser.nextToken();
-      requireSameLine();
       int fieldBit = getFieldBit(name);
       if ((seenMask & fieldBit) != 0) {
         throw createFieldError(name, "occurs twice");
@@ -133,7 +139,9 @@ final class MessageReader implements Closeable {
 
   private void readIdentifier(String name, Utf8Slice target) throws IOException {
     JsonToken token = parser.currentToken();
-    if (token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT) {
+    if (token == JsonToken.VALUE_STRING) {
+      readString(name, target);
+    } else if (token == JsonToken.VALUE_NUMBER_INT) {
       encodeField(name, wrapTokenText(), target);
     } else if (token == JsonToken.VALUE_NUMBER_FLOAT) {
       // Data frames write an integer column that has nulls as 9.0; that is still player 9.
@@ -153,7 +161,17 @@ final class MessageReader implements Closeable {
       throw createFieldError(
           "text", "must be a string, found " + describeToken(parser.currentToken()));
     }
-    encodeField("text", wrapTokenText(), target);
+    readString("text", target);
+  }
+
+  private void readString(String name, Utf8Slice target) throws IOException {
+    int start = (int) parser.currentTokenLocation().getByteOffset() + 1;
+    int end = ByteSearch.findJsonSpecialByte(body, start, body.length);
+    if (end < body.length && body[end] == '"') {
+      target.set(body, start, end - start);
+    } else {
+      encodeField(name, wrapTokenText(), target);
+    }
   }
 
   private long readTime() throws IOException {
@@ -194,7 +212,7 @@ final class MessageReader implements Closeable {
   }
 
   private void requireSameLine() {
-    if (lines.getLineNumber() != lineNumber) {
+    if (parser.currentLocation().getLineNr() != lineNumber) {
       throw createError(
           "invalid JSON: the object does not end on this line; send one complete object per line");
     }

@@ -1,0 +1,62 @@
+package dev.headstart.broker.http;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Searches byte arrays eight bytes at a time. Each method returns the index of the first match from
+ * {@code start}, or {@code end} if there is none.
+ */
+public final class ByteSearch {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  private ByteSearch() {}
+
+  public static int findNewline(byte[] bytes, int start, int end) {
+    int index = start;
+    for (; index <= end - Long.BYTES; index += Long.BYTES) {
+      long matches = markEqualBytes((long) WORDS.get(bytes, index), '\n');
+      if (matches != 0) {
+        return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+      }
+    }
+    while (index < end && bytes[index] != '\n') {
+      index++;
+    }
+    return index;
+  }
+
+  /** Finds a byte that a JSON string must escape: a quote, a backslash or a control character. */
+  public static int findJsonSpecialByte(byte[] bytes, int start, int end) {
+    int index = start;
+    // A word may extend past end, so that a short field takes one step.
+    for (; index < end && index <= bytes.length - Long.BYTES; index += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, index);
+      long matches =
+          markEqualBytes(word, '"') | markEqualBytes(word, '\\') | markBytesBelow(word, ' ');
+      if (matches != 0) {
+        return Math.min(end, index + Long.numberOfTrailingZeros(matches) / Byte.SIZE);
+      }
+    }
+    while (index < end
+        && bytes[index] != '"'
+        && bytes[index] != '\\'
+        && (bytes[index] & 0xFF) >= ' ') {
+      index++;
+    }
+    return Math.min(end, index);
+  }
+
+  private static long markEqualBytes(long word, char value) {
+    return markBytesBelow(word ^ (LOW_BITS * value), 1);
+  }
+
+  /** Sets the high bit of the lowest byte below {@code limit}; higher marks may be spurious. */
+  private static long markBytesBelow(long word, int limit) {
+    return (word - LOW_BITS * limit) & ~word & HIGH_BITS;
+  }
+}

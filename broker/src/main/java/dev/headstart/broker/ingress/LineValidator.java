@@ -1,0 +1,72 @@
+package dev.headstart.broker.ingress;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.headstart.broker.http.ApiException;
+import dev.headstart.broker.http.ByteSearch;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
+import java.util.Arrays;
+
+/** Checks what Jackson does not: the length of each line, and strict UTF-8. */
+final class LineValidator {
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+  private static final byte[] GZIP_MAGIC = {0x1F, (byte) 0x8B};
+
+  private LineValidator() {}
+
+  /**
+   * Returns {@code body}, or a copy with spaces for the byte order marks that start lines.
+   *
+   * @throws ApiException with status 400 or 413 and a detail that names the line
+   */
+  static byte[] validateLines(byte[] body, long maxLineBytes) {
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    ByteBuffer line = ByteBuffer.wrap(body);
+    CharBuffer discarded = CharBuffer.allocate(512);
+    byte[] cleaned = null;
+    for (int start = 0, lineNumber = 1;
+        start < body.length;
+        start = line.limit() + 1, lineNumber++) {
+      line.limit(ByteSearch.findNewline(body, start, body.length)).position(start);
+      if (line.remaining() > maxLineBytes) {
+        throw new ApiException(
+            413,
+            "line "
+                + lineNumber
+                + ": "
+                + line.remaining()
+                + " bytes exceed limits.max_line_size of "
+                + maxLineBytes
+                + " bytes");
+      }
+      CoderResult result;
+      do {
+        result = decoder.decode(line, discarded.clear(), true);
+      } while (result.isOverflow());
+      if (result.isError()) {
+        throw createEncodingError(body, lineNumber);
+      }
+      if (hasPrefix(body, start, BYTE_ORDER_MARK)) {
+        cleaned = cleaned == null ? body.clone() : cleaned;
+        Arrays.fill(cleaned, start, start + BYTE_ORDER_MARK.length, (byte) ' ');
+      }
+    }
+    return cleaned == null ? body : cleaned;
+  }
+
+  private static ApiException createEncodingError(byte[] body, int lineNumber) {
+    String advice =
+        hasPrefix(body, 0, GZIP_MAGIC)
+            ? "a gzip body needs the header \"Content-Encoding: gzip\""
+            : "encode the body as UTF-8";
+    return new ApiException(400, "line " + lineNumber + ": invalid UTF-8; " + advice);
+  }
+
+  private static boolean hasPrefix(byte[] body, int start, byte[] prefix) {
+    int end = Math.min(body.length, start + prefix.length);
+    return Arrays.equals(body, start, end, prefix, 0, prefix.length);
+  }
+}
