@@ -63,14 +63,22 @@ public final class OffsetList {
     offsetsByShard[shard] = offset;
   }
 
-  @Override
-  public String toString() {
-    StringBuilder text = new StringBuilder();
+  void appendTo(JsonBuffer text) {
+    int startSize = text.getSize();
     for (int shard = 0; shard < offsetsByShard.length; shard++) {
       if (hasShard(shard)) {
-        text.append(text.isEmpty() ? "" : ",").append(shard).append(':').append(getOffset(shard));
+        if (text.getSize() > startSize) {
+          text.appendRaw(',');
+        }
+        text.appendLong(shard).appendRaw(':').appendLong(getOffset(shard));
       }
     }
+  }
+
+  @Override
+  public String toString() {
+    JsonBuffer text = new JsonBuffer();
+    appendTo(text);
     return text.toString();
   }
 }

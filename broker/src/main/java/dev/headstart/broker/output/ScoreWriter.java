@@ -1,14 +1,11 @@
 package dev.headstart.broker.output;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonFactoryBuilder;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.StreamWriteFeature;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.headstart.broker.shard.ScoredCursor;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.Utf8Slice;
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,28 +14,36 @@ import java.util.zip.GZIPOutputStream;
 
 /** Encodes scored records in a {@link StreamFormat}. Not thread-safe. */
 public final class ScoreWriter implements Closeable {
-  private static final int CHUNK_BYTES = 64 << 10;
-  private static final JsonFactory FACTORY =
-      new JsonFactoryBuilder()
-          .rootValueSeparator("")
-          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
-          .build();
+  private static final int CHUNK_BYTES = 60 << 10;
+  private static final byte[] EVENT_RETRY = "retry: 250\n".getBytes(UTF_8);
+  private static final byte[] EVENT_ID = "id: ".getBytes(UTF_8);
+  private static final byte[] EVENT_DATA = "\ndata: ".getBytes(UTF_8);
+  private static final byte[] RECORD_START = "{\"shard\":".getBytes(UTF_8);
+  private static final byte[] OFFSET = encodeFieldName("offset");
+  private static final byte[] MATCH = encodeFieldName("match");
+  private static final byte[] PLAYER = encodeFieldName("player");
+  private static final byte[] ID = encodeFieldName("id");
+  private static final byte[] TIME_MS = encodeFieldName("time_ms");
+  private static final byte[] TEXT = encodeFieldName("text");
+  private static final byte[] SCORE = encodeFieldName("score");
+  private static final byte[] ERROR = encodeFieldName("error");
+  private static final byte[] KEY_SEQUENCE = encodeFieldName("key_sequence");
+  private static final byte[] KEY_SCORE = encodeFieldName("key_score");
 
   private final boolean serverSentEvents;
-  private final JsonGenerator json;
+  private final OutputStream output;
+  private final JsonBuffer json = new JsonBuffer();
 
   public ScoreWriter(OutputStream output, StreamFormat format) throws IOException {
-    serverSentEvents = format.serverSentEvents();
-    json =
-        FACTORY.createGenerator(
-            new BufferedOutputStream(
-                format.gzip() ? new FastGzipStream(output) : output, CHUNK_BYTES));
+    this.serverSentEvents = format.serverSentEvents();
+    this.output = format.gzip() ? new FastGzipStream(output) : output;
   }
 
   /** Gives an event stream its position, so that a reconnect before any record skips nothing. */
-  void writePreamble(OffsetList nextOffsets) throws IOException {
+  void writePreamble(OffsetList nextOffsets) {
     if (serverSentEvents) {
-      json.writeRaw("retry: 250\nid: " + nextOffsets + "\n\n");
+      nextOffsets.appendTo(json.appendRaw(EVENT_RETRY).appendRaw(EVENT_ID));
+      json.appendRaw('\n').appendRaw('\n');
     }
   }
 
@@ -46,51 +51,69 @@ public final class ScoreWriter implements Closeable {
   public void writeRecord(int shard, ScoredCursor record, OffsetList nextOffsets)
       throws IOException {
     if (serverSentEvents) {
-      json.writeRaw("id: " + nextOffsets + "\ndata: ");
+      nextOffsets.appendTo(json.appendRaw(EVENT_ID));
+      json.appendRaw(EVENT_DATA);
     }
-    MessageCursor message = record.getMessage();
-    json.writeStartObject();
-    json.writeNumberField("shard", shard);
-    json.writeNumberField("offset", record.getOffset());
-    writeStringField("match", message.getMatch());
-    writeStringField("player", message.getPlayer());
-    writeStringField("id", message.getId());
-    if (message.getTimeMs() != MessageBlockWriter.NO_TIME) {
-      json.writeNumberField("time_ms", message.getTimeMs());
+    json.appendRaw(RECORD_START).appendLong(shard).appendRaw(OFFSET).appendLong(record.getOffset());
+    appendMessage(record.getMessage());
+    appendScores(record);
+    json.appendRaw('}').appendRaw('\n');
+    if (serverSentEvents) {
+      json.appendRaw('\n');
     }
-    writeStringField("text", message.getText());
-    if (record.getError() == null) {
-      json.writeNumberField("score", record.getScore());
-    } else {
-      json.writeStringField("error", record.getError());
+    if (json.getSize() >= CHUNK_BYTES) {
+      json.drainTo(output);
     }
-    json.writeNumberField("key_sequence", record.getKeySequence());
-    if (record.hasKeyScore()) {
-      json.writeNumberField("key_score", record.getKeyScore());
-    }
-    json.writeEndObject();
-    json.writeRaw(serverSentEvents ? "\n\n" : "\n");
   }
 
-  void writeKeepAlive() throws IOException {
-    json.writeRaw('\n');
+  void writeKeepAlive() {
+    json.appendRaw('\n');
   }
 
   void flush() throws IOException {
-    json.flush();
+    json.drainTo(output);
+    output.flush();
   }
 
   /** Writes what is buffered and the gzip trailer, and frees the compressor's native memory. */
   @Override
   public void close() throws IOException {
-    json.close();
+    try (output) {
+      json.drainTo(output);
+    }
   }
 
-  private void writeStringField(String name, Utf8Slice value) throws IOException {
-    if (value.isPresent()) {
-      json.writeFieldName(name);
-      json.writeUTF8String(value.getBytes(), value.getOffset(), value.getLength());
+  private void appendMessage(MessageCursor message) {
+    appendStringField(MATCH, message.getMatch());
+    appendStringField(PLAYER, message.getPlayer());
+    appendStringField(ID, message.getId());
+    if (message.getTimeMs() != MessageBlockWriter.NO_TIME) {
+      json.appendRaw(TIME_MS).appendLong(message.getTimeMs());
     }
+    appendStringField(TEXT, message.getText());
+  }
+
+  private void appendScores(ScoredCursor record) {
+    String error = record.getError();
+    if (error == null) {
+      json.appendRaw(SCORE).appendFloat(record.getScore());
+    } else {
+      appendStringField(ERROR, Utf8Slice.of(error));
+    }
+    json.appendRaw(KEY_SEQUENCE).appendLong(record.getKeySequence());
+    if (record.hasKeyScore()) {
+      json.appendRaw(KEY_SCORE).appendDouble(record.getKeyScore());
+    }
+  }
+
+  private void appendStringField(byte[] name, Utf8Slice value) {
+    if (value.isPresent()) {
+      json.appendRaw(name).appendString(value);
+    }
+  }
+
+  private static byte[] encodeFieldName(String name) {
+    return (",\"" + name + "\":").getBytes(UTF_8);
   }
 
   /** Gzip at the fastest level, in which every flush reaches the consumer. */
