@@ -5,6 +5,7 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.net.TransportDialer;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.worker.agent.AgentCore;
 import dev.headstart.worker.agent.AgentSettings;
@@ -47,7 +48,7 @@ final class EmbeddedAgent implements WorkerDriver, FenceStore {
     this.config = config;
     this.fenceFile = fenceFile;
     this.timer = timer;
-    brokers = new BrokerLinks(config.security());
+    brokers = new BrokerLinks(new TransportDialer(config.security()));
     AgentCore core =
         new AgentCore(
             new AgentSettings(agentId, 1, config.agent(), Duration.ofSeconds(10)),

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.core.config.SecurityConfig;
 import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.net.Connection;
+import dev.headstart.core.net.Dialer;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
+import dev.headstart.core.net.SocketDialer;
 import dev.headstart.core.net.Transport;
 import dev.headstart.core.security.Credentials;
 import java.io.IOException;
@@ -17,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +59,24 @@ class CredentialsGeneratorTest {
     assertThatThrownBy(
             () -> sendRequest(Transport.createForAgent(getSecurity("agent")), BROKER_ONLY))
         .hasMessageContaining("requires a broker certificate");
+  }
+
+  @Test
+  void workerConnectsOnlyToTheHostInTheCertificate() throws Exception {
+    Dialer dialer = resources.add(new SocketDialer(getSecurity("agent")));
+    CompletableFuture<Connection> mismatched = new CompletableFuture<>();
+    CompletableFuture<Connection> matched = new CompletableFuture<>();
+    dialer.maintainConnection("localhost", port, new MessageHandlers(), mismatched::complete);
+    dialer.maintainConnection(HOST, port, new MessageHandlers(), matched::complete);
+
+    assertThat(
+            matched
+                .get(1, TimeUnit.MINUTES)
+                .request(ANY_NODE, new byte[] {7}, Duration.ofMinutes(1))
+                .join())
+        .containsExactly(7);
+    assertThatThrownBy(() -> mismatched.get(1, TimeUnit.SECONDS))
+        .isInstanceOf(TimeoutException.class);
   }
 
   @Test

@@ -33,13 +33,13 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in exceptionCaught.
 final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(ChannelConnection.class);
-  private static final int MAX_FRAME_BYTES = 64 << 20;
+  static final int MAX_FRAME_BYTES = 64 << 20;
   private static final int MAX_QUEUED_BYTES = 64 << 20;
-  private static final int HEADER_BYTES = 7;
-  private static final byte MESSAGE = 0;
-  private static final byte REQUEST = 1;
-  private static final byte RESPONSE = 2;
-  private static final byte FAILURE = 3;
+  static final int HEADER_BYTES = 7;
+  static final byte MESSAGE = 0;
+  static final byte REQUEST = 1;
+  static final byte RESPONSE = 2;
+  static final byte FAILURE = 3;
 
   private final Channel channel;
   private final MessageHandlers handlers;

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each attempt's callback handles its failure.
 public final class ReconnectingConnection implements Connection {
-  private static final long MIN_RETRY_DELAY_MS = 50;
-  private static final long MAX_RETRY_DELAY_MS = 1000;
+  static final long MIN_RETRY_DELAY_MS = 50;
+  static final long MAX_RETRY_DELAY_MS = 1000;
 
   private final Transport transport;
   private final String host;

@@ -38,8 +38,8 @@ import jdk.net.ExtendedSocketOptions;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Listeners receive the outcome of each future.
 public final class Transport implements AutoCloseable {
-  private static final int CONNECT_TIMEOUT_MS = 3000;
-  private static final int KEEP_ALIVE_SECONDS = 15;
+  static final int CONNECT_TIMEOUT_MS = 3000;
+  static final int KEEP_ALIVE_SECONDS = 15;
   private static final AttributeKey<Connection> CONNECTION =
       AttributeKey.valueOf("headstart.connection");
 

@@ -3,12 +3,10 @@ package dev.headstart.worker.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.config.BrokerAddress;
-import dev.headstart.core.config.SecurityConfig;
 import dev.headstart.core.net.Connection;
+import dev.headstart.core.net.Dialer;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
-import dev.headstart.core.net.ReconnectingConnection;
-import dev.headstart.core.net.Transport;
 import dev.headstart.core.task.BrokerList;
 import dev.headstart.core.task.TaskProtocol;
 import java.time.Duration;
@@ -36,7 +34,7 @@ public final class BrokerLinks implements AutoCloseable {
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
 
   private final class Link {
-    @Nullable ReconnectingConnection reconnector;
+    Runnable disconnect = () -> {};
     volatile @Nullable Connection connection;
 
     /** The membership according to this broker; empty while the broker is not responding. */
@@ -69,19 +67,15 @@ public final class BrokerLinks implements AutoCloseable {
         applyMembership();
       }
     }
-
-    void close() {
-      Objects.requireNonNull(reconnector).close();
-    }
   }
 
-  private final Transport transport;
+  private final Dialer dialer;
   private final MessageHandlers handlers = new MessageHandlers();
   private final List<Consumer<Connection>> connectListeners = new CopyOnWriteArrayList<>();
   private final Map<BrokerAddress, Link> links = new ConcurrentHashMap<>();
 
-  public BrokerLinks(SecurityConfig security) {
-    transport = Transport.createForAgent(security);
+  public BrokerLinks(Dialer dialer) {
+    this.dialer = dialer;
   }
 
   /** Returns the handlers of messages from any broker. */
@@ -100,8 +94,8 @@ public final class BrokerLinks implements AutoCloseable {
         (connection, payload) ->
             links.values().forEach(link -> link.recordMembership(connection, payload)));
     addBrokers(seeds);
-    transport
-        .getEventLoops()
+    dialer
+        .getTimer()
         .scheduleWithFixedDelay(
             () -> links.values().forEach(Link::sendHeartbeat),
             HEARTBEAT_INTERVAL_MS,
@@ -111,7 +105,7 @@ public final class BrokerLinks implements AutoCloseable {
 
   /** Connects to {@code brokers}, until the responsive brokers turn out not to list them. */
   public void addBrokers(List<BrokerAddress> brokers) {
-    transport.getEventLoops().execute(() -> brokers.forEach(this::openLink));
+    dialer.getTimer().execute(() -> brokers.forEach(this::openLink));
   }
 
   public List<BrokerAddress> getBrokers() {
@@ -136,13 +130,13 @@ public final class BrokerLinks implements AutoCloseable {
 
   @Override
   public void close() {
-    transport.close();
+    dialer.close();
   }
 
-  /** Like every change to {@code links}, this runs on the transport's only thread. */
+  /** Like every change to {@code links}, this runs on the timer's only thread. */
   private void applyMembership() {
-    transport
-        .getEventLoops()
+    dialer
+        .getTimer()
         .execute(
             () -> {
               Set<BrokerAddress> members = new HashSet<>();
@@ -152,7 +146,7 @@ public final class BrokerLinks implements AutoCloseable {
                   (broker, link) -> {
                     if (!members.isEmpty() && !members.contains(broker)) {
                       links.remove(broker);
-                      link.close();
+                      link.disconnect.run();
                     }
                   });
             });
@@ -162,9 +156,9 @@ public final class BrokerLinks implements AutoCloseable {
     if (!links.containsKey(broker)) {
       Link link = new Link();
       links.put(broker, link);
-      link.reconnector =
-          ReconnectingConnection.open(
-              transport, broker.host(), broker.getInternalPort(), handlers, link::attachConnection);
+      link.disconnect =
+          dialer.maintainConnection(
+              broker.host(), broker.getInternalPort(), handlers, link::attachConnection);
     }
   }
 }

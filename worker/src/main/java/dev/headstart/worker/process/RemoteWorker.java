@@ -1,5 +1,6 @@
 package dev.headstart.worker.process;
 
+import dev.headstart.core.net.SocketDialer;
 import dev.headstart.core.task.RelayMessage;
 import dev.headstart.core.task.TaskProtocol;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -28,7 +29,7 @@ public final class RemoteWorker implements AgentChannel {
 
   /** Never returns. */
   public static void run(InstanceId id, WorkerSettings settings) {
-    BrokerLinks brokers = new BrokerLinks(settings.security());
+    BrokerLinks brokers = new BrokerLinks(new SocketDialer(settings.security()));
     RemoteWorker channel = new RemoteWorker(id, brokers);
     brokers
         .getHandlers()

@@ -2,6 +2,7 @@ package dev.headstart.worker.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.headstart.core.net.SocketDialer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -19,7 +20,9 @@ public final class WorkerMain implements AgentChannel {
   /** The arguments are the settings file and the worker id. */
   public static void main(String[] arguments) throws IOException {
     WorkerSettings settings = WorkerSettings.readFile(Path.of(arguments[0]));
-    new Worker(arguments[1], new BrokerLinks(settings.security()), new WorkerMain()).run(settings);
+    new Worker(
+            arguments[1], new BrokerLinks(new SocketDialer(settings.security())), new WorkerMain())
+        .run(settings);
   }
 
   @Override

@@ -56,6 +56,9 @@ final class WorkerLauncher {
     if (settings.worker().scorer().equalsIgnoreCase("paced")) {
       // Hundreds of these share a machine, and none computes enough to repay the C2 compiler.
       commandPrefix.add("-XX:TieredStopAtLevel=1");
+      // At 20 tasks a second, the default thresholds would leave the compilation to the first
+      // burst.
+      commandPrefix.add("-XX:CompileThresholdScaling=0.1");
     }
     commandPrefix.add("-XX:ErrorFile=" + this.directory.resolveSibling("worker-crash.log"));
     commandPrefix.addAll(settings.worker().jvmOptions());

@@ -7,6 +7,7 @@ import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ProvisionerConfig;
 import dev.headstart.core.config.SecurityConfig;
 import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.net.TransportDialer;
 import dev.headstart.worker.process.BrokerLinks;
 import dev.headstart.worker.process.WorkerStatus;
 import java.io.IOException;
@@ -123,7 +124,10 @@ class CommandProvisionerTest implements WorkerListener {
             1);
     return resources.add(
         new CommandProvisioner(
-            "a", config, resources.add(new BrokerLinks(SecurityConfig.DEFAULTS)), this));
+            "a",
+            config,
+            resources.add(new BrokerLinks(new TransportDialer(SecurityConfig.DEFAULTS))),
+            this));
   }
 
   private List<String> readLines(String fileName) throws IOException {
