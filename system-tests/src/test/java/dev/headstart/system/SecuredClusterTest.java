@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.cli.credentials.CredentialsGenerator;
 import dev.headstart.cli.local.NodeProcess;
-import dev.headstart.core.security.Credentials;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,13 +21,11 @@ class SecuredClusterTest {
   static void startCluster() throws Exception {
     CredentialsGenerator generator = new CredentialsGenerator(directory);
     generator.generateCredentials(List.of("127.0.0.1"));
-    Credentials shared = generator.getCredentials("broker");
-    Files.copy(generator.getCredentials("agent").getAgentKey(), shared.getAgentKey());
     cluster =
         TestCluster.start(
             "secured",
             TestCluster.createPacedConfig()
-                .with("security.credentials_directory", shared.directory().toString()));
+                .with("security.credentials_directory", directory.resolve("broker").toString()));
   }
 
   @Test

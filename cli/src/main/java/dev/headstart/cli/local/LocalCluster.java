@@ -44,7 +44,15 @@ public final class LocalCluster implements AutoCloseable {
               directory,
               List.of("broker", configOption, "--id=" + broker.id())));
     }
-    agent = new NodeProcess("agent", directory, List.of("agent", configOption));
+    List<String> agentArguments = new ArrayList<>(List.of("agent", configOption));
+    config
+        .security()
+        .credentialsDirectory()
+        .map(brokerCredentials -> brokerCredentials.resolveSibling("agent"))
+        .ifPresent(
+            credentials ->
+                agentArguments.add("--set=security.credentials_directory=" + credentials));
+    agent = new NodeProcess("agent", directory, agentArguments);
   }
 
   /** Returns {@code config} with {@code brokerCount} brokers on consecutive loopback ports. */

@@ -29,10 +29,12 @@ public enum LocalProfile {
               .with("autoscaler.cold_start", "3s")
               .with("autoscaler.resume", "1s");
       case DEMO -> {
-        int workerCount = coreCount < 8 ? 16 : 32;
+        int workerCount = Math.max(8, Math.min(32, 4 * coreCount));
+        // Brokers and the replayer need more than a core even at a low rate.
+        double workerCores = Math.max(0.5, Math.min(coreCount, workerCount) - 1.25);
         yield addReferenceDelays(
             createCappedFleetConfig(
-                workerCount, DEMO_RATE_PER_CORE * Math.min(coreCount, workerCount) / workerCount));
+                workerCount, (int) (DEMO_RATE_PER_CORE * workerCores / workerCount)));
       }
       case REFERENCE ->
           addReferenceDelays(HeadstartConfig.DEFAULTS)
