@@ -2,6 +2,7 @@ package dev.headstart.benchmarks;
 
 import dev.headstart.benchmarks.cluster.BurstCommand;
 import dev.headstart.benchmarks.cluster.LimitCommand;
+import dev.headstart.benchmarks.cluster.RetentionCommand;
 import dev.headstart.benchmarks.cluster.SimulatorCommand;
 import dev.headstart.benchmarks.control.ControllerCommand;
 import dev.headstart.benchmarks.dispatch.DispatchCommand;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       BurstCommand.class,
       LimitCommand.class,
       FailoverCommand.class,
+      RetentionCommand.class,
       SimulatorCommand.class,
       StagesCommand.class,
       ControllerCommand.class,
