@@ -4,10 +4,10 @@ import dev.headstart.benchmarks.ScratchDirectory;
 import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.LoopbackPorts;
 import dev.headstart.cli.local.NodeProcess;
+import dev.headstart.cli.local.ProcessSignals;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.io.ResourceStack;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,7 +108,7 @@ public final class ControllerCommand implements Callable<Integer> {
         getController(rig.waitForStatus("a controller", status -> true));
     NodeProcess broker = rig.cluster.getBrokers().get(failed.brokerId());
     long startNs = System.nanoTime();
-    sendSignal(broker, signal);
+    ProcessSignals.sendSignal(broker, signal);
     ControllerRig.waitUntil(
         "the next epoch",
         2,
@@ -125,7 +125,7 @@ public final class ControllerCommand implements Callable<Integer> {
         "SIG%s: all agents fenced %d ms after the signal; reconciled %d ms after the election%n",
         signal, failoverMs, successor.reconcileMs());
     if (signal.equals("STOP")) {
-      sendSignal(broker, "CONT");
+      ProcessSignals.sendSignal(broker, "CONT");
     } else {
       broker.getProcess().waitFor();
       broker.start();
@@ -139,17 +139,6 @@ public final class ControllerCommand implements Callable<Integer> {
 
   private static ClusterStatus.Controller getController(ClusterStatus status) {
     return Objects.requireNonNull(status.controller());
-  }
-
-  private static void sendSignal(NodeProcess node, String signal)
-      throws IOException, InterruptedException {
-    if (new ProcessBuilder("sh", "-c", "kill -" + signal + " " + node.getProcess().pid())
-            .inheritIO()
-            .start()
-            .waitFor()
-        != 0) {
-      throw new IOException("cannot send SIG" + signal + " to " + node.getName());
-    }
   }
 
   private static long findMax(List<Round> rounds, ToLongFunction<Round> figure) {
