@@ -193,7 +193,8 @@ public final class ClusterAdmin {
     if (move.kind() == Move.Kind.LEADERSHIP || moved.isCompletedExceptionally()) {
       return moved.thenApply(ignored -> true);
     }
-    // The delay lets the new voter close its last gap, which would otherwise lengthen the pause.
+    // The delay lets the new voter apply the log that it has, which would otherwise lengthen the
+    // pause.
     var unused =
         moved.thenComposeAsync(
             ignored ->

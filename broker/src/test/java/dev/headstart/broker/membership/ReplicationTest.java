@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.replication.NotLeaderException;
 import dev.headstart.broker.replication.ReplicatedGroup;
+import dev.headstart.broker.replication.ratis.RaftNode;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,31 @@ class ReplicationTest extends ClusterTestBase {
     cluster.getBroker(leaderId).handOverLeadership();
     cluster.waitUntil("another broker leads", () -> cluster.awaitLeader() != leaderId);
     cluster.assertConsistent(0, 1, 2);
+  }
+
+  @Test
+  void restartedFollowerOfAnIdleGroupCatchesUp() throws Exception {
+    cluster.setOption("replication.snapshot_interval", "1h");
+    cluster.startAll(3);
+    cluster.assertConsistent(0, 1, 2);
+    int followerId = (cluster.awaitLeader() + 1) % 3;
+    cluster.stopBroker(followerId);
+    cluster.startBroker(followerId);
+    cluster.awaitReady();
+    assertThat(cluster.getShard(followerId).getValues()).isNotEmpty();
+  }
+
+  @Test
+  void failedHandoverToADeadBrokerLeavesTheGroupWritable() throws Exception {
+    cluster.startAll(3);
+    int deadId = (cluster.awaitLeader() + 1) % 3;
+    cluster.stopBroker(deadId);
+    for (int attempt = 0; attempt < 5; attempt++) {
+      RaftNode leader = (RaftNode) cluster.getShard(cluster.awaitLeader()).getGroup();
+      assertThatThrownBy(() -> leader.getLeadership().transferTo(deadId).join())
+          .isInstanceOf(CompletionException.class);
+    }
+    cluster.assertConsistent((deadId + 1) % 3, (deadId + 2) % 3);
   }
 
   @Test

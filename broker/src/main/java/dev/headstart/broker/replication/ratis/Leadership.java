@@ -1,5 +1,8 @@
 package dev.headstart.broker.replication.ratis;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -30,6 +34,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+  private static final int LAG_CHECK_COUNT = 50;
+  private static final Executor AFTER_MAX_LAG =
+      CompletableFuture.delayedExecutor(40, MILLISECONDS, Runnable::run);
 
   private final RaftNodeContext context;
   private final RaftServer.Division division;
@@ -68,22 +75,23 @@ public final class Leadership {
   }
 
   /**
-   * Makes {@code brokerId} the leader. Appends fail meanwhile, for two election timeouts at most.
+   * Makes {@code brokerId} the leader. Appends fail until it has the whole log, so the transfer
+   * begins only once it keeps up, and gives up after two election timeouts.
    */
   public CompletableFuture<Void> transferTo(int brokerId) {
-    return requestTransfer(RatisTypes.toPeerId(brokerId));
+    return transferWhenClose(brokerId, LAG_CHECK_COUNT);
   }
 
-  /** Hands over to the most advanced follower, or steps down if that fails. */
+  /** Hands over to the most advanced follower at once, or steps down if that fails. */
   public CompletableFuture<Void> resign() {
     rpc.suspendCampaigns(context.config().electionTimeout().multipliedBy(8));
     return getVoterMatchIndexes().entrySet().stream()
         .max(Map.Entry.comparingByValue())
         .map(
             follower ->
-                transferTo(follower.getKey())
-                    .exceptionallyCompose(failure -> requestTransfer(null)))
-        .orElseGet(() -> requestTransfer(null));
+                requestTransfer(RatisTypes.toPeerId(follower.getKey()))
+                    .exceptionallyCompose(failure -> stepDown()))
+        .orElseGet(this::stepDown);
   }
 
   /** Replaces the voters by joint consensus, once every new one has caught up. */
@@ -130,7 +138,7 @@ public final class Leadership {
                 division.getInfo().getLastAppliedIndex(),
                 nowNs));
     if (!quorum.hasMajoritySince(term, nowNs - 6 * timeoutNs, division.getRaftConf())) {
-      startResignation("no majority answers", () -> requestTransfer(null));
+      startResignation("no majority answers", this::stepDown);
     } else if (syncLagNs > timeoutNs) {
       slowAtNs = OptionalLong.of(nowNs);
       startResignation("its disk is slower than every follower's", this::resign);
@@ -139,6 +147,24 @@ public final class Leadership {
       startResignation("it applies committed entries too slowly", this::resign);
     }
     return quorum.hasMajoritySince(term, nowNs - 2 * timeoutNs, division.getRaftConf());
+  }
+
+  private CompletableFuture<Void> transferWhenClose(int brokerId, int checksLeft) {
+    if (checksLeft == 0) {
+      return CompletableFuture.failedFuture(new IOException("broker " + brokerId + " lags behind"));
+    }
+    long commitIndex = division.getRaftLog().getLastCommittedIndex();
+    return CompletableFuture.supplyAsync(
+            () -> getVoterMatchIndexes().getOrDefault(brokerId, -1L) >= commitIndex, AFTER_MAX_LAG)
+        .thenCompose(
+            isClose ->
+                isClose
+                    ? requestTransfer(RatisTypes.toPeerId(brokerId))
+                    : transferWhenClose(brokerId, checksLeft - 1));
+  }
+
+  private CompletableFuture<Void> stepDown() {
+    return division.getInfo().isLeader() ? requestTransfer(null) : CompletableFuture.allOf();
   }
 
   private void startResignation(String reason, Supplier<CompletableFuture<Void>> action) {

@@ -76,11 +76,19 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
     return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
   }
 
+  /**
+   * Never throws. If this call fails quickly enough, Ratis sets no timeout for the transfer and
+   * rejects every later write as "stepping down".
+   */
   @Override
-  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
-      throws IOException {
-    return StartLeaderElectionReplyProto.parseFrom(
-        sendRequest(ReplicationMessages.START_ELECTION, request.getServerRequest(), request));
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
+    try {
+      return StartLeaderElectionReplyProto.parseFrom(
+          sendRequest(ReplicationMessages.START_ELECTION, request.getServerRequest(), request));
+    } catch (IOException e) {
+      return StartLeaderElectionReplyProto.getDefaultInstance();
+    }
   }
 
   @Override

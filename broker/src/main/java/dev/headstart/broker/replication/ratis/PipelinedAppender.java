@@ -240,7 +240,12 @@ final class PipelinedAppender extends LogAppenderBase {
 
   private void handleReplies() {
     if (heartbeat != null && heartbeat.reply().isDone()) {
-      readReply(heartbeat);
+      AppendEntriesReplyProto reply = readReply(heartbeat);
+      if (reply != null) {
+        // A restarted follower has forgotten the commit index, and no new entry may come to carry
+        // it.
+        sentCommitIndex = Math.min(sentCommitIndex, reply.getFollowerCommit());
+      }
       heartbeat = null;
     }
     while (!appends.isEmpty() && appends.element().reply().isDone()) {
