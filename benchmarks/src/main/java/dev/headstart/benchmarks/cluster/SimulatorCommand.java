@@ -117,6 +117,7 @@ public final class SimulatorCommand implements Callable<Integer> {
     HeadstartConfig config =
         configOptions.loadConfig(
             reference
+                .with("autoscaler.min_workers", "1")
                 .with(
                     "admission.ceiling",
                     Math.round(reference.admission().ceiling().perSecond() * scale) + "/s")
