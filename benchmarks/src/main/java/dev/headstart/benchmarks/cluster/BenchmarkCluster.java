@@ -65,10 +65,6 @@ final class BenchmarkCluster implements AutoCloseable {
     if (options.tls) {
       CredentialsGenerator generator = new CredentialsGenerator(directory.resolve("credentials"));
       generator.generateCredentials(List.of("127.0.0.1"));
-      // The nodes of a local cluster share one credentials directory.
-      Files.copy(
-          generator.getCredentials("agent").getAgentKey(),
-          generator.getCredentials("broker").getAgentKey());
       config =
           config.with(
               "security.credentials_directory",

@@ -82,6 +82,6 @@ public final class LimitCommand implements Callable<Integer> {
         .with("autoscaler.worker_rate", "500k/s")
         .with("admission.ceiling", "10000k/s")
         .with("admission.refuse_over_capacity", "false")
-        .with("storage.retention", "20s");
+        .with("storage.retention", "60s");
   }
 }

@@ -38,10 +38,6 @@ class OpenApiTest {
     document = new OpenApiDocument();
     CredentialsGenerator generator = new CredentialsGenerator(directory.resolve("credentials"));
     generator.generateCredentials(List.of("127.0.0.1"));
-    // The nodes of a local cluster share one credentials directory.
-    Files.copy(
-        generator.getCredentials("agent").getAgentKey(),
-        generator.getCredentials("broker").getAgentKey());
     credentials = generator.getCredentials("broker");
     client =
         HttpClient.newBuilder()
