@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** {@code GET /v1/status}, {@code /v1/history} and {@code /v1/decisions}. */
+/** {@code GET /v1/status}, {@code /v1/brokers}, {@code /v1/history} and {@code /v1/decisions}. */
 final class StatusRoutes {
   private StatusRoutes() {}
 
