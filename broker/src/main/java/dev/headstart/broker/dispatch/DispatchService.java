@@ -33,7 +33,6 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
   private static final long MAX_CLOCK_STEP_MS = 3 * CYCLE_INTERVAL_MS;
   private static final Duration QUARANTINE_TIMEOUT = Duration.ofSeconds(5);
   private static final byte[] EMPTY = {};
-  private static final byte[] PROCEED = {1};
 
   private record ConnectionLink(Connection connection) implements WorkerLink {
     @Override
@@ -103,22 +102,13 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
               nowMs ->
                   scheduler.onResult(new ConnectionLink(connection), result, advanceClock(nowMs)));
         });
-    handlers.onRequest(
+    handlers.onMessage(
         TaskProtocol.PROGRESS,
         (connection, payload) -> {
           TaskProgress progress = TaskProgress.decode(payload);
-          return submitRequest(
-              () ->
-                  scheduler.onProgress(new ConnectionLink(connection), progress) ? PROCEED : EMPTY);
+          events.submit(nowMs -> scheduler.onProgress(new ConnectionLink(connection), progress));
         });
-    handlers.onRequest(
-        TaskProtocol.DRAIN,
-        (connection, payload) ->
-            submitRequest(
-                () -> {
-                  scheduler.onDrain(new ConnectionLink(connection));
-                  return EMPTY;
-                }));
+    handlers.onRequest(TaskProtocol.DRAIN, (connection, payload) -> handleDrain(connection));
     handlers.onRequest(
         TaskProtocol.HEARTBEAT,
         (connection, payload) -> {
@@ -146,8 +136,15 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
     }
   }
 
-  private CompletableFuture<byte[]> submitRequest(Supplier<byte[]> handler) {
-    return CompletableFuture.supplyAsync(handler, action -> events.submit(nowMs -> action.run()));
+  /** Responds from the scheduler's thread, so that the response follows the last task. */
+  private CompletableFuture<byte[]> handleDrain(Connection connection) {
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    events.submit(
+        nowMs -> {
+          scheduler.onDrain(new ConnectionLink(connection));
+          response.complete(EMPTY);
+        });
+    return response;
   }
 
   /**

@@ -164,7 +164,7 @@ final class PoisonTracker {
   }
 
   /** Fails a quarantined message or withholds a suspected one; returns false for any other. */
-  boolean interceptMessage(Segment segment, int index) {
+  private boolean interceptMessage(Segment segment, int index) {
     if (!checksumFilter.get(segment.texts.computeChecksum(index) & FILTER_MASK)) {
       return false;
     }

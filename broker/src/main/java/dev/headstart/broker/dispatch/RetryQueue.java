@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The tasks that need another attempt, oldest messages first, since those block the output. */
 final class RetryQueue {
-  /** An isolated message costs one round trip, so a reissue is split over several workers. */
+  /** A reissue blocks the output and may reach a slower worker, so it is split over several. */
   private static final int MAX_ISOLATED_MESSAGES = 25;
 
   private final Queue<Task> tasks =

@@ -74,22 +74,12 @@ public final class TaskScheduler {
     }
   }
 
-  /** Returns whether the worker should continue with the task. */
-  public boolean onProgress(WorkerLink link, TaskProgress progress) {
+  public void onProgress(WorkerLink link, TaskProgress progress) {
     Attempt attempt = findAttempt(link, progress.attemptId());
-    if (attempt == null) {
-      return false;
-    }
-    int[] indexes = attempt.task.indexes();
     int textIndex = progress.textIndex();
-    boolean proceed =
-        textIndex >= 0
-            && textIndex < indexes.length
-            && !attempt.task.isResolved()
-            && (attempt.task.kind() == Task.Kind.PROBE
-                || !poison.interceptMessage(attempt.task.segment(), indexes[textIndex]));
-    attempt.announcedIndex = proceed ? indexes[textIndex] : Attempt.NO_INDEX;
-    return proceed;
+    if (attempt != null && textIndex >= 0 && textIndex < attempt.task.indexes().length) {
+      attempt.announcedIndex = attempt.task.indexes()[textIndex];
+    }
   }
 
   public void onResult(WorkerLink link, TaskResult result, long nowMs) {

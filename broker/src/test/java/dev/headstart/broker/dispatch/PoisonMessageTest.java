@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PoisonMessageTest {
   @ParameterizedTest
-  @CsvSource({"throw, 0, 200", "exit, 4, 300", "hang, 4, 2300"})
+  @CsvSource({"throw, 0, 200", "exit, 4, 300", "hang, 4, 2000"})
   void reportsOneErrorAndQuarantinesReposts(String text, int expectedExits, long maxLatencyMs) {
     SimulatedFleet fleet = new SimulatedFleet(20, 1000);
     fleet.runLoad(10_000, 500);

@@ -11,8 +11,7 @@ import java.util.Deque;
 
 /** A worker in virtual time, connected to one scheduler. */
 final class SimulatedWorker implements WorkerLink {
-  private static final double ROUND_TRIP_MS = 3;
-  private static final double HANG_EXIT_MS = 1200;
+  private static final double HANG_EXIT_MS = 800;
 
   final String id;
   final Deque<TaskRequest> tasks = new ArrayDeque<>();
@@ -73,14 +72,13 @@ final class SimulatedWorker implements WorkerLink {
         scores[index] = failsEveryText ? Float.NaN : computeScore(task.texts().getText(index));
       }
       finishTask(scores, nowMs);
-    } else if (task.isolated()
-        && !scheduler.onProgress(this, new TaskProgress(task.attemptId(), textIndex))) {
-      finishTask(new float[0], nowMs);
     } else {
+      if (task.isolated()) {
+        scheduler.onProgress(this, new TaskProgress(task.attemptId(), textIndex));
+      }
       double durationMs =
           task.texts().getText(textIndex).startsWith("hang") ? HANG_EXIT_MS : 1000 / ratePerSecond;
-      textEndMs =
-          Math.max(textEndMs, nowMs - 1.0) + durationMs + (task.isolated() ? ROUND_TRIP_MS : 0);
+      textEndMs = Math.max(textEndMs, nowMs - 1.0) + durationMs;
     }
   }
 

@@ -2,7 +2,6 @@ package dev.headstart.broker.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.WorkerHello;
 import java.util.List;
@@ -73,7 +72,7 @@ class TaskSchedulerTest {
   }
 
   @Test
-  void acceptsALateResultOnceAndCancelsTheReissue() {
+  void acceptsALateResultOnceAndIgnoresTheSecond() {
     SimulatedFleet fleet = new SimulatedFleet(2, 1000);
     fleet.workers.forEach(worker -> worker.frozen = true);
     fleet.offerMessages(10);
@@ -84,7 +83,7 @@ class TaskSchedulerTest {
     fleet.runLoad(0, 20);
 
     assertThat(fleet.getUnscoredCount()).isZero();
-    assertThat(fleet.scheduler.onProgress(second, new TaskProgress(reissueId, 0))).isFalse();
+
     fleet.scheduler.onResult(
         second, new TaskResult(reissueId, 2, 1000, 1, new float[10]), fleet.nowMs);
     fleet.offerMessages(10);

@@ -16,7 +16,7 @@ import java.util.Optional;
  * @param scorerOptions the scorer's own settings
  * @param maxRate caps each worker's rate, so that a large fleet fits on one machine. It wastes
  *     capacity, so set it only in tests and demonstrations (journal/worker-footprint.md).
- * @param scorerTimeout a worker exits when one text takes longer, or a batch five times longer
+ * @param scorerTimeout a worker exits when one text takes longer, or a batch ten times longer
  * @param jvmOptions added after the default options of a worker's JVM, which they override
  */
 public record WorkerConfig(
@@ -28,7 +28,12 @@ public record WorkerConfig(
     List<String> jvmOptions) {
   public static final WorkerConfig DEFAULTS =
       new WorkerConfig(
-          "minilm", Optional.empty(), Map.of(), Optional.empty(), Duration.ofSeconds(1), List.of());
+          "minilm",
+          Optional.empty(),
+          Map.of(),
+          Optional.empty(),
+          Duration.ofMillis(500),
+          List.of());
 
   public WorkerConfig {
     scorerOptions = Map.copyOf(scorerOptions);

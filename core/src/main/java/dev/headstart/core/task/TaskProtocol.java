@@ -25,7 +25,7 @@ public final class TaskProtocol {
   /** A {@link TaskResult}. */
   public static final MessageType RESULT = MessageType.fromAnyNode(302, "TASK_RESULT");
 
-  /** A request with a {@link TaskProgress}. An empty response cancels the task. */
+  /** A {@link TaskProgress}. */
   public static final MessageType PROGRESS = MessageType.fromAnyNode(303, "TASK_PROGRESS");
 
   /** An empty request. No task follows the response until the next {@link #HELLO}. */

@@ -9,8 +9,7 @@ import java.nio.ByteBuffer;
  *     absolute limit, so no accounting error can accumulate
  * @param ratePerSecond the worker's recent messages per second of busy time
  * @param busyMicros the time spent on this task
- * @param scores one for each text, NaN where the text by itself failed the scorer; empty if the
- *     worker abandoned the task
+ * @param scores one for each text, NaN where the text by itself failed the scorer
  */
 @SuppressWarnings("ArrayRecordComponent") // Results are never compared.
 public record TaskResult(

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GuardedScorer {
   /** A batch of long texts can be slow without any one of them hanging. */
-  private static final int BATCH_TIMEOUT_FACTOR = 5;
+  private static final int BATCH_TIMEOUT_FACTOR = 10;
 
   private static final int MAX_LOGGED_FAILURES = 20;
 

@@ -5,17 +5,11 @@ import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** Scores the queued tasks on the calling thread and sends their results. */
 final class TaskRunner {
-  /** Bounds the time that a frozen broker can take from the others. */
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofMillis(250);
-
-  private static final float[] ABANDONED = {};
 
   private final TaskQueue queue;
   private final GuardedScorer scorer;
@@ -31,7 +25,7 @@ final class TaskRunner {
     return rate.getRatePerSecond();
   }
 
-  /** Waits for a task and runs it. Returns false if the task was abandoned. */
+  /** Waits for a task and runs it. Returns false if its connection has closed. */
   boolean runNextTask() throws InterruptedException {
     TaskQueue.Entry entry = queue.takeTask();
     Connection connection = entry.connection();
@@ -44,9 +38,9 @@ final class TaskRunner {
     int step = task.isolated() ? 1 : texts.size();
     long busyNs = 0;
     for (int index = 0; index < texts.size(); index += step) {
-      if (task.isolated() && !announceText(connection, new TaskProgress(task.attemptId(), index))) {
-        scores = ABANDONED;
-        break;
+      if (task.isolated()) {
+        // A worker's send returns once the kernel has the frame, so the frame survives a crash.
+        connection.send(TaskProtocol.PROGRESS, new TaskProgress(task.attemptId(), index).encode());
       }
       long startNs = System.nanoTime();
       System.arraycopy(
@@ -56,24 +50,10 @@ final class TaskRunner {
     rate.recordTask(scores.length, busyNs);
     double ratePerSecond = rate.getRatePerSecond();
     int credits = queue.computeCredits(connection, ratePerSecond);
-    long busyMicros = scores.length == 0 ? 0 : TimeUnit.NANOSECONDS.toMicros(busyNs);
+    long busyMicros = TimeUnit.NANOSECONDS.toMicros(busyNs);
     connection.send(
         TaskProtocol.RESULT,
         new TaskResult(task.attemptId(), credits, ratePerSecond, busyMicros, scores).encode());
-    return scores.length > 0;
-  }
-
-  /** Returns true once the broker has recorded the announcement and still needs the score. */
-  private static boolean announceText(Connection connection, TaskProgress progress)
-      throws InterruptedException {
-    try {
-      return connection
-              .request(TaskProtocol.PROGRESS, progress.encode(), PROGRESS_TIMEOUT)
-              .get()
-              .length
-          > 0;
-    } catch (ExecutionException e) {
-      return false;
-    }
+    return true;
   }
 }

@@ -64,7 +64,7 @@ class GuardedScorerTest {
     scorer.get().scoreTexts(List.of("a"));
     scorer.get().scoreTexts(List.of("a", "b"));
 
-    assertThat(intervalCounts).containsExactly(5, 25);
+    assertThat(intervalCounts).containsExactly(3, 25);
     assertThat(scorer.get().detectHang(60_000)).isFalse();
   }
 
