@@ -1,0 +1,83 @@
+package dev.headstart.system.fault;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A batch while it is recorded: its producer adds attempts, and consumers add deliveries.
+ * Thread-safe.
+ */
+final class Batch {
+  private static final long DEADLINE_MS = 2000;
+
+  private final BatchContent content;
+  private final long scheduledMs;
+  private final long createdMs;
+  private final List<History.Attempt> attempts = new ArrayList<>();
+  private final BitSet deliveredIndexes = new BitSet();
+  private final int[] offeredByMatch = new int[BatchContent.MATCH_COUNT];
+  private final int[] onTimeByMatch = new int[BatchContent.MATCH_COUNT];
+  private volatile long acknowledgedMs = Long.MAX_VALUE;
+  private long maxLatencyMs;
+
+  Batch(BatchContent content, long scheduledMs, long createdMs) {
+    this.content = content;
+    this.scheduledMs = scheduledMs;
+    this.createdMs = createdMs;
+    for (int index = 0; index < content.messageCount(); index++) {
+      offeredByMatch[content.getKey(index) / BatchContent.PLAYER_COUNT]++;
+    }
+  }
+
+  BatchContent getContent() {
+    return content;
+  }
+
+  /** Returns a time just before the first attempt. */
+  long getCreatedMs() {
+    return createdMs;
+  }
+
+  /** Returns the time of the first 200, or {@code Long.MAX_VALUE}. */
+  long getAcknowledgedMs() {
+    return acknowledgedMs;
+  }
+
+  synchronized void addAttempt(History.Attempt attempt) {
+    attempts.add(attempt);
+    if (attempt.status() == 200) {
+      acknowledgedMs = Math.min(acknowledgedMs, attempt.endMs());
+    }
+  }
+
+  /** Returns false if message {@code index} was delivered before. An unscored message is late. */
+  synchronized boolean addDelivery(int index, boolean scored, long nowMs) {
+    if (deliveredIndexes.get(index)) {
+      return false;
+    }
+    deliveredIndexes.set(index);
+    maxLatencyMs = Math.max(maxLatencyMs, nowMs - scheduledMs);
+    if (scored && nowMs - scheduledMs <= DEADLINE_MS) {
+      onTimeByMatch[content.getKey(index) / BatchContent.PLAYER_COUNT]++;
+    }
+    return true;
+  }
+
+  synchronized boolean isDelivered() {
+    return deliveredIndexes.cardinality() == content.messageCount();
+  }
+
+  synchronized History.BatchOutcome getOutcome() {
+    return new History.BatchOutcome(
+        content.sequence(),
+        scheduledMs,
+        List.copyOf(attempts),
+        content.messageCount(),
+        deliveredIndexes.cardinality(),
+        Arrays.stream(offeredByMatch).boxed().toList(),
+        Arrays.stream(onTimeByMatch).boxed().toList(),
+        maxLatencyMs);
+  }
+}

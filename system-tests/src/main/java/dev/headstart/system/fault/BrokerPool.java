@@ -1,0 +1,138 @@
+package dev.headstart.system.fault;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.headstart.core.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+import org.apache.hc.core5.io.CloseMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * HTTP access to the brokers without automatic retries, and the choice of a broker. Thread-safe.
+ */
+final class BrokerPool implements AutoCloseable {
+  static final int NO_BROKER = -1;
+
+  /** The silence after which docs/http-api.md tells a client to use another broker. */
+  private static final long FAILOVER_TIMEOUT_MS = 600;
+
+  private static final long READINESS_TTL_MS = 350;
+  private static final int MAX_CONNECTION_COUNT = 1024;
+
+  private final List<URI> urls;
+  private final RunClock clock;
+  private final AtomicLongArray readyUntilMs;
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final CloseableHttpClient client =
+      HttpClients.custom()
+          .disableAutomaticRetries()
+          .disableContentCompression()
+          .setConnectionManager(
+              PoolingHttpClientConnectionManagerBuilder.create()
+                  .setMaxConnTotal(MAX_CONNECTION_COUNT)
+                  .setMaxConnPerRoute(MAX_CONNECTION_COUNT)
+                  .setDefaultConnectionConfig(
+                      ConnectionConfig.custom()
+                          .setConnectTimeout(FAILOVER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                          .build())
+                  .build())
+          .build();
+
+  /** A {@code status} of 0 means that no complete answer arrived. */
+  record Response(int status, boolean hasRetryAfter, JsonNode body) {}
+
+  /** A streamed response. Closing it closes the connection without reading the rest. */
+  record ResponseStream(int status, InputStream body, Runnable cancellation)
+      implements AutoCloseable {
+    @Override
+    public void close() {
+      cancellation.run();
+    }
+  }
+
+  BrokerPool(List<URI> urls, RunClock clock) {
+    this.urls = urls;
+    this.clock = clock;
+    readyUntilMs = new AtomicLongArray(urls.size());
+  }
+
+  /** Doubles with every third consecutive failure, so that an overloaded machine makes progress. */
+  static long getTimeoutMs(int failureCount) {
+    return FAILOVER_TIMEOUT_MS << Math.min(3, failureCount / 3);
+  }
+
+  int getBrokerCount() {
+    return urls.size();
+  }
+
+  void setReady(int broker, boolean ready) {
+    readyUntilMs.set(broker, ready ? clock.getNowMs() + READINESS_TTL_MS : 0);
+  }
+
+  /**
+   * Returns the first broker in rotation from {@code start} that recently passed /readyz, if any.
+   */
+  int chooseBroker(int start) {
+    return IntStream.range(start, start + urls.size())
+        .map(index -> index % urls.size())
+        .filter(broker -> readyUntilMs.get(broker) > clock.getNowMs())
+        .findFirst()
+        .orElse(start % urls.size());
+  }
+
+  Response sendRequest(
+      int broker, String method, String path, byte @Nullable [] body, long timeoutMs) {
+    HttpUriRequestBase request = new HttpUriRequestBase(method, urls.get(broker).resolve(path));
+    if (body != null) {
+      request.setEntity(new ByteArrayEntity(body, ContentType.APPLICATION_JSON));
+    }
+    Future<Boolean> timeout = timer.schedule(request::cancel, timeoutMs, TimeUnit.MILLISECONDS);
+    try {
+      return client.execute(
+          request,
+          response ->
+              new Response(
+                  response.getCode(),
+                  response.containsHeader("Retry-After"),
+                  Json.MAPPER.readTree(EntityUtils.toByteArray(response.getEntity()))));
+    } catch (IOException | IllegalStateException e) {
+      // HttpClient throws IllegalStateException if the cancellation precedes the connect.
+      return new Response(0, false, Json.MAPPER.missingNode());
+    } finally {
+      timeout.cancel(false);
+    }
+  }
+
+  ResponseStream openStream(int broker, String path, long readTimeoutMs) throws IOException {
+    HttpUriRequestBase request = new HttpUriRequestBase("GET", urls.get(broker).resolve(path));
+    request.setConfig(
+        RequestConfig.custom().setResponseTimeout(readTimeoutMs, TimeUnit.MILLISECONDS).build());
+    ClassicHttpResponse response = client.executeOpen(null, request, null);
+    return new ResponseStream(
+        response.getCode(), response.getEntity().getContent(), request::cancel);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    client.close(CloseMode.IMMEDIATE);
+  }
+}

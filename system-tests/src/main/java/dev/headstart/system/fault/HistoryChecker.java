@@ -1,0 +1,58 @@
+package dev.headstart.system.fault;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks a {@link History} against the promises that do not depend on timing. */
+final class HistoryChecker {
+  private static final Set<String> REFUSAL_REASONS = Set.of("ceiling", "capacity", "disk");
+
+  private HistoryChecker() {}
+
+  static Map<Promise, Violations.Summary> checkHistory(History history) {
+    Violations violations = new Violations(history.recordViolations());
+    for (History.BatchOutcome batch : history.batches()) {
+      if (batch.wasAcknowledged() && batch.deliveredCount() < batch.messageCount()) {
+        violations.addViolation(Promise.NO_LOSS, batch.toString());
+      }
+      if (batch.wasRefused() && batch.deliveredCount() > 0) {
+        violations.addViolation(Promise.NO_UNEXPECTED_RECORD, "refused, but saved: " + batch);
+      }
+      checkAttempts(batch, violations);
+    }
+    Map<Long, Integer> controllersByEpoch = new HashMap<>();
+    for (History.StatusSample sample : history.samples()) {
+      Integer previous = controllersByEpoch.putIfAbsent(sample.epoch(), sample.controller());
+      if (previous != null && previous != sample.controller()) {
+        violations.addViolation(
+            Promise.ONE_CONTROLLER_PER_EPOCH, "expected controller " + previous + ": " + sample);
+      }
+    }
+    return violations.getSummaries();
+  }
+
+  private static void checkAttempts(History.BatchOutcome batch, Violations violations) {
+    boolean acknowledged = false;
+    for (History.Attempt attempt : batch.attempts()) {
+      // The recorder sends only valid batches, so 400, 409 and 413 are wrong answers.
+      boolean documented =
+          switch (attempt.status()) {
+            case 0, 200, 408, 500 -> true;
+            case 429 -> attempt.hasRetryAfter() && REFUSAL_REASONS.contains(attempt.reason());
+            case 503 -> attempt.hasRetryAfter();
+            default -> false;
+          };
+      if (!documented) {
+        violations.addViolation(
+            Promise.EXPLICIT_REFUSAL, "batch " + batch.sequence() + ": " + attempt);
+      }
+      if ((attempt.status() == 200 && attempt.acceptedCount() != batch.messageCount())
+          || (attempt.status() == 429 && acknowledged)) {
+        violations.addViolation(
+            Promise.IDEMPOTENT_RETRY, "batch " + batch.sequence() + ": " + attempt);
+      }
+      acknowledged |= attempt.status() == 200;
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package dev.headstart.system.fault;
+
+import dev.headstart.core.Json;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+
+/**
+ * Loads a new cluster through its public HTTP interface, and records the {@link History}. The
+ * cluster must carry no other messages. One thread controls the recorder.
+ */
+final class LoadRecorder implements AutoCloseable {
+  private static final long SECOND_CONSUMER_LAG_MS = 10_000;
+  private static final long ADMIN_TIMEOUT_MS = 120_000;
+
+  private final RunClock clock = new RunClock();
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final Violations violations = new Violations();
+  private final List<ShardOutput> outputs = new ArrayList<>();
+  private final List<Future<?>> producers = new ArrayList<>();
+  private final List<History.Warning> warnings = new ArrayList<>();
+  private final BrokerPool brokers;
+  private final BatchSchedule schedule;
+  private final BatchSender sender;
+  private final StatusSampler sampler;
+  private volatile boolean producing = true;
+
+  private interface Task {
+    void run() throws InterruptedException;
+  }
+
+  LoadRecorder(List<URI> urls, int shardCount, int producerCount, double baselineRate) {
+    brokers = new BrokerPool(urls, clock);
+    schedule = new BatchSchedule(clock, baselineRate);
+    sender = new BatchSender(brokers, clock);
+    sampler = new StatusSampler(brokers, clock);
+    IntStream.range(0, urls.size())
+        .forEach(broker -> startTask(() -> sampler.sampleBroker(broker)));
+    for (int shard = 0; shard < shardCount; shard++) {
+      ShardOutput output = new ShardOutput(shard, schedule.getBatchesBySequence(), violations);
+      outputs.add(output);
+      startTask(() -> createConsumer(output).followOutput());
+      startTask(() -> createConsumer(output).compareOutputWithLag(SECOND_CONSUMER_LAG_MS));
+    }
+    for (int index = 0; index < producerCount; index++) {
+      String producer = "recorder-" + index;
+      producers.add(submitTask(() -> produceBatches(producer)));
+    }
+  }
+
+  RunClock getClock() {
+    return clock;
+  }
+
+  BatchSchedule getSchedule() {
+    return schedule;
+  }
+
+  BatchSender getSender() {
+    return sender;
+  }
+
+  /** Sends a goal event in the background, until a broker acknowledges it. */
+  void sendGoal(String match) {
+    warnings.add(new History.Warning(clock.getNowMs(), match, "event"));
+    startTask(() -> postUntilAccepted("/v1/events", Map.of("match", match, "event", "goal")));
+  }
+
+  void startTextWarning(String match) {
+    History.Warning warning = new History.Warning(clock.getNowMs(), match, "text");
+    warnings.add(warning);
+    schedule.startTextWarning(warning);
+  }
+
+  /** Makes {@code broker} the leader of the hot key's shard, in the background. */
+  void moveHotShard(int broker) {
+    String path = "/v1/admin/shards/" + getHotShard() + "/move";
+    startTask(() -> postUntilAccepted(path, Map.of("to", broker)));
+  }
+
+  int getHotShard() {
+    return outputs.stream()
+        .filter(ShardOutput::hasHotKey)
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("no record of the hot key has arrived"))
+        .getShard();
+  }
+
+  /**
+   * Ends the load, waits for the output, and reads it again from every broker.
+   *
+   * @param rereadCount how many of each shard's last records are read again
+   * @param timeout for each of the three steps; exceeding it violates {@link Promise#PROGRESS}
+   */
+  History finishRecording(long rereadCount, Duration timeout) throws InterruptedException {
+    long loadEndMs = clock.getNowMs();
+    producing = false;
+    awaitTasks("a final answer to every batch", producers, timeout);
+    awaitTasks("the output of the barrier batch", List.of(submitTask(this::sendBarrier)), timeout);
+    List<Future<?>> rereads = new ArrayList<>();
+    for (ShardOutput output : outputs) {
+      IntStream.range(0, brokers.getBrokerCount())
+          .forEach(
+              broker ->
+                  rereads.add(
+                      submitTask(() -> createConsumer(output).rereadOutput(broker, rereadCount))));
+    }
+    awaitTasks("the output from every broker", rereads, timeout);
+    return new History(
+        schedule.getBatchesBySequence().values().stream().map(Batch::getOutcome).toList(),
+        outputs.stream().flatMap(output -> output.getGaps(loadEndMs).stream()).toList(),
+        sampler.getSamples(),
+        List.copyOf(warnings),
+        violations.getSummaries(),
+        outputs.stream().mapToLong(ShardOutput::getComparedCount).sum());
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    brokers.close();
+  }
+
+  private ShardConsumer createConsumer(ShardOutput output) {
+    return new ShardConsumer(brokers, clock, output);
+  }
+
+  private void produceBatches(String producer) throws InterruptedException {
+    while (producing) {
+      sender.sendBatch(producer, schedule.takeBatch());
+    }
+  }
+
+  private void sendBarrier() throws InterruptedException {
+    Batch barrier = schedule.createBarrierBatch();
+    while (!sender.sendBatch("recorder-barrier", barrier)) {
+      Thread.sleep(200);
+    }
+    while (!barrier.isDelivered()) {
+      Thread.sleep(20);
+    }
+  }
+
+  private void postUntilAccepted(String path, Map<String, Object> body)
+      throws InterruptedException {
+    int attemptCount = 0;
+    while (brokers
+            .sendRequest(
+                brokers.chooseBroker(attemptCount++),
+                "POST",
+                path,
+                Json.encode(body),
+                ADMIN_TIMEOUT_MS)
+            .status()
+        != 200) {
+      Thread.sleep(200);
+    }
+  }
+
+  private void startTask(Task task) {
+    executor.execute(() -> runTask(task));
+  }
+
+  private Future<?> submitTask(Task task) {
+    return executor.submit(() -> runTask(task));
+  }
+
+  private void runTask(Task task) {
+    try {
+      task.run();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (RuntimeException e) {
+      violations.addViolation(Promise.PROGRESS, "a client thread failed: " + e);
+    }
+  }
+
+  private void awaitTasks(String description, List<Future<?>> tasks, Duration timeout)
+      throws InterruptedException {
+    long deadlineMs = clock.getNowMs() + timeout.toMillis();
+    try {
+      for (Future<?> task : tasks) {
+        task.get(deadlineMs - clock.getNowMs(), TimeUnit.MILLISECONDS);
+      }
+    } catch (ExecutionException | TimeoutException e) {
+      violations.addViolation(
+          Promise.PROGRESS, "waiting " + timeout + " for " + description + ": " + e);
+    }
+  }
+}

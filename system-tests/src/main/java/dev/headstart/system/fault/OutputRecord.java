@@ -1,0 +1,56 @@
+package dev.headstart.system.fault;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import java.io.IOException;
+
+/** One line of GET /v1/scores. An absent {@code score} or {@code keyScore} is NaN. */
+record OutputRecord(
+    int shard,
+    long offset,
+    String match,
+    String player,
+    String id,
+    String text,
+    double score,
+    boolean hasError,
+    long keySequence,
+    double keyScore) {
+  private static final JsonFactory JSON_FACTORY =
+      JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
+
+  static OutputRecord parseLine(byte[] buffer, int start, int length) throws IOException {
+    int shard = -1;
+    long offset = -1;
+    String match = "";
+    String player = "";
+    String id = "";
+    String text = "";
+    double score = Double.NaN;
+    boolean hasError = false;
+    long keySequence = -1;
+    double keyScore = Double.NaN;
+    try (JsonParser parser = JSON_FACTORY.createParser(buffer, start, length)) {
+      parser.nextToken();
+      for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+        parser.nextToken();
+        switch (field) {
+          case "shard" -> shard = parser.getIntValue();
+          case "offset" -> offset = parser.getLongValue();
+          case "match" -> match = parser.getText();
+          case "player" -> player = parser.getText();
+          case "id" -> id = parser.getText();
+          case "text" -> text = parser.getText();
+          case "score" -> score = parser.getDoubleValue();
+          case "error" -> hasError = true;
+          case "key_sequence" -> keySequence = parser.getLongValue();
+          case "key_score" -> keyScore = parser.getDoubleValue();
+          default -> parser.skipChildren();
+        }
+      }
+    }
+    return new OutputRecord(
+        shard, offset, match, player, id, text, score, hasError, keySequence, keyScore);
+  }
+}

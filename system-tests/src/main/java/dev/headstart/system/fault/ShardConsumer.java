@@ -1,0 +1,112 @@
+package dev.headstart.system.fault;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/**
+ * Reads one shard, and resumes from its next offset after any failure. One thread uses it, once.
+ */
+final class ShardConsumer {
+  private static final long RETRY_DELAY_MS = 20;
+
+  private final BrokerPool brokers;
+  private final RunClock clock;
+  private final ShardOutput output;
+  private final byte[] buffer = new byte[256 * 1024];
+  private long nextOffset;
+  private long endOffset = Long.MAX_VALUE;
+  private int failureCount;
+
+  private interface LineHandler {
+    void handleLine(int start, int length) throws InterruptedException;
+  }
+
+  ShardConsumer(BrokerPool brokers, RunClock clock, ShardOutput output) {
+    this.brokers = brokers;
+    this.clock = clock;
+    this.output = output;
+  }
+
+  /** Reads as the first consumer, until the thread is interrupted. */
+  void followOutput() throws InterruptedException {
+    readLines(
+        output.getShard(),
+        true,
+        (start, length) -> output.appendLine(buffer, start, length, clock.getNowMs()));
+  }
+
+  /**
+   * Reads each record {@code lagMs} after the first consumer, until the thread is interrupted. What
+   * was read just before a fault is therefore read again after it.
+   */
+  void compareOutputWithLag(long lagMs) throws InterruptedException {
+    readLines(
+        output.getShard() + 1,
+        true,
+        (start, length) -> {
+          while (nextOffset >= output.getEndOffset()) {
+            Thread.sleep(RETRY_DELAY_MS);
+          }
+          clock.sleepUntil(output.getArrivalMs(nextOffset) + lagMs);
+          output.compareLine(nextOffset, buffer, start, length);
+        });
+  }
+
+  /** Reads the last {@code recordCount} records again, from {@code broker} alone. */
+  void rereadOutput(int broker, long recordCount) throws InterruptedException {
+    endOffset = output.getEndOffset();
+    nextOffset = Math.max(0, endOffset - recordCount);
+    readLines(
+        broker, false, (start, length) -> output.compareLine(nextOffset, buffer, start, length));
+  }
+
+  private void readLines(int firstBroker, boolean failover, LineHandler handler)
+      throws InterruptedException {
+    int broker = firstBroker % brokers.getBrokerCount();
+    while (nextOffset < endOffset) {
+      String path =
+          "/v1/scores?shard=" + output.getShard() + "&from=" + output.getShard() + ":" + nextOffset;
+      try (BrokerPool.ResponseStream stream =
+          brokers.openStream(broker, path, BrokerPool.getTimeoutMs(failureCount))) {
+        if (stream.status() == 200) {
+          splitLines(stream.body(), handler);
+        } else if (stream.status() == 400) {
+          output.addRejectedOffset(broker, nextOffset);
+        } else if (stream.status() == 410) {
+          throw new IllegalStateException("broker " + broker + " answered 410 to " + path);
+        }
+      } catch (IOException e) {
+        failureCount++;
+      }
+      Thread.sleep(RETRY_DELAY_MS);
+      if (failover) {
+        broker = brokers.chooseBroker(broker + 1);
+      }
+    }
+  }
+
+  private void splitLines(InputStream input, LineHandler handler)
+      throws IOException, InterruptedException {
+    int pendingLength = 0;
+    while (nextOffset < endOffset && !Thread.currentThread().isInterrupted()) {
+      int readCount = input.read(buffer, pendingLength, buffer.length - pendingLength);
+      if (readCount <= 0) {
+        return;
+      }
+      failureCount = 0;
+      int limit = pendingLength + readCount;
+      int lineStart = 0;
+      for (int index = pendingLength; index < limit && nextOffset < endOffset; index++) {
+        if (buffer[index] == '\n') {
+          if (index > lineStart) {
+            handler.handleLine(lineStart, index - lineStart);
+            nextOffset++;
+          }
+          lineStart = index + 1;
+        }
+      }
+      pendingLength = limit - lineStart;
+      System.arraycopy(buffer, lineStart, buffer, 0, pendingLength);
+    }
+  }
+}
