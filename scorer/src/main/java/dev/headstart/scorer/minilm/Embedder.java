@@ -12,11 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Runs int8 all-MiniLM-L6-v2 on the calling thread. Not thread-safe. */
+/**
+ * Runs int8 all-MiniLM-L6-v2 on the calling thread, through the attention of its fourth layer. That
+ * carries as much sentiment as all six layers, with 56% of the arithmetic
+ * (journal/scorer-speed.md). Not thread-safe.
+ */
 final class Embedder implements AutoCloseable {
   static final int DIMENSIONS = 384;
 
   private static final String RESOURCE_NAME = "/all-minilm-l6-v2-q.onnx";
+  private static final String OUTPUT_NAME =
+      "/encoder/layer.3/attention/output/LayerNorm/Add_1_output_0";
   private static final int MAX_BATCH_SIZE = 16;
   private static final int MAX_PADDING_TOKENS = 2;
 
@@ -29,7 +35,9 @@ final class Embedder implements AutoCloseable {
       try (OrtSession.SessionOptions options = new OrtSession.SessionOptions()) {
         options.setIntraOpNumThreads(1);
         options.setInterOpNumThreads(1);
-        session = environment.createSession(ClassPathResources.readBytes(RESOURCE_NAME), options);
+        byte[] model =
+            OnnxGraphPruner.pruneModel(ClassPathResources.readBytes(RESOURCE_NAME), OUTPUT_NAME);
+        session = environment.createSession(model, options);
       }
     } catch (OrtException e) {
       throw new IllegalStateException("cannot load model " + RESOURCE_NAME, e);

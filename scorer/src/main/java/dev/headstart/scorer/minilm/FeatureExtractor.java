@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
 
 /**
  * Computes the head's input, for training and scoring alike: the embedding, then the lexicon's net,
- * positive and negative sentiment. Not thread-safe.
+ * positive and negative sentiment, then the net sentiment again in the presence of exclamation
+ * marks and of capitals. Not thread-safe.
  *
  * <p>A text with no token in the vocabulary (empty, or only emoji or links) has a zero embedding.
  * The token limit applies to the embedding; the lexicon reads the whole text.
@@ -17,9 +18,11 @@ import java.util.stream.IntStream;
 public final class FeatureExtractor implements AutoCloseable {
   public static final int DEFAULT_MAX_TOKENS = 64;
   public static final int EMBEDDING_FEATURE_COUNT = Embedder.DIMENSIONS;
-  public static final int FEATURE_COUNT = EMBEDDING_FEATURE_COUNT + 3;
+  public static final int FEATURE_COUNT = EMBEDDING_FEATURE_COUNT + 5;
 
   private static final Pattern LINK_OR_MENTION = Pattern.compile("https?://\\S*|@\\w+");
+  private static final Pattern CAPITALS = Pattern.compile("[A-Z]{3}");
+  private static final int MAX_EXCLAMATION_COUNT = 3;
 
   private final WordPieceTokenizer tokenizer;
   private final Lexicon lexicon = Lexicon.getDefault();
@@ -32,10 +35,9 @@ public final class FeatureExtractor implements AutoCloseable {
 
   /** Returns one row of {@link #FEATURE_COUNT} features for each of {@code texts}. */
   public float[][] extractFeatures(List<String> texts) {
-    List<int[]> sequences =
-        texts.stream()
-            .map(text -> tokenizer.tokenizeText(LINK_OR_MENTION.matcher(text).replaceAll(" ")))
-            .toList();
+    List<String> plainTexts =
+        texts.stream().map(text -> LINK_OR_MENTION.matcher(text).replaceAll(" ")).toList();
+    List<int[]> sequences = plainTexts.stream().map(tokenizer::tokenizeText).toList();
     int[] embeddedRows =
         IntStream.range(0, texts.size()).filter(row -> hasKnownToken(sequences.get(row))).toArray();
     float[][] embeddings =
@@ -50,6 +52,13 @@ public final class FeatureExtractor implements AutoCloseable {
       features[row][EMBEDDING_FEATURE_COUNT] = valence.getScore();
       features[row][EMBEDDING_FEATURE_COUNT + 1] = Valence.normalizeSum(valence.positive());
       features[row][EMBEDDING_FEATURE_COUNT + 2] = Valence.normalizeSum(valence.negative());
+      String text = plainTexts.get(row);
+      long exclamationCount =
+          text.chars().filter(character -> character == '!').limit(MAX_EXCLAMATION_COUNT).count();
+      features[row][EMBEDDING_FEATURE_COUNT + 3] =
+          valence.getScore() * exclamationCount / MAX_EXCLAMATION_COUNT;
+      features[row][EMBEDDING_FEATURE_COUNT + 4] =
+          CAPITALS.matcher(text).find() ? valence.getScore() : 0;
     }
     return features;
   }
