@@ -2,7 +2,7 @@ package dev.headstart.benchmarks.stage;
 
 import com.fasterxml.jackson.core.JsonParser;
 import dev.headstart.core.Json;
-import dev.headstart.core.message.Lz4Blocks;
+import dev.headstart.core.message.ZstdBlocks;
 import java.io.IOException;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.infra.Blackhole;
@@ -38,8 +38,8 @@ public class IngressBenchmark {
   }
 
   @Benchmark
-  public void compressWithLz4Only(SampleBatches batches, Blackhole sink) {
-    batches.getNextBatch().blocks().forEach(block -> sink.consume(Lz4Blocks.compress(block)));
+  public void compressWithZstdOnly(SampleBatches batches, Blackhole sink) {
+    batches.getNextBatch().blocks().forEach(block -> sink.consume(ZstdBlocks.compress(block)));
   }
 
   @Benchmark
@@ -47,6 +47,6 @@ public class IngressBenchmark {
     batches
         .getNextBatch()
         .compressedBlocks()
-        .forEach(block -> sink.consume(Lz4Blocks.decompress(block)));
+        .forEach(block -> sink.consume(ZstdBlocks.decompress(block)));
   }
 }

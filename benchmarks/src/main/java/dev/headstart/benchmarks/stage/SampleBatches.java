@@ -5,7 +5,7 @@ import dev.headstart.broker.ingress.ParsedBatch;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.LimitsConfig;
-import dev.headstart.core.message.Lz4Blocks;
+import dev.headstart.core.message.ZstdBlocks;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ public class SampleBatches {
       ParsedBatch parsed = parseBody(body);
       List<byte[]> blocks = parsed.getMessageBlocks();
       batches.add(
-          new Batch(body, parsed, blocks, blocks.stream().map(Lz4Blocks::compress).toList()));
+          new Batch(body, parsed, blocks, blocks.stream().map(ZstdBlocks::compress).toList()));
     }
   }
 

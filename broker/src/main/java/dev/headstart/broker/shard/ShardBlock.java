@@ -1,8 +1,8 @@
 package dev.headstart.broker.shard;
 
-import dev.headstart.core.message.Lz4Blocks;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.message.ZstdBlocks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +18,7 @@ import java.util.Set;
 public record ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys) {
   private static final int CHUNK_BYTES = 128 << 10;
 
-  /** Whole messages, compressed with {@link Lz4Blocks}. */
+  /** Whole messages, compressed with {@link ZstdBlocks}. */
   @SuppressWarnings("ArrayRecordComponent")
   public record Chunk(int messageCount, byte[] compressedMessages) {}
 
@@ -42,7 +42,7 @@ public record ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys) {
       int end = cursor.getMessageEnd();
       if (end - chunkStart >= CHUNK_BYTES || end == messages.getSize()) {
         chunks.add(
-            new Chunk(messageCount, Lz4Blocks.compress(buffer, chunkStart, end - chunkStart)));
+            new Chunk(messageCount, ZstdBlocks.compress(buffer, chunkStart, end - chunkStart)));
         chunkStart = end;
         messageCount = 0;
       }

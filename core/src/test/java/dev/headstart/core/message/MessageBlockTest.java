@@ -16,7 +16,7 @@ class MessageBlockTest {
     MessageBlockWriter writer = new MessageBlockWriter();
     texts.forEach(text -> writer.append("m1", null, "", text, timeMs));
     MessageCursor cursor =
-        new MessageCursor(Lz4Blocks.decompress(Lz4Blocks.compress(writer.toByteArray())));
+        new MessageCursor(ZstdBlocks.decompress(ZstdBlocks.compress(writer.toByteArray())));
     for (String text : texts) {
       assertThat(cursor.next()).isTrue();
       assertThat(cursor.getPlayer().isPresent()).isFalse();
@@ -41,9 +41,9 @@ class MessageBlockTest {
 
   @Property(seed = "3")
   void rejectsTruncatedCompressedBlock(@ForAll byte[] bytes, @ForAll int cutIndex) {
-    byte[] compressed = Lz4Blocks.compress(bytes);
+    byte[] compressed = ZstdBlocks.compress(bytes);
     assertThatThrownBy(
-            () -> Lz4Blocks.decompress(compressed, 0, Math.floorMod(cutIndex, compressed.length)))
+            () -> ZstdBlocks.decompress(compressed, 0, Math.floorMod(cutIndex, compressed.length)))
         .isInstanceOf(CorruptDataException.class);
   }
 

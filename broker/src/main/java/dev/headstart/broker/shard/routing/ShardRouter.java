@@ -26,6 +26,7 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.message.ShardHash;
+import dev.headstart.core.message.ZstdBlocks;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
@@ -89,6 +90,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   /** Starts this broker's shard replicas in the background. */
   public static ShardRouter start(
       BrokerContext context, Replication replication, Dispatcher dispatcher) {
+    ZstdBlocks.loadLibrary();
     ShardRouter router = new ShardRouter(context, replication, dispatcher);
     LeaderOperation.ALL.forEach(
         operation -> operation.registerHandler(context.handlers(), router.replicas));

@@ -3,7 +3,7 @@ package dev.headstart.broker.shard.segment;
 import dev.headstart.broker.shard.codec.BinaryReader;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
-import dev.headstart.core.message.Lz4Blocks;
+import dev.headstart.core.message.ZstdBlocks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +17,7 @@ import java.util.List;
  */
 public final class SegmentRecord {
   public static final int HEADER_BYTES = 29;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int CHECKSUM_BYTES = Integer.BYTES;
 
   private final byte[] bytes;
@@ -86,9 +86,9 @@ public final class SegmentRecord {
     return new BinaryReader(ByteBuffer.wrap(bytes).position(HEADER_BYTES));
   }
 
-  /** Returns the content of a payload that was compressed with {@link Lz4Blocks}. */
+  /** Returns the content of a payload that was compressed with {@link ZstdBlocks}. */
   public byte[] decompressPayload() {
-    return Lz4Blocks.decompress(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+    return ZstdBlocks.decompress(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
   }
 
   public long getFirstOffset() {

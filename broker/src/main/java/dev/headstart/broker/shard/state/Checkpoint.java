@@ -19,7 +19,7 @@ record Checkpoint(
     List<KeyTable.Row> keys,
     byte[] messageIndex,
     byte[] scoreIndex) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   static Checkpoint decode(byte[] bytes) {
     BinaryReader reader = new BinaryReader(bytes);

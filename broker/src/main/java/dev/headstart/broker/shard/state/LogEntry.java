@@ -14,7 +14,7 @@ import java.util.List;
  *     their monotonic clocks, so it never runs ahead of real time, whatever the wall clock does.
  */
 public record LogEntry(long clockMs, Settings settings, List<ShardCommand> commands) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int HEADER_BYTES = Byte.BYTES + 3 * Long.BYTES + 3 * Integer.BYTES;
 
   /** The leader's values of the {@link StorageConfig} keys that affect replicated state. */

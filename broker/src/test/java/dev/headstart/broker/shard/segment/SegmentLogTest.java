@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.shard.ShardFixtures;
-import dev.headstart.core.message.Lz4Blocks;
+import dev.headstart.core.message.ZstdBlocks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +29,7 @@ class SegmentLogTest {
       byte[] payload = new byte[random.nextInt(60_000)];
       random.nextBytes(payload);
       payloads.add(payload);
-      log.append(2, 0, Lz4Blocks.compress(payload), POLICY);
+      log.append(2, 0, ZstdBlocks.compress(payload), POLICY);
       if (i % 30 == 0) {
         log.writePending();
       }
@@ -72,7 +72,7 @@ class SegmentLogTest {
     SegmentLog log = new SegmentLog(directory, "messages", 0);
     List<byte[]> payloads = List.of(new byte[] {1}, new byte[] {2, 3});
     for (byte[] payload : payloads) {
-      log.append(2, 0, Lz4Blocks.compress(payload), POLICY);
+      log.append(2, 0, ZstdBlocks.compress(payload), POLICY);
       assertThatThrownBy(log::writePending).isInstanceOf(IOException.class);
     }
     assertThat(log.isOverMemoryLimit()).isTrue();

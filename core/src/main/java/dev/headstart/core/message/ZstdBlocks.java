@@ -1,0 +1,57 @@
+package dev.headstart.core.message;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
+import dev.headstart.core.io.CorruptDataException;
+import java.util.Arrays;
+
+/** Compresses a chunk into one Zstandard frame; see journal/storage-format.md. Thread-safe. */
+public final class ZstdBlocks {
+  private static final int LEVEL = 1;
+  private static final int MAX_CONTENT_BYTES = 16 << 20;
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL));
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  private ZstdBlocks() {}
+
+  /** Unpacks the native library now, so that a full temporary directory cannot fail it later. */
+  public static void loadLibrary() {
+    Native.load();
+  }
+
+  public static byte[] compress(byte[] bytes) {
+    return compress(bytes, 0, bytes.length);
+  }
+
+  public static byte[] compress(byte[] bytes, int offset, int length) {
+    byte[] output = new byte[(int) Zstd.compressBound(length)];
+    return Arrays.copyOf(
+        output,
+        COMPRESSOR.get().compressByteArray(output, 0, output.length, bytes, offset, length));
+  }
+
+  public static byte[] decompress(byte[] bytes) {
+    return decompress(bytes, 0, bytes.length);
+  }
+
+  /** Reverses {@link #compress}, or throws {@link CorruptDataException}. */
+  public static byte[] decompress(byte[] bytes, int offset, int length) {
+    long contentBytes = length > 0 ? Zstd.getFrameContentSize(bytes, offset, length) : -1;
+    if (contentBytes < 0 || contentBytes > MAX_CONTENT_BYTES) {
+      throw new CorruptDataException(
+          "a frame of " + length + " bytes declares length " + contentBytes);
+    }
+    byte[] output = new byte[(int) contentBytes];
+    try {
+      DECOMPRESSOR.get().decompressByteArray(output, 0, output.length, bytes, offset, length);
+      return output;
+    } catch (ZstdException e) {
+      throw new CorruptDataException("malformed frame of " + length + " bytes", e);
+    }
+  }
+}
