@@ -7,6 +7,7 @@ import dev.headstart.autoscaler.feedback.SignalStatistics;
 import dev.headstart.autoscaler.feedback.WorkerRateEstimator;
 import dev.headstart.autoscaler.forecast.ClusterForecast;
 import dev.headstart.autoscaler.forecast.Forecaster;
+import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.pool.Fleet;
 import dev.headstart.autoscaler.pool.PoolPlan;
 import dev.headstart.autoscaler.pool.PoolPlanner;
@@ -44,6 +45,7 @@ public final class Autoscaler {
   private long lastDecisionMs;
   private long lastSaveMs;
   private int savedSignalCount;
+  private boolean bursting;
 
   /** Continues from {@code state}, which is {@link AutoscalerState#INITIAL} in a new cluster. */
   public Autoscaler(AutoscalerConfig config, AdmissionConfig admission, AutoscalerState state) {
@@ -127,6 +129,10 @@ public final class Autoscaler {
     lastDecisionMs = nowMs;
     lastSaveMs = nowMs;
     forecaster.restoreWarnings(state.warnings(), nowMs);
+    bursting = state.bursting();
+    if (bursting) {
+      forecaster.restoreBurst(nowMs);
+    }
     holds.restoreHolds(state.idleMs(), state.coverHoldMs(), !state.warnings().isEmpty());
     statistics.restoreOutcomes(state.signalOutcomes());
     LearnedValues learned = state.learned();
@@ -143,6 +149,7 @@ public final class Autoscaler {
         ? initialState
         : new AutoscalerState(
             forecaster.saveWarnings(nowMs),
+            bursting,
             holds.getIdleMs(),
             holds.getCoverHoldMs(),
             getLearnedValues(),
@@ -162,7 +169,11 @@ public final class Autoscaler {
     int signalCount =
         forecast.matches().stream().mapToInt(match -> match.alertSignals().size()).sum();
     long intervalMs = signalCount > 0 ? ALERT_SAVE_INTERVAL_MS : QUIET_SAVE_INTERVAL_MS;
-    if (signalCount == savedSignalCount && nowMs - lastSaveMs < intervalMs) {
+    boolean wasBursting = bursting;
+    bursting = forecast.phase() == Phase.BURST;
+    if (bursting == wasBursting
+        && signalCount == savedSignalCount
+        && nowMs - lastSaveMs < intervalMs) {
       return false;
     }
     savedSignalCount = signalCount;

@@ -14,16 +14,18 @@ import org.jspecify.annotations.Nullable;
  * Detector baselines are not saved; they are relearned within seconds.
  *
  * @param warnings the open warnings by match
+ * @param bursting whether any match's rate is rising
  * @param idleMs time since a match was last live
  * @param coverHoldMs how much longer workers that do not fit in the warm pool stay hot
  * @param learned the measured values, or null to start from the configuration
  */
 public record AutoscalerState(
     Map<String, List<Warning>> warnings,
+    boolean bursting,
     long idleMs,
     long coverHoldMs,
     @Nullable LearnedValues learned,
     List<SignalOutcome> signalOutcomes) {
   public static final AutoscalerState INITIAL =
-      new AutoscalerState(Map.of(), 0, 0, null, List.of());
+      new AutoscalerState(Map.of(), false, 0, 0, null, List.of());
 }

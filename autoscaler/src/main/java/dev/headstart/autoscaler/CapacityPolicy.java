@@ -1,10 +1,8 @@
 package dev.headstart.autoscaler;
 
-import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.feedback.BacklogFeedback;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.forecast.ClusterForecast;
-import dev.headstart.autoscaler.forecast.Hedge;
 import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.pool.Fleet;
@@ -22,9 +20,9 @@ import dev.headstart.core.config.AutoscalerConfig;
  */
 final class CapacityPolicy {
   private static final double DRIFT_DEVIATIONS = 3;
-  private static final double SHRINK_TOLERANCE = 0.06;
+  private static final double SHRINK_TOLERANCE = 0.03;
   private static final double MASKING_RATE_RATIO = 2;
-  private static final long WARNING_DETECTION_MS = 2000;
+
   // A new controller has no rate history, so it cannot see a ramp that is in progress.
   private static final long START_UP_HOLD_MS = 15_000;
 
@@ -37,6 +35,7 @@ final class CapacityPolicy {
   private final AutoscalerConfig config;
   private final AdmissionConfig admission;
   private final BacklogFeedback feedback;
+  private final HedgePolicy hedge;
   private final ReserveHolds holds;
   private double hotTarget;
   private long uptimeMs;
@@ -46,6 +45,7 @@ final class CapacityPolicy {
     this.config = config;
     this.admission = admission;
     this.feedback = new BacklogFeedback(admission.deadline().toMillis());
+    this.hedge = new HedgePolicy(config, admission);
     this.holds = holds;
   }
 
@@ -88,7 +88,10 @@ final class CapacityPolicy {
     String reason =
         pinnedCount * learned.workerRate() > hotTarget ? "pinned minimum fleet" : demand.reason();
     boolean shrinkAllowed =
-        uptimeMs >= START_UP_HOLD_MS && forecast.complete() && feedback.allowsShrink();
+        uptimeMs >= START_UP_HOLD_MS
+            && forecast.phase() != Phase.BURST
+            && forecast.complete()
+            && feedback.allowsShrink();
     return new PoolTarget(
         hotTarget,
         holds.isReserveNeeded() ? peakCapacity : 0,
@@ -113,27 +116,23 @@ final class CapacityPolicy {
               forecast.forecastRate() * peakCapacity / ceiling + margin,
               "rate forecast one resume delay ahead");
     }
-    if (config.standingHedge() > 0 && holds.isReserveNeeded()) {
+    if (holds.isReserveNeeded()) {
+      demand =
+          demand.raiseTo(
+              load + hedge.computeStandingHedge(load, ceiling, learned), "standing hedge");
+    }
+    if (forecast.alertAgeMs().isPresent()) {
       demand =
           demand.raiseTo(
               load
-                  + config.standingHedge() * computeHedge(load, ceiling, learned.rampMs(), learned),
-              "standing hedge");
-    }
-    if (forecast.alertAgeMs().isPresent()) {
-      // A burst peaks at least min_lead after its warning, so one that begins early ramps slowly.
-      long earliestPeakMs =
-          config.minLead().toMillis() - WARNING_DETECTION_MS - forecast.alertAgeMs().getAsLong();
-      long rampMs = Math.max(learned.rampMs(), earliestPeakMs - learned.resumeMs());
-      demand =
-          demand.raiseTo(
-              load + config.alertHedge() * computeHedge(load, ceiling, rampMs, learned),
+                  + hedge.computeAlertHedge(
+                      load, ceiling, forecast.alertAgeMs().getAsLong(), learned),
               "hedge against the steepest ramp");
     }
     if (nowMs < maskedUntilMs) {
       demand =
           demand.raiseTo(
-              load + computeHedge(load, ceiling, learned.rampMs(), learned), "hedge after a burst");
+              load + hedge.computeFullHedge(load, ceiling, learned), "hedge after a burst");
     }
     if (holds.getCoverHoldMs() > 0 && holds.isReserveNeeded()) {
       demand =
@@ -151,12 +150,6 @@ final class CapacityPolicy {
     SignalReading reading = match.signals();
     return reading.textQuality() == SignalReading.TextQuality.AFTER_BURST
         && reading.rate() > MASKING_RATE_RATIO * reading.baselineRate();
-  }
-
-  private double computeHedge(double load, double ceiling, long rampMs, LearnedValues learned) {
-    return Hedge.computeCapacity(
-            load, ceiling, rampMs, learned.resumeMs(), AdmissionGate.getMaxWaitMs(admission))
-        / (1 - learned.resumeFailureShare());
   }
 
   /**

@@ -1,7 +1,6 @@
 package dev.headstart.autoscaler;
 
-import dev.headstart.autoscaler.admission.AdmissionGate;
-import dev.headstart.autoscaler.forecast.Hedge;
+import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.PricesConfig;
@@ -35,17 +34,21 @@ public record FleetSizing(
     double ceiling = admission.ceiling().perSecond();
     int peakCount = countWorkers(config, getPeakCapacity(config, ceiling));
     int totalCount = Math.min(peakCount, config.maxWorkers());
-    double hedge =
-        Hedge.computeCapacity(
-            offeredRate,
-            ceiling,
-            config.minRamp().toMillis(),
-            config.resume().toMillis(),
-            AdmissionGate.getMaxWaitMs(admission));
-    double margin = Math.max(config.headroom() * offeredRate, config.standingHedge() * hedge);
+    HedgePolicy hedge = new HedgePolicy(config, admission);
+    LearnedValues expected = LearnedValues.fromConfig(config);
+    double margin =
+        Math.max(
+            config.headroom() * offeredRate,
+            hedge.computeStandingHedge(offeredRate, ceiling, expected));
     int hotCount = Math.min(totalCount, countWorkers(config, offeredRate + margin));
     int warmCount = Math.min(totalCount - hotCount, config.maxWarmWorkers());
-    int hedgedCount = countWorkers(config, offeredRate + config.alertHedge() * hedge);
+    int hedgedCount =
+        countWorkers(
+            config,
+            offeredRate
+                + Math.max(
+                    margin,
+                    config.alertHedge() * hedge.computeFullHedge(offeredRate, ceiling, expected)));
     int alertCount = Math.min(totalCount, Math.max(totalCount - warmCount, hedgedCount));
     return new FleetSizing(
         hotCount,

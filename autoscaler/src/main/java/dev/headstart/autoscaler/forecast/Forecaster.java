@@ -18,6 +18,7 @@ import java.util.TreeMap;
 public final class Forecaster {
   private static final int MAX_MATCH_COUNT = 2 * TrafficSampler.MAX_MATCH_COUNT;
   private static final long MATCH_IDLE_TIMEOUT_MS = 120_000;
+  private static final long RESTORED_BURST_MS = 10_000;
   private static final int MAX_PENDING_DIGEST_COUNT = 256;
 
   private final AutoscalerConfig config;
@@ -26,6 +27,7 @@ public final class Forecaster {
   private final DigestMerger merger = new DigestMerger();
   private final Map<String, MatchForecaster> matches = new TreeMap<>();
   private final List<TrafficDigest> pendingDigests = new ArrayList<>();
+  private long restoredBurstEndMs = Long.MIN_VALUE;
   private long nextIntervalMs = Long.MIN_VALUE;
 
   public Forecaster(AutoscalerConfig config, SignalStatistics statistics, RampEstimator ramp) {
@@ -77,7 +79,7 @@ public final class Forecaster {
   /** Opens and closes alerts, and returns the forecast for the next {@code horizonMs}. */
   public ClusterForecast updateForecast(double ceiling, long horizonMs, long nowMs) {
     List<MatchForecast> forecasts = new ArrayList<>();
-    Phase phase = Phase.QUIET;
+    Phase phase = nowMs < restoredBurstEndMs ? Phase.BURST : Phase.QUIET;
     double load = 0;
     double forecastRate = 0;
     double driftDeviation = 0;
@@ -127,6 +129,11 @@ public final class Forecaster {
                     getMatch(match, nowMs)
                         .getAlert()
                         .addCredibleWarning(warning.shiftTimes(nowMs), nowMs)));
+  }
+
+  /** Reports another controller's burst until this instance has the rate history to see it. */
+  public void restoreBurst(long nowMs) {
+    restoredBurstEndMs = nowMs + RESTORED_BURST_MS;
   }
 
   private MatchForecaster getMatch(String match, long nowMs) {

@@ -73,9 +73,11 @@ final class MatchAlert {
   }
 
   void addEvent(MatchEvent event, long nowMs) {
+    Warning warning = new Warning(SignalKind.EVENT, event, nowMs, nowMs);
     switch (event.event()) {
-      case GOAL, RED_CARD, PENALTY ->
-          addCredibleWarning(new Warning(SignalKind.EVENT, event, nowMs, nowMs), nowMs);
+      case GOAL, RED_CARD, PENALTY -> addCredibleWarning(warning, nowMs);
+      case VAR_REVIEW ->
+          addWarning(new OpenWarning(warning, statistics.hasDismissedHit(), config, nowMs));
       case GOAL_DISALLOWED -> reverseGoal();
       default -> {}
     }

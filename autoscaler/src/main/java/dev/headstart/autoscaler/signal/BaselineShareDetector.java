@@ -22,10 +22,8 @@ final class BaselineShareDetector {
     }
   }
 
-  /** Returns the part of {@code share} that the baseline does not explain. */
-  double getExcessShare(double share) {
-    return Math.max(0, share - baselineShare.getMean())
-        / Math.max(0.5, 1 - baselineShare.getMean());
+  double getBaselineShare() {
+    return baselineShare.getMean();
   }
 
   double getStrength() {

@@ -27,6 +27,8 @@ final class KeywordDetector {
   private static final double MEASURABLE_BASELINE_OBSERVATIONS = 3000;
   private static final double SURGE_LOG_LIKELIHOOD = 4.5;
   private static final double NEW_SURGE_LOG_LIKELIHOOD = 6;
+  private static final int BASELINE_SAMPLE_COUNT = 500;
+  private static final double BACKGROUND_MEASUREMENT_STRENGTH = 0.5;
   private static final int REPORTED_KEYWORD_COUNT = 5;
 
   private record CountedSample(List<TokenTable.Counts> tokens, double weight) {}
@@ -42,7 +44,9 @@ final class KeywordDetector {
   private final TokenTable table = new TokenTable();
   private final Deque<Interval> unlearnedIntervals = new ArrayDeque<>();
   private final Map<String, TokenTable.Counts> surgingTokens = new HashMap<>();
-  private final MovingAverage surgingShare = new MovingAverage(150);
+  private final Deque<CountedSample> baselineSamples = new ArrayDeque<>();
+  // Spans 1 to 4 s, depending on the number of observations.
+  private final MovingAverage excessShare = new MovingAverage(150);
   private final BaselineShareDetector surge = new BaselineShareDetector();
   private final BaselineShareDetector newSurge = new BaselineShareDetector();
   private final ShareStepDetector step = new ShareStepDetector();
@@ -66,8 +70,11 @@ final class KeywordDetector {
       surge.addObservations(interval.surgingCount(), observationCount, minShare);
       step.addObservations(interval.surgingCount(), observationCount);
       newSurge.addObservations(interval.newlySurgingCount(), observationCount, minShare / dilution);
-      surgingShare.addValue(
-          interval.surgingCount() / observationCount, Math.max(10, Math.min(observationCount, 40)));
+      double backgroundShare =
+          Math.min(0.5, Math.max(surge.getBaselineShare(), measureBackgroundShare()));
+      excessShare.addValue(
+          (interval.surgingCount() / observationCount - backgroundShare) / (1 - backgroundShare),
+          Math.max(10, Math.min(observationCount, 40)));
     }
     unlearnedIntervals.add(interval);
     if (unlearnedIntervals.size() > TextSignals.LEARNING_LAG_INTERVALS) {
@@ -98,7 +105,7 @@ final class KeywordDetector {
   }
 
   double getExcessShare() {
-    return surge.getExcessShare(surgingShare.getMean());
+    return Math.max(0, excessShare.getMean());
   }
 
   List<String> getTopKeywords() {
@@ -115,6 +122,25 @@ final class KeywordDetector {
   /** Shortens the preceding window, so that it follows the text of a burst that is still rising. */
   void discountPrecedingText() {
     table.decayWindow(TokenTable.Window.PRECEDING, 1.2);
+  }
+
+  /** Returns the share of baseline messages that contain one of the tokens that surge now. */
+  private double measureBackgroundShare() {
+    if (surge.getStrength() < BACKGROUND_MEASUREMENT_STRENGTH) {
+      return 0;
+    }
+    double flaggedWeight = 0;
+    double totalWeight = 0;
+    for (CountedSample sample : baselineSamples) {
+      totalWeight += sample.weight();
+      for (TokenTable.Counts counts : sample.tokens()) {
+        if (isSurging(counts, 1)) {
+          flaggedWeight += sample.weight();
+          break;
+        }
+      }
+    }
+    return flaggedWeight / Math.max(1, totalWeight);
   }
 
   private boolean isSurging(TokenTable.Counts counts, double dilution) {
@@ -165,6 +191,10 @@ final class KeywordDetector {
     step.learnPrecedingShare(interval.surgingCount(), interval.observationCount());
     if (learning) {
       addToWindow(interval, TokenTable.Window.BASELINE);
+      baselineSamples.addAll(interval.samples());
+      while (baselineSamples.size() > BASELINE_SAMPLE_COUNT) {
+        baselineSamples.remove();
+      }
       if (interval.tested()) {
         surge.learnBaseline(interval.surgingCount(), interval.observationCount());
         newSurge.learnBaseline(interval.newlySurgingCount(), interval.observationCount());

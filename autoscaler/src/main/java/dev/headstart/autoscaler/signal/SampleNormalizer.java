@@ -16,6 +16,7 @@ final class SampleNormalizer {
   private static final double MAX_FIRST_WEIGHT = 1.4;
   private static final double MAX_REPEATED_WEIGHT = 4;
 
+  private final RepeatedTextTracker repeatedTexts = new RepeatedTextTracker();
   private Map<Integer, Integer> runLengthsByHash = new HashMap<>();
 
   List<TextSample> normalizeWeights(List<TextSample> samples) {
@@ -26,11 +27,15 @@ final class SampleNormalizer {
     for (TextSample sample : samples) {
       totalWeight += sample.weight();
     }
+    repeatedTexts.decayShares();
     Map<Integer, Integer> runLengths = new HashMap<>();
     List<TextSample> normalized = new ArrayList<>(samples.size());
     for (TextSample sample : samples) {
       int runLength = Math.min(3, runLengthsByHash.getOrDefault(sample.hash(), 0) + 1);
       runLengths.put(sample.hash(), runLength);
+      if (runLength > 1) {
+        repeatedTexts.addShare(sample.hash(), sample.weight() / totalWeight);
+      }
       if (runLength != 2) {
         double weight =
             Math.min(
@@ -41,5 +46,9 @@ final class SampleNormalizer {
     }
     runLengthsByHash = runLengths;
     return normalized;
+  }
+
+  double getRepeatedShare() {
+    return repeatedTexts.getDominantShare();
   }
 }

@@ -20,7 +20,7 @@ public final class TextSignals {
   private static final double MAX_DILUTION = 6;
 
   private final SampleNormalizer normalizer = new SampleNormalizer();
-  private final MovingAverage repeatedShare = new MovingAverage(6);
+
   private final KeywordDetector keywords;
   private final SentimentDetector sentiment;
   private long firingMs;
@@ -50,9 +50,6 @@ public final class TextSignals {
     List<TextSample> normalized = normalizer.normalizeWeights(samples);
     keywords.addSamples(normalized, Math.max(1, Math.min(dilution, MAX_DILUTION)), learning);
     sentiment.addSamples(normalized, learning);
-    if (!samples.isEmpty()) {
-      repeatedShare.addValue(computeRepeatedShare(samples));
-    }
   }
 
   /**
@@ -79,7 +76,7 @@ public final class TextSignals {
         current ? keywordStrength : 0,
         current ? keywords.getStepStrength() : 0,
         keywords.getExcessShare(),
-        repeatedShare.getMean(),
+        normalizer.getRepeatedShare(),
         getTextQuality(),
         current && keywordStrength >= 1 ? keywords.getTopKeywords() : List.of());
   }
@@ -91,18 +88,5 @@ public final class TextSignals {
     return keywords.isShareMeasurable()
         ? SignalReading.TextQuality.MEASURABLE
         : SignalReading.TextQuality.SPARSE;
-  }
-
-  /** Returns the lead of the most frequent text over the second, as a share of all messages. */
-  private static double computeRepeatedShare(List<TextSample> samples) {
-    double total = 0;
-    double first = 0;
-    double second = 0;
-    for (TextSample sample : samples) {
-      total += sample.weight();
-      second = Math.max(second, Math.min(first, sample.weight()));
-      first = Math.max(first, sample.weight());
-    }
-    return (first - second) / total;
   }
 }

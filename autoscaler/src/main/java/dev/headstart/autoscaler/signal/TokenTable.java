@@ -64,15 +64,20 @@ final class TokenTable {
     if (countsByToken.size() >= MAX_TOKEN_COUNT) {
       for (double limit = 0.5; countsByToken.size() > MAX_TOKEN_COUNT * 3 / 4; limit *= 1.3) {
         double minCount = limit;
-        countsByToken
-            .values()
-            .removeIf(
-                counts ->
-                    getCount(counts, Window.BASELINE) + 4 * getCount(counts, Window.RECENT)
-                        < minCount);
+        countsByToken.values().removeIf(counts -> clearIfRare(counts, minCount));
       }
     }
     return countsByToken.computeIfAbsent(token, unused -> new Counts());
+  }
+
+  /** Clears the recent count too, because callers may still hold the evicted {@code counts}. */
+  private boolean clearIfRare(Counts counts, double minCount) {
+    boolean rare =
+        getCount(counts, Window.BASELINE) + 4 * getCount(counts, Window.RECENT) < minCount;
+    if (rare) {
+      counts.setValue(Window.RECENT, 0);
+    }
+    return rare;
   }
 
   int getTokenCount() {

@@ -1,0 +1,119 @@
+package dev.headstart.autoscaler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.autoscaler.feedback.SignalOutcome;
+import dev.headstart.autoscaler.forecast.Phase;
+import dev.headstart.autoscaler.pool.PoolState;
+import dev.headstart.autoscaler.signal.SignalKind;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.message.MatchEventType;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AlertTest {
+  private final AutoscalerDriver driver = new AutoscalerDriver(HeadstartConfig.DEFAULTS);
+
+  @Test
+  void hedgesAnUnlistedWordUntilTheLongestLeadHasPassed() {
+    driver.sendWarningText(0.25, 2);
+    assertThat(driver.decision.reason())
+        .isEqualTo("alert on m1 (keyword): hedge against the steepest ramp");
+    driver.sendWarningText(0.25, 6);
+    assertThat(driver.decision.matches().get(0).signals().keywords()).contains("zork");
+    assertThat(driver.runSeconds(73)).isEqualTo(Phase.ALERT);
+    assertThat(driver.countWorkers(PoolState.HOT)).isBetween(380L, 420L);
+    assertThat(driver.runSeconds(6)).isEqualTo(Phase.QUIET);
+    assertThat(driver.countWorkers(PoolState.HOT)).isLessThan(50);
+    assertThat(driver.launchCount).isEqualTo(630);
+  }
+
+  @Test
+  void detectsASentimentSwingWithoutTheKeywordDetector() {
+    AutoscalerDriver sentimentOnly =
+        new AutoscalerDriver(
+            HeadstartConfig.DEFAULTS.with("autoscaler.signals.keyword_velocity", "false"));
+    sentimentOnly.sendWarningText(0.5, 10);
+    assertThat(sentimentOnly.decision.phase()).isEqualTo(Phase.QUIET);
+    sentimentOnly.warningWords = List.of("terrible", "awful", "hate", "disaster");
+    sentimentOnly.sendWarningText(0.5, 10);
+    sentimentOnly.runSeconds(30);
+    assertThat(sentimentOnly.decision.matches().get(0).alertSignals())
+        .containsExactly(SignalKind.SENTIMENT);
+  }
+
+  @Test
+  void dismissesBriefSignalsUntilABurstFollowsOne() {
+    driver.sendWarningText(0.25, 2);
+    assertThat(driver.runSeconds(20)).isEqualTo(Phase.QUIET);
+    driver.runBurst();
+    driver.runSeconds(60);
+    assertThat(driver.getState().signalOutcomes())
+        .extracting(SignalOutcome::dismissedHitCount)
+        .containsExactly(1L);
+
+    driver.sendWarningText(0.25, 2);
+    assertThat(driver.runSeconds(60)).isEqualTo(Phase.ALERT);
+  }
+
+  @Test
+  void endsATextAlertAfterTheConfiguredSilence() {
+    AutoscalerDriver configured =
+        new AutoscalerDriver(
+            HeadstartConfig.DEFAULTS.with("autoscaler.signals.max_silence", "10s"));
+    configured.sendWarningText(0.3, 20);
+    assertThat(configured.runSeconds(9)).isEqualTo(Phase.ALERT);
+    assertThat(configured.runSeconds(6)).isEqualTo(Phase.QUIET);
+  }
+
+  @Test
+  void adoptsALastingChangeOfTopicAsTheBaseline() {
+    driver.sendWarningText(0.3, 400);
+    assertThat(driver.decision.phase()).isEqualTo(Phase.QUIET);
+  }
+
+  @Test
+  void closesAnAlertWhenItsBurstHasPeaked() {
+    driver.sendEvent(MatchEventType.RED_CARD);
+    driver.runSeconds(15);
+    driver.runBurst();
+    assertThat(driver.runSeconds(10)).isEqualTo(Phase.QUIET);
+    assertThat(driver.getState().signalOutcomes())
+        .containsExactly(new SignalOutcome(SignalKind.EVENT, 1, 0, 0, 15_000));
+  }
+
+  @Test
+  void keepsAnAlertThroughABotSpike() {
+    driver.sendEvent(MatchEventType.GOAL);
+    driver.runSeconds(10);
+    driver.rate = 600_000;
+    driver.runSeconds(5);
+    driver.rate = 40_000;
+    assertThat(driver.runSeconds(40)).isEqualTo(Phase.ALERT);
+  }
+
+  @Test
+  void opensOneAlertForADuplicatedAndReversedGoal() {
+    for (MatchEventType type :
+        List.of(MatchEventType.GOAL, MatchEventType.GOAL, MatchEventType.VAR_REVIEW)) {
+      driver.sendEvent(type);
+      driver.runSeconds(5);
+      assertThat(driver.getState().warnings().get("m1")).hasSize(1);
+    }
+    driver.sendEvent(MatchEventType.GOAL_DISALLOWED);
+    assertThat(driver.runSeconds(1)).isEqualTo(Phase.QUIET);
+  }
+
+  @Test
+  void successorContinuesTheAlertAndCommitsAtTheOnset() {
+    driver.sendEvent(MatchEventType.GOAL);
+    driver.runSeconds(1);
+    driver.failOver();
+    assertThat(driver.runSeconds(25)).isEqualTo(Phase.ALERT);
+    driver.rate = 60_000;
+    assertThat(driver.runSeconds(1)).isEqualTo(Phase.BURST);
+    driver.failOver();
+    assertThat(driver.runSeconds(5)).isEqualTo(Phase.BURST);
+    assertThat(driver.countWorkers(PoolState.WARM)).isZero();
+  }
+}

@@ -1,0 +1,146 @@
+package dev.headstart.autoscaler;
+
+import dev.headstart.autoscaler.feedback.BacklogReading;
+import dev.headstart.autoscaler.forecast.Phase;
+import dev.headstart.autoscaler.pool.PoolAction;
+import dev.headstart.autoscaler.pool.PoolState;
+import dev.headstart.autoscaler.pool.PoolWorker;
+import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.autoscaler.signal.TrafficSampler;
+import dev.headstart.core.Json;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.message.MatchEvent;
+import dev.headstart.core.message.MatchEventType;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/**
+ * Drives an {@link Autoscaler} with one match, and a fleet that obeys it at the reference delays.
+ */
+final class AutoscalerDriver {
+  private static final int LINES_PER_INTERVAL = 25;
+
+  private final Random random = new Random(17);
+  private final TrafficSampler sampler = new TrafficSampler("b1");
+  private final Map<String, PoolWorker> workers = new LinkedHashMap<>();
+  private final List<MatchEvent> events = new ArrayList<>();
+  private final HeadstartConfig config;
+  private Autoscaler autoscaler;
+
+  long nowMs;
+  int launchCount;
+  Decision decision;
+  double rate = 40_000;
+  double warningShare;
+  List<String> warningWords = List.of("zork", "blip", "quux", "frob");
+  boolean sendDigests = true;
+  BacklogReading backlog = new BacklogReading(0, 0, 0);
+  RuntimeSettings settings = RuntimeSettings.NONE;
+
+  /** Starts without workers, and runs until the reserve is built. */
+  AutoscalerDriver(HeadstartConfig config) {
+    this.config = config;
+    autoscaler = new Autoscaler(config.autoscaler(), config.admission(), AutoscalerState.INITIAL);
+    runSeconds(90);
+  }
+
+  void sendEvent(MatchEventType type) {
+    events.add(new MatchEvent("m1", type, "p9"));
+  }
+
+  void sendWarningText(double share, int seconds) {
+    warningShare = share;
+    runSeconds(seconds);
+    warningShare = 0;
+  }
+
+  /** Ramps to 400,000/s in 12 s, and back in 36 s. */
+  void runBurst() {
+    for (int second = 0; second < 48; second++) {
+      rate += second < 12 ? 30_000 : -10_000;
+      runSeconds(1);
+    }
+  }
+
+  /** Replaces the autoscaler by a new one that has only the JSON-encoded state. */
+  void failOver() {
+    autoscaler =
+        new Autoscaler(
+            config.autoscaler(),
+            config.admission(),
+            Json.decode(Json.encode(getState()), AutoscalerState.class));
+  }
+
+  AutoscalerState getState() {
+    return autoscaler.getState(nowMs);
+  }
+
+  long countWorkers(PoolState state) {
+    return workers.values().stream().filter(worker -> worker.state() == state).count();
+  }
+
+  /** Returns the phase after {@code seconds}. */
+  Phase runSeconds(int seconds) {
+    for (long endMs = nowMs + seconds * 1000L; nowMs < endMs; ) {
+      nowMs += TrafficDigest.INTERVAL_MS;
+      workers.replaceAll(
+          (id, worker) -> isReady(worker) ? new PoolWorker(id, PoolState.HOT, nowMs) : worker);
+      decision =
+          autoscaler.decide(
+              new Observation(
+                  sendDigests ? List.of(createDigest()) : List.of(),
+                  List.copyOf(events),
+                  List.copyOf(workers.values()),
+                  1000,
+                  List.of(),
+                  backlog,
+                  0,
+                  settings,
+                  nowMs),
+              nowMs);
+      events.clear();
+      decision.actions().forEach(this::applyAction);
+    }
+    return decision.phase();
+  }
+
+  private boolean isReady(PoolWorker worker) {
+    long ageMs = nowMs - worker.stateSinceMs();
+    return (worker.state() == PoolState.STARTING && ageMs >= 60_000)
+        || (worker.state() == PoolState.RESUMING && ageMs >= 10_000);
+  }
+
+  private TrafficDigest createDigest() {
+    for (int line = 0; line < LINES_PER_INTERVAL; line++) {
+      String word =
+          random.nextDouble() < warningShare
+              ? warningWords.get(random.nextInt(warningWords.size()))
+              : "";
+      byte[] text =
+          ("w" + random.nextInt(200) + " w" + random.nextInt(200) + " " + word)
+              .getBytes(StandardCharsets.UTF_8);
+      sampler.offer("m1", text, 0, text.length, rate / 4 / LINES_PER_INTERVAL);
+    }
+    return sampler.drain(TrafficDigest.INTERVAL_MS);
+  }
+
+  private void applyAction(PoolAction action) {
+    switch (action.type()) {
+      case LAUNCH ->
+          IntStream.range(0, action.count())
+              .forEach(unused -> setState("w" + launchCount++, PoolState.STARTING));
+      case RESUME -> action.workerIds().forEach(id -> setState(id, PoolState.RESUMING));
+      case SUSPEND -> action.workerIds().forEach(id -> setState(id, PoolState.WARM));
+      case TERMINATE -> action.workerIds().forEach(workers::remove);
+    }
+  }
+
+  private void setState(String id, PoolState state) {
+    workers.put(id, new PoolWorker(id, state, nowMs));
+  }
+}

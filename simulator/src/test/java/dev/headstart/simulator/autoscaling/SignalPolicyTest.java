@@ -1,0 +1,121 @@
+package dev.headstart.simulator.autoscaling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.simulator.Simulator;
+import dev.headstart.simulator.Trial;
+import dev.headstart.simulator.policy.PolicyKind;
+import dev.headstart.simulator.traffic.Workload;
+import dev.headstart.workload.generator.Scenario;
+import dev.headstart.workload.generator.Vocabulary;
+import dev.headstart.workload.report.Report;
+import dev.headstart.workload.trace.TraceWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Seeded closed-loop runs of the {@code signal} policy at its defaults. */
+class SignalPolicyTest {
+  private static final long SEED = 2001;
+
+  private static Report simulateWorkload(Workload workload, String... settings) {
+    HeadstartConfig config = HeadstartConfig.DEFAULTS;
+    for (String setting : settings) {
+      int separator = setting.indexOf('=');
+      config = config.with(setting.substring(0, separator), setting.substring(separator + 1));
+    }
+    return Simulator.createReport(workload, Trial.ofDefaults(PolicyKind.SIGNAL, config));
+  }
+
+  private static Report simulateScenario(Scenario scenario, String... settings) {
+    return simulateWorkload(
+        Workload.fromPlan(
+            scenario.createPlan(SEED, scenario.selectVocabulary(Vocabulary.HELD_OUT)), 1),
+        settings);
+  }
+
+  @Test
+  void holdsTheReferenceNightBelowFortyPercentOfTheStaticCost() {
+    Report report = simulateScenario(Scenario.REFERENCE_NIGHT);
+    assertThat(report.listFailedWindows()).isEmpty();
+    assertThat(report.cost().coreSeconds()).isLessThan(0.4 * (630 + 24) * report.timeline().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BURST_AFTER_DECOYS",
+        "BACK_TO_BACK",
+        "SIMULTANEOUS_GOALS",
+        "FAULTY_EVENTS",
+        "UNLISTED_WORDS",
+        "SPANISH",
+        "CHINESE",
+        "BACKLOG",
+        "UNWARNED",
+        "OVERLOAD"
+      })
+  void holdsTheContractWithoutAColdStart(Scenario scenario) {
+    Report report = simulateScenario(scenario);
+    assertThat(report.listFailedWindows()).isEmpty();
+    assertThat(report.totals().coldStarts()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LONG_WARNING", "DECOY_STORM"})
+  void launchesTheCoverBeyondACappedWarmPoolOnce(Scenario scenario) {
+    Report report = simulateScenario(scenario, "autoscaler.max_warm_workers=200");
+    assertThat(report.listFailedWindows()).isEmpty();
+    assertThat(report.totals().coldStarts()).isBetween(380L, 390L);
+    assertThat(report.decisions()).noneMatch(decision -> decision.action().startsWith("terminate"));
+  }
+
+  @Test
+  void standingHedgeCoversAnUnwarnedBurst() {
+    assertThat(simulateScenario(Scenario.UNWARNED).totals().refused()).isPositive();
+    assertThat(simulateScenario(Scenario.UNWARNED, "autoscaler.standing_hedge=1").totals().late())
+        .isZero();
+  }
+
+  @Test
+  void hedgeAfterBurstKeepsWorkersHotThroughTheDecay() {
+    assertThat(simulateScenario(Scenario.LONG_WARNING).timeline().get(330).hot()).isLessThan(150);
+    assertThat(
+            simulateScenario(Scenario.LONG_WARNING, "autoscaler.hedge_after_burst=true")
+                .timeline()
+                .get(330)
+                .hot())
+        .isGreaterThan(380);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "simulation.worker_speed=0.7",
+        "simulation.resume=15s simulation.cold_start=90s",
+        "simulation.resume_failure_share=0.05",
+        "simulation.rate_spread=2"
+      })
+  void correctsWrongExpectationsByTheSecondBurst(String settings) {
+    Report report = simulateScenario(Scenario.REPEATED_BURSTS, settings.split(" ", -1));
+    long secondWarningS = report.bursts().get(1).warningMs() / 1000;
+    assertThat(report.listFailedWindows()).noneMatch(window -> window.endS() > secondWarningS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2001, 2002, 2003})
+  void holdsTheContractOnTracesOfAnotherGenerator(long seed, @TempDir Path directory)
+      throws IOException {
+    StyledTrace trace = new StyledTrace(seed, 2);
+    Path file = directory.resolve("styled.jsonl");
+    TraceWriter.writeAll(trace, file);
+    trace.getTruth().writeBeside(file);
+    assertThat(simulateWorkload(Workload.fromFile(file, 1)).listFailedWindows())
+        .as("%s", trace.getStyle())
+        .isEmpty();
+  }
+}
