@@ -100,6 +100,7 @@ final class BenchmarkCluster implements AutoCloseable {
             options.producerCount,
             options.stripeCount,
             textsFile,
+            0,
             ReplaySettings.DEFAULT_DRAIN_TIMEOUT,
             null);
     try (BrokerUsage usage =

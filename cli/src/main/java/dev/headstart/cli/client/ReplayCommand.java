@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.headstart.client.RequestRejectedException;
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.Rate;
 import dev.headstart.workload.replay.ReplaySettings;
 import dev.headstart.workload.replay.Replayer;
 import dev.headstart.workload.trace.GroundTruth;
@@ -90,6 +91,13 @@ public final class ReplayCommand implements Callable<Integer> {
   @Nullable Path textsFile;
 
   @Option(
+      names = "--texts-above",
+      paramLabel = "RATE",
+      description =
+          "Applies --texts only to a match's messages above RATE, which keeps the trace's warnings and decoys.")
+  Rate ownTextRate = new Rate(0);
+
+  @Option(
       names = "--producers",
       paramLabel = "N",
       description = "The number of producers (default: ${DEFAULT-VALUE}).")
@@ -126,6 +134,7 @@ public final class ReplayCommand implements Callable<Integer> {
             producerCount,
             stripeCount,
             textsFile,
+            ownTextRate.perSecond(),
             drainTimeout,
             partOptions == null ? null : partOptions.toPart());
     List<Path> inputs =

@@ -61,6 +61,7 @@ public final class BrokerFaultRig {
             ReplaySettings.DEFAULT_PRODUCER_COUNT,
             1,
             textsFile,
+            0,
             ReplaySettings.DEFAULT_DRAIN_TIMEOUT,
             null);
     CountDownLatch started = new CountDownLatch(1);

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.headstart.workload.audit.SentBatch;
 import dev.headstart.workload.trace.MessageSpan;
 import java.util.Arrays;
-import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -38,11 +36,9 @@ final class BatchEncoder {
     for (MessageRun run : batch.runs) {
       MessageSpan span = run.span();
       TextPool.Text player = new TextPool.Text(span.line().player());
-      List<TextPool.Text> candidates = texts.listCandidates(span.line());
+      TextPool.Text ownText = new TextPool.Text(span.line().text());
       for (long index = run.fromIndex(); index < run.toIndex(); index++) {
-        // Seeded by the message's number, so the text does not depend on how batches were cut.
-        TextPool.Text text =
-            candidates.get(new SplittableRandom(span.firstId() + index).nextInt(candidates.size()));
+        TextPool.Text text = texts.selectText(span, index, ownText);
         appendBytes(MATCH_FIELD);
         appendBytes(match);
         if (!player.value.isEmpty()) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param stripeCount connections per shard. More than 1 lifts the limit of one TCP connection, but
  *     brokers then read the shard once per stripe; see journal/replay-audit.md
  * @param textsFile a trace from which each message draws its text; null for its own line's text
+ * @param ownTextRate the messages per second of each match that keep their own line's text
  * @param drainTimeout how long the output may stand still before missing messages count as lost
  * @param part this process's share of a replay on several machines; null for the whole replay
  */
@@ -23,6 +24,7 @@ public record ReplaySettings(
     int producerCount,
     int stripeCount,
     @Nullable Path textsFile,
+    double ownTextRate,
     Duration drainTimeout,
     @Nullable Part part) {
   public static final int DEFAULT_PRODUCER_COUNT = 64;
@@ -50,7 +52,7 @@ public record ReplaySettings(
 
   public static ReplaySettings of(Path trace, double scale) {
     return new ReplaySettings(
-        trace, scale, DEFAULT_PRODUCER_COUNT, 1, null, DEFAULT_DRAIN_TIMEOUT, null);
+        trace, scale, DEFAULT_PRODUCER_COUNT, 1, null, 0, DEFAULT_DRAIN_TIMEOUT, null);
   }
 
   boolean includesShard(int shard) {

@@ -59,7 +59,7 @@ public final class Replayer {
       throws IOException, InterruptedException {
     TraceSummary summary = TraceSummary.scanFile(settings.trace());
     Optional<GroundTruth> truth = GroundTruth.readBeside(settings.trace());
-    TextPool texts = TextPool.loadTexts(settings.textsFile());
+    TextPool texts = TextPool.loadTexts(settings.textsFile(), settings.ownTextRate());
     try (TraceExpander expander = TraceExpander.open(settings.trace(), summary, settings.scale());
         HeadstartClient client = HeadstartClient.connect(config)) {
       ClusterStatus status = ClusterSampler.awaitCurrentStatus(client);
@@ -100,6 +100,7 @@ public final class Replayer {
     parameters.put("scale", settings.scale());
     if (settings.textsFile() != null) {
       parameters.put("texts", String.valueOf(settings.textsFile().getFileName()));
+      parameters.put("texts_above", settings.ownTextRate());
     }
     parameters.put("producers", settings.producerCount());
     parameters.put("scorer", cluster.scorer());

@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.workload.trace.MessageLine;
+import dev.headstart.workload.trace.MessageSpan;
 import dev.headstart.workload.trace.TraceLine;
 import dev.headstart.workload.trace.TraceReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,14 +35,16 @@ final class TextPool {
 
   private final List<Text> texts;
   private final int maxTextBytes;
+  private final double ownTextRate;
 
-  private TextPool(List<Text> texts) {
+  private TextPool(List<Text> texts, double ownTextRate) {
+    this.ownTextRate = ownTextRate;
     this.texts = texts;
     maxTextBytes = texts.stream().mapToInt(text -> text.escapedBytes.length).max().orElse(0);
   }
 
   /** Reads the first 200,000 texts of {@code trace}; with null, each line keeps its own text. */
-  static TextPool loadTexts(@Nullable Path trace) {
+  static TextPool loadTexts(@Nullable Path trace, double ownTextRate) {
     List<Text> texts = new ArrayList<>();
     if (trace != null) {
       try (TraceReader reader = TraceReader.open(trace)) {
@@ -56,17 +60,22 @@ final class TextPool {
         throw new InvalidInputException(trace + " has no message lines to take texts from");
       }
     }
-    return new TextPool(texts);
+    return new TextPool(texts, ownTextRate);
   }
 
-  List<Text> listCandidates(MessageLine line) {
-    return texts.isEmpty() ? List.of(new Text(line.text())) : texts;
+  /** Returns the text of message {@code index} of {@code span}, whose line has {@code ownText}. */
+  Text selectText(MessageSpan span, long index, Text ownText) {
+    if (texts.isEmpty() || index < ownTextRate * (span.endMs() - span.line().timeMs()) / 1000) {
+      return ownText;
+    }
+    // Seeded by the message's number, so the text does not depend on how batches were cut.
+    return texts.get(new SplittableRandom(span.firstId() + index).nextInt(texts.size()));
   }
 
   /** Estimates the encoded size of one message of {@code line}, at three bytes per character. */
   int estimateMessageBytes(MessageLine line) {
     return 64
         + 3 * (line.match().length() + line.player().length())
-        + (texts.isEmpty() ? 3 * line.text().length() : maxTextBytes);
+        + Math.max(3 * line.text().length(), maxTextBytes);
   }
 }

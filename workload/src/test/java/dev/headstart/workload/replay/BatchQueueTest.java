@@ -30,7 +30,7 @@ class BatchQueueTest {
     }
     queue.finishInput();
     SendLedger ledger = new Auditor(1, Map.of()).getLedger();
-    BatchEncoder encoder = new BatchEncoder(TextPool.loadTexts(null));
+    BatchEncoder encoder = new BatchEncoder(TextPool.loadTexts(null, 0));
     Set<String> ids = new HashSet<>();
     for (BatchQueue.Batch batch = queue.takeBatch(); batch != null; batch = queue.takeBatch()) {
       assertThat(batch.messageCount).isBetween(1, BatchQueue.MAX_BATCH_MESSAGES);
