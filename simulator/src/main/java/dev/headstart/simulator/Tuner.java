@@ -63,11 +63,12 @@ public final class Tuner {
   /**
    * Returns the better of {@code incumbent} and {@code trial} at the lowest capacity that holds.
    * The search widens from the incumbent's capacity, and ends once a miss costs as much as the
-   * incumbent.
+   * incumbent, or more capacity has no effect and the most misses too.
    */
   private Outcome bisectCapacity(Trial trial, Outcome incumbent) {
     List<Double> candidates = capacityParameter.candidates();
     Outcome best = incumbent;
+    double previousMissCost = -1;
     int highestMissed = -1;
     int lowestHeld = candidates.size();
     int index = candidates.indexOf(trial.values().getOrDefault(capacityParameter.name(), -1.0));
@@ -76,21 +77,30 @@ public final class Tuner {
       if (index <= highestMissed || index >= lowestHeld) {
         index = (highestMissed + lowestHeld) / 2;
       }
-      Outcome outcome =
-          runTrial(trial.withValues(Map.of(capacityParameter.name(), candidates.get(index))));
+      Outcome outcome = runAtCapacity(trial, index);
       best = Outcome.BEST_FIRST.compare(outcome, best) < 0 ? outcome : best;
       if (outcome.contractHeld()) {
         lowestHeld = index;
         index -= stride;
-      } else if (best.contractHeld() && outcome.getCoreSeconds() >= best.getCoreSeconds()) {
+      } else if (best.contractHeld()
+          && (outcome.getCoreSeconds() >= best.getCoreSeconds()
+              || (outcome.getCoreSeconds() == previousMissCost
+                  && !runAtCapacity(trial, candidates.size() - 1).contractHeld()))) {
         break;
       } else {
         highestMissed = index;
-        index += stride;
+        index = Math.min(index + stride, candidates.size() - 1);
+        previousMissCost = outcome.getCoreSeconds();
       }
       stride = Math.min(candidates.size(), 4 * stride);
     }
     return best;
+  }
+
+  private Outcome runAtCapacity(Trial trial, int index) {
+    return runTrial(
+        trial.withValues(
+            Map.of(capacityParameter.name(), capacityParameter.candidates().get(index))));
   }
 
   private Outcome runTrial(Trial trial) {
