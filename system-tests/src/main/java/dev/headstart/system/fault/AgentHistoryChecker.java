@@ -31,6 +31,7 @@ final class AgentHistoryChecker {
   /** {@code launchCount} includes resumes. */
   record Result(
       int launchCount,
+      int unassignedCount,
       long maxUnassignedMs,
       int rejectedCommandCount,
       long epoch,
@@ -50,12 +51,14 @@ final class AgentHistoryChecker {
       event = Json.MAPPER.readTree(line);
       checker.checkEvent(event);
     }
+    int unassignedCount = checker.unassignedSinceMs.size();
     checker.checkCurrentState(
         event.path("uptime_ms").asLong()
             + System.currentTimeMillis()
             - event.path("time_ms").asLong());
     return new Result(
         checker.launchCount,
+        unassignedCount,
         checker.maxUnassignedMs,
         checker.rejectedCount,
         checker.epoch,

@@ -1,0 +1,171 @@
+package dev.headstart.system.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Gives the checkers small histories, each with one violation that no planted bug produces. */
+class CheckerTest {
+  private static final int SECOND_INDEX = BatchContent.KEY_COUNT;
+
+  private final Batch batch =
+      new Batch(new BatchContent(1, 2 * BatchContent.KEY_COUNT, 0, "", ""), 0, 0);
+  private final Batch laterBatch =
+      new Batch(new BatchContent(1 + BatchContent.KEY_COUNT, 1, 0, "", ""), 20, 20);
+  private final Violations violations = new Violations();
+  private final ShardOutput output =
+      new ShardOutput(
+          0, Map.of(1, batch, laterBatch.getContent().sequence(), laterBatch), violations);
+  private final List<History.StatusSample> samples = new ArrayList<>();
+
+  @Test
+  void acceptsCorrectRecords() {
+    appendRecord(batch, 0, Map.of());
+    appendRecord(batch, SECOND_INDEX, Map.of("score", -0.5, "key_score", 0.49));
+    appendRecord(laterBatch, 0, Map.of("key_score", 0.4901));
+    laterBatch.addAttempt(createAttempt(200, 1, ""));
+    assertViolations();
+  }
+
+  @Test
+  void detectsReorderingWithinABatch() {
+    appendRecord(batch, SECOND_INDEX, Map.of());
+    appendRecord(batch, 0, Map.of());
+    assertViolations(Promise.KEY_ORDER);
+  }
+
+  @Test
+  void detectsAnAcknowledgedBatchThatIsOvertakenAndIncomplete() {
+    batch.addAttempt(createAttempt(200, batch.getContent().messageCount(), ""));
+    appendRecord(laterBatch, 0, Map.of());
+    appendRecord(batch, 0, Map.of());
+    assertViolations(Promise.KEY_ORDER, Promise.NO_LOSS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "offset, 1, CONTIGUOUS_OFFSETS",
+    "key_sequence, 2, KEY_STATE",
+    "key_score, 0.5001, KEY_STATE",
+    "text, '\"other\"', NO_UNEXPECTED_RECORD",
+    "id, '\"7-0\"', NO_UNEXPECTED_RECORD"
+  })
+  void detectsAWrongField(String field, String json, Promise expected) throws IOException {
+    appendRecord(batch, 0, Map.of(field, Json.MAPPER.readTree(json)));
+    assertViolations(expected);
+  }
+
+  @Test
+  void detectsAScoreOutOfRange() {
+    appendRecord(batch, 0, Map.of("score", 1.5, "key_score", 1.5));
+    assertViolations(Promise.VALID_SCORE);
+  }
+
+  @Test
+  void detectsChangedOutput() {
+    appendRecord(batch, 0, Map.of());
+    output.compareLine(0, new byte[] {'{', '}'}, 0, 2);
+    assertViolations(Promise.IMMUTABLE_OUTPUT);
+  }
+
+  @Test
+  void detectsARefusalThatHasNoReasonAndSavedItsBatch() {
+    laterBatch.addAttempt(createAttempt(429, 0, ""));
+    appendRecord(laterBatch, 0, Map.of());
+    assertViolations(Promise.EXPLICIT_REFUSAL, Promise.NO_UNEXPECTED_RECORD);
+  }
+
+  @Test
+  void detectsARefusedRetry() {
+    laterBatch.addAttempt(createAttempt(200, 1, ""));
+    laterBatch.addAttempt(createAttempt(429, 0, "ceiling"));
+    appendRecord(laterBatch, 0, Map.of());
+    assertViolations(Promise.IDEMPOTENT_RETRY);
+  }
+
+  @Test
+  void detectsTwoControllersInOneEpoch() {
+    for (int broker = 0; broker < 2; broker++) {
+      samples.add(new History.StatusSample(0, broker, true, broker, 7, 1, 0, List.of(), List.of()));
+    }
+    assertViolations(Promise.ONE_CONTROLLER_PER_EPOCH);
+  }
+
+  @Test
+  void countsALateMessageAndItsStall() {
+    laterBatch.addDelivery(0, true, 2021);
+    History history =
+        new History(
+            List.of(laterBatch.getOutcome()),
+            List.of(new History.OutputGap(0, 21, 2021)),
+            List.of(),
+            List.of(),
+            Map.of(),
+            0);
+    WindowFigures figures =
+        WindowFigures.computeFigures(history, new Window("late", Target.CONTRACT, 0, 1000));
+    assertThat(figures.offeredOnTimeShare()).isZero();
+    assertThat(figures.maxLatencyMs()).isEqualTo(2001);
+    assertThat(figures.stallMs()).isEqualTo(2000);
+    assertThat(Target.CONTRACT.isMet(figures, 1)).isFalse();
+  }
+
+  @Test
+  void detectsALateReleaseOfAProcessThatStillRuns(@TempDir Path dataDirectory) throws IOException {
+    Files.writeString(
+        dataDirectory.resolve("history.jsonl"),
+        """
+        {"uptime_ms":0,"event":"transition","worker_id":"w","to":"starting"}
+        {"uptime_ms":1,"time_ms":%d,"event":"spawn","worker_id":"w","pid":%d}
+        {"uptime_ms":120001,"event":"exit","worker_id":"w"}
+        """
+            .formatted(System.currentTimeMillis(), ProcessHandle.current().pid()));
+    assertThat(AgentHistoryChecker.checkDirectory(dataDirectory).violations())
+        .containsOnlyKeys(Promise.ASSIGNMENT_DEADLINE, Promise.NO_PROCESS_LEAK);
+  }
+
+  private static History.Attempt createAttempt(int status, int acceptedCount, String reason) {
+    return new History.Attempt(0, 0, 10, status, acceptedCount, reason, true);
+  }
+
+  /** Appends the next correct record of one key, with {@code changedFields} applied. */
+  private void appendRecord(Batch source, int index, Map<String, Object> changedFields) {
+    BatchContent content = source.getContent();
+    Map<String, Object> fields = new HashMap<>();
+    fields.put("shard", 0);
+    fields.put("offset", output.getEndOffset());
+    fields.put("match", BatchContent.getMatch(content.getKey(index)));
+    fields.put("player", BatchContent.getPlayer(content.getKey(index)));
+    fields.put("id", content.sequence() + "-" + index);
+    fields.put("text", content.getText(index));
+    fields.put("score", 0.5);
+    fields.put("key_sequence", output.getEndOffset() + 1);
+    fields.put("key_score", 0.5);
+    fields.putAll(changedFields);
+    byte[] line = Json.encode(fields);
+    output.appendLine(line, 0, line.length, 30);
+  }
+
+  private void assertViolations(Promise... expected) {
+    History history =
+        new History(
+            List.of(batch.getOutcome(), laterBatch.getOutcome()),
+            List.of(),
+            samples,
+            List.of(),
+            violations.getSummaries(),
+            0);
+    assertThat(HistoryChecker.checkHistory(history).keySet()).containsExactlyInAnyOrder(expected);
+  }
+}

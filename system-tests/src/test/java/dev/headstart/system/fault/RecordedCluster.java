@@ -1,0 +1,121 @@
+package dev.headstart.system.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.cli.local.NodeProcess;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.system.TestCluster;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** A {@link TestCluster} under the recorder's load. Its waits count messages, not seconds. */
+final class RecordedCluster implements AutoCloseable {
+  static final int BASELINE_RATE = 500;
+  private static final int PRODUCER_COUNT = 4;
+  private static final String CLASS_PATH_PROPERTY = "java.class.path";
+  private static final String ORIGINAL_CLASS_PATH = System.getProperty(CLASS_PATH_PROPERTY);
+
+  private final String name;
+  private final TestCluster cluster;
+  private final LoadRecorder recorder;
+
+  RecordedCluster(String name, HeadstartConfig config, ClassOverride... overrides)
+      throws Exception {
+    this.name = name;
+    Path classDirectory =
+        Files.createTempDirectory(Path.of("target"), "overrides-").toAbsolutePath();
+    ClassOverride.writeClasses(List.of(overrides), classDirectory);
+    // Nodes inherit this property whenever they start. This JVM's own classes do not change.
+    System.setProperty(
+        CLASS_PATH_PROPERTY, classDirectory + File.pathSeparator + ORIGINAL_CLASS_PATH);
+    cluster = TestCluster.start(name, config);
+    recorder =
+        new LoadRecorder(
+            cluster.getNodes().getUrls(), config.cluster().shards(), PRODUCER_COUNT, BASELINE_RATE);
+  }
+
+  static void sendSignal(String signal, long pid) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start().waitFor())
+        .isZero();
+  }
+
+  TestCluster getCluster() {
+    return cluster;
+  }
+
+  LoadRecorder getRecorder() {
+    return recorder;
+  }
+
+  NodeProcess getAgent() {
+    return cluster.getNodes().getAgent();
+  }
+
+  /** Waits until batches that are created after this call have been acknowledged. */
+  void waitForAcknowledgements() throws Exception {
+    waitForNewBatches(
+        "new batches are acknowledged", batch -> batch.getOutcome().wasAcknowledged());
+  }
+
+  /** Waits until batches that are created after this call have been read. */
+  void waitForOutput() throws Exception {
+    waitForNewBatches("new batches are scored", Batch::isDelivered);
+  }
+
+  /** Kills the controller, and waits until the agent has accepted its successor. */
+  void killController() throws Exception {
+    var controller =
+        cluster
+            .waitForStatus("a controller exists", status -> status.controller() != null)
+            .controller();
+    cluster.getBroker(controller.brokerId()).kill();
+    TestCluster.waitUntil(
+        "the agent accepts a higher epoch", () -> checkAgent().epoch() > controller.epoch());
+  }
+
+  AgentHistoryChecker.Result checkAgent() throws IOException {
+    return AgentHistoryChecker.checkDirectory(getAgent().getDataDirectory());
+  }
+
+  /** Starts every stopped node, ends the load, prints the timing, and returns the violations. */
+  Map<Promise, Violations.Summary> collectViolations() throws Exception {
+    cluster.startStoppedNodes();
+    waitForOutput();
+    Window window = new Window(name, Target.SAFETY, 0, recorder.getClock().getNowMs());
+    History history = recorder.finishRecording(Long.MAX_VALUE, TestCluster.TIMEOUT);
+    HistoryReport.printReport(
+        history, List.of(window), cluster.getNodes().getConfig().admission().ceiling().perSecond());
+    AgentHistoryChecker.Result agentResult = checkAgent();
+    System.out.println(agentResult);
+    assertThat(history.comparedRecordCount()).isPositive();
+    assertThat(agentResult.launchCount()).isPositive();
+    Map<Promise, Violations.Summary> violations =
+        new HashMap<>(HistoryChecker.checkHistory(history));
+    violations.putAll(agentResult.violations());
+    return violations;
+  }
+
+  @Override
+  public void close() throws IOException {
+    recorder.close();
+    cluster.close();
+    System.setProperty(CLASS_PATH_PROPERTY, ORIGINAL_CLASS_PATH);
+  }
+
+  private void waitForNewBatches(String description, Predicate<Batch> condition) throws Exception {
+    long startMs = recorder.getClock().getNowMs();
+    TestCluster.waitUntil(
+        description,
+        () ->
+            recorder.getSchedule().getBatchesBySequence().values().stream()
+                    .filter(batch -> batch.getCreatedMs() > startMs && condition.test(batch))
+                    .count()
+                >= 5 * PRODUCER_COUNT);
+  }
+}
