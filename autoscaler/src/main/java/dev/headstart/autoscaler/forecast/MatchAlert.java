@@ -84,7 +84,6 @@ final class MatchAlert {
   }
 
   void addReading(SignalReading reading, long nowMs) {
-    warnings.forEach(open -> open.addReading(reading));
     if (config.sentiment()) {
       updateTrigger(sentiment, SignalKind.SENTIMENT, reading.sentimentStrength(), reading, nowMs);
     }
