@@ -1,6 +1,7 @@
 package dev.headstart.broker;
 
 import dev.headstart.broker.control.ControlService;
+import dev.headstart.broker.dashboard.DashboardRoutes;
 import dev.headstart.broker.dispatch.DispatchService;
 import dev.headstart.broker.http.HealthRoutes;
 import dev.headstart.broker.http.HttpRouter;
@@ -85,6 +86,7 @@ public final class Broker implements AutoCloseable {
     resources.add(
         transport.listen(config.node().bindHost(), address.getInternalPort(), context.handlers()));
     HealthRoutes.registerRoutes(router, readinessChecks);
+    DashboardRoutes.registerRoutes(router);
     resources.add(HttpServer.start(config, address.port(), router, meters));
     resources.add(replication::handOverLeadership);
   }

@@ -2,9 +2,9 @@ package dev.headstart.cli.simulation;
 
 import dev.headstart.cli.ConfigOptions;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.io.Resources;
 import dev.headstart.simulator.Comparison;
 import dev.headstart.simulator.traffic.Workload;
-import dev.headstart.workload.Resources;
 import dev.headstart.workload.report.ReportFiles;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package dev.headstart.workload.generator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.headstart.workload.Resources;
+import dev.headstart.core.io.Resources;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

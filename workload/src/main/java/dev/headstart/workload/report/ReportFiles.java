@@ -1,7 +1,7 @@
 package dev.headstart.workload.report;
 
 import dev.headstart.core.Json;
-import dev.headstart.workload.Resources;
+import dev.headstart.core.io.Resources;
 import dev.headstart.workload.trace.OutputFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,8 +10,6 @@ import java.nio.file.Path;
 
 /** Writes a report as JSON, and as a self-contained HTML page of the same name beside it. */
 public final class ReportFiles {
-  private static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
-
   private ReportFiles() {}
 
   /** Writes both files and returns the path of the HTML page. */
@@ -30,10 +28,11 @@ public final class ReportFiles {
         readResource("page.html")
             .replace(
                 "/*STYLE*/",
-                readResource(UPLOT_DIRECTORY + "uPlot.min.css") + readResource("page.css"))
+                readResource(Resources.UPLOT_DIRECTORY + "uPlot.min.css")
+                    + readResource("page.css"))
             .replace(
                 "/*SCRIPT*/",
-                readResource(UPLOT_DIRECTORY + "uPlot.iife.min.js")
+                readResource(Resources.UPLOT_DIRECTORY + "uPlot.iife.min.js")
                     + readResource("page.js")
                     + script)
             .replace("/*DATA*/", new String(json, StandardCharsets.UTF_8).replace("<", "\\u003c"));

@@ -1,4 +1,4 @@
-package dev.headstart.workload;
+package dev.headstart.core.io;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +9,9 @@ import java.nio.charset.StandardCharsets;
 
 /** Reads text that is packaged in a jar. */
 public final class Resources {
+  /** The plotting library of the dashboard and the reports, in its webjar. */
+  public static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+
   private Resources() {}
 
   /** Returns the UTF-8 resource {@code name}, resolved against the package of {@code owner}. */

@@ -1,0 +1,136 @@
+// The time series, drawn from the samples of GET /v1/history.
+import { UNKNOWN, formatCompact, formatName, formatTime } from "./format.js";
+
+const MAX_SIGNAL_LEVEL = 5;
+const MAX_SAMPLE_GAP_MS = 5000;
+const MAX_LABEL_LENGTH = 28;
+const FONT_FAMILY = "system-ui, sans-serif";
+const PHASE_COLORS = { alert: "amber", burst: "purple" };
+
+let view = { status: null, samples: [], match: "" };
+
+function getColor(name) {
+  return getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
+}
+
+function getSignalLevel(sample, signal) {
+  const levels = sample.matches
+    .filter(({ match }) => view.match === "" || match === view.match)
+    .map(({ signals }) => signals[signal] ?? 0);
+  return Math.min(Math.max(0, ...levels), MAX_SIGNAL_LEVEL);
+}
+
+/** Shades alerts and bursts, and draws a line at each match event. */
+function drawAnnotations(plot, withLabels) {
+  const { ctx, bbox } = plot;
+  const toX = (timeMs) => Math.round(plot.valToPos(timeMs, "x", true));
+  ctx.save();
+  ctx.beginPath();
+  ctx.rect(bbox.left, bbox.top, bbox.width, bbox.height);
+  ctx.clip();
+  for (const [phase, color] of Object.entries(PHASE_COLORS)) {
+    ctx.fillStyle = `${getColor(color)}14`;
+    view.samples.forEach((sample, index) => {
+      if (sample.phase !== phase || index === 0) return;
+      const left = toX(view.samples[index - 1].time_ms);
+      ctx.fillRect(left, bbox.top, toX(sample.time_ms) - left, bbox.height);
+    });
+  }
+  ctx.fillStyle = getColor("muted");
+  ctx.font = `${11 * devicePixelRatio}px ${FONT_FAMILY}`;
+  ctx.textAlign = "left";
+  view.status?.events.forEach(({ time_ms, event, match }, index) => {
+    ctx.fillRect(toX(time_ms), bbox.top, 1, bbox.height);
+    if (!withLabels) return;
+    ctx.fillText(`${formatName(event)} ${match}`.slice(0, MAX_LABEL_LENGTH),
+      toX(time_ms) + 4 * devicePixelRatio, bbox.top + (9 + 13 * (index % 3)) * devicePixelRatio);
+  });
+  ctx.restore();
+}
+
+function createSeries(label, color, getValue, { filled = false, dashed = false } = {}) {
+  return {
+    label,
+    getValue,
+    stroke: getColor(color),
+    fill: filled ? `${getColor(color)}22` : undefined,
+    dash: dashed ? [5 * devicePixelRatio, 4 * devicePixelRatio] : undefined,
+    width: dashed ? 1 : 2,
+    points: { show: false },
+    // Without a cursor, the legend shows the latest value.
+    value: (plot, value, seriesIndex, sampleIndex) => {
+      const shown = sampleIndex == null ? plot.data[seriesIndex].at(-1) : value;
+      return shown == null ? UNKNOWN : formatCompact(Number(shown.toFixed(1)));
+    },
+  };
+}
+
+function createChart(id, series, { height = 150, withLabels = false } = {}) {
+  const container = document.getElementById(id);
+  const axis = {
+    stroke: getColor("muted"), font: `11px ${FONT_FAMILY}`,
+    grid: { stroke: getColor("grid"), width: 1 }, ticks: { show: false },
+  };
+  const plot = new uPlot({
+    width: 300,
+    height,
+    ms: 1,
+    cursor: { sync: { key: "time" }, y: false, drag: { x: false } },
+    legend: { markers: { dash: (_, index) => (series[index - 1].dash ? "dashed" : "solid") } },
+    scales: { y: { range: (_, min, max) => [0, (max || 1) * 1.1] } },
+    axes: [
+      { ...axis, size: 24, space: 85, values: (_, ticks) => ticks.map(formatTime) },
+      { ...axis, size: 42, space: 24, values: (_, ticks) => ticks.map(formatCompact) },
+    ],
+    series: [{ class: "u-time" }, ...series],
+    hooks: { drawAxes: [(chart) => drawAnnotations(chart, withLabels)] },
+  }, [[], ...series.map(() => [])], container);
+  container.querySelector(".u-time").remove();
+  new ResizeObserver(() => {
+    if (container.clientWidth > 0) plot.setSize({ width: container.clientWidth, height });
+  }).observe(container);
+  return { plot, series };
+}
+
+const charts = [
+  createChart("load-chart", [
+    createSeries("Offered", "blue", ({ load }) => load.offered_rate, { filled: true }),
+    createSeries("Hot capacity", "green", ({ load }) => load.capacity),
+    createSeries("Forecast", "purple", ({ load }) => load.forecast, { dashed: true }),
+    createSeries("Ceiling", "muted", ({ ceiling }) => ceiling, { dashed: true }),
+    createSeries("Refused", "red", ({ load }) => load.refused_rate, { filled: true }),
+  ], { height: 250, withLabels: true }),
+  createChart("signal-chart", [
+    createSeries("Sentiment", "purple", (sample) => getSignalLevel(sample, "sentiment")),
+    createSeries("Keyword", "teal", (sample) => getSignalLevel(sample, "keyword")),
+    createSeries("Event", "amber", (sample) => getSignalLevel(sample, "event")),
+  ]),
+  createChart("pool-chart", [
+    createSeries("Hot", "green", ({ workers }) => workers.hot, { filled: true }),
+    createSeries("Starting", "amber", ({ workers }) => workers.starting),
+    createSeries("Warm", "teal", ({ workers }) => workers.warm),
+  ]),
+  createChart("latency-chart", [
+    createSeries("p99", "blue", ({ load }) => load.p99_ms, { filled: true }),
+    createSeries("Deadline", "red", () => view.status.parameters.deadline_ms, { dashed: true }),
+  ]),
+];
+
+/** Inserts an empty sample wherever samples are missing, so that no line is drawn across an outage. */
+function markGaps(samples) {
+  return samples.flatMap((sample, index) =>
+    index > 0 && sample.time_ms - samples[index - 1].time_ms > MAX_SAMPLE_GAP_MS
+      ? [{ time_ms: sample.time_ms - 1 }, sample]
+      : [sample]);
+}
+
+/** `match` selects the signals of one match; "" selects the highest level over all matches. */
+export function renderCharts(status, samples, match) {
+  view = { status, samples: markGaps(samples), match };
+  for (const { plot, series } of charts) {
+    plot.setData([
+      view.samples.map((sample) => sample.time_ms),
+      ...series.map(({ getValue }) => view.samples.map((sample) => (sample.load && getValue(sample)) ?? null)),
+    ]);
+  }
+}
