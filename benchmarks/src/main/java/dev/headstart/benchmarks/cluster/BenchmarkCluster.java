@@ -24,11 +24,11 @@ import java.util.List;
 import java.util.Locale;
 
 /** The processes of {@code headstart local} in a scratch directory, and audited replays on them. */
-final class BenchmarkCluster implements AutoCloseable {
+public final class BenchmarkCluster implements AutoCloseable {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
 
   /** One replay; cores are those of all brokers together, and memory is the largest broker's. */
-  record Measurement(
+  public record Measurement(
       ReplayResult result, double peakCores, double meanCores, double peakMemoryGib) {
     String formatUsage() {
       return String.format(
@@ -54,7 +54,7 @@ final class BenchmarkCluster implements AutoCloseable {
   }
 
   /** Returns once the fleet and its reserve are up. */
-  static BenchmarkCluster start(HeadstartConfig base, ClusterOptions options)
+  public static BenchmarkCluster start(HeadstartConfig base, ClusterOptions options)
       throws IOException, InterruptedException, GeneralSecurityException {
     ResourceStack resources = new ResourceStack();
     Runtime.getRuntime().addShutdownHook(new Thread(resources::close));
@@ -83,16 +83,16 @@ final class BenchmarkCluster implements AutoCloseable {
     return new BenchmarkCluster(resources, options, cluster, textsFile);
   }
 
-  LocalCluster getNodes() {
+  public LocalCluster getNodes() {
     return cluster;
   }
 
-  Path getTraceFile() {
+  public Path getTraceFile() {
     return cluster.getConfig().node().dataDirectory().resolve("trace.jsonl");
   }
 
   /** Replays {@link #getTraceFile}, prints its progress and summary, and writes its report. */
-  Measurement replayTrace(double scale) throws IOException, InterruptedException {
+  public Measurement replayTrace(double scale) throws IOException, InterruptedException {
     ReplaySettings settings =
         new ReplaySettings(
             getTraceFile(),

@@ -9,9 +9,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of the benchmarks that run a whole cluster. */
-final class ClusterOptions {
+public final class ClusterOptions {
   @Option(names = "--seed", paramLabel = "N", description = "The trace's seed (default: random).")
-  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+  public long seed = ThreadLocalRandom.current().nextInt(1_000_000);
 
   @Option(names = "--tls", description = "Turns on tokens and TLS on every connection.")
   boolean tls;
@@ -32,8 +32,8 @@ final class ClusterOptions {
       names = "--output",
       paramLabel = "DIR",
       description = "Where the last report and the logs are kept (default: ${DEFAULT-VALUE}).")
-  Path outputDirectory = Path.of("target", "benchmark");
+  public Path outputDirectory = Path.of("target", "benchmark");
 
-  @Mixin TextsOption texts = new TextsOption();
+  @Mixin public TextsOption texts = new TextsOption();
   @Mixin ConfigOptions config = new ConfigOptions();
 }
