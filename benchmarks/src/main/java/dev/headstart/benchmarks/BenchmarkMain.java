@@ -6,6 +6,7 @@ import dev.headstart.benchmarks.cluster.RetentionCommand;
 import dev.headstart.benchmarks.cluster.SimulatorCommand;
 import dev.headstart.benchmarks.control.ControllerCommand;
 import dev.headstart.benchmarks.dispatch.DispatchCommand;
+import dev.headstart.benchmarks.kafka.KafkaCommand;
 import dev.headstart.benchmarks.stage.StagesCommand;
 import dev.headstart.cli.Main;
 import dev.headstart.core.config.Rate;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       DispatchCommand.class,
       BurstCommand.class,
       LimitCommand.class,
+      KafkaCommand.class,
       FailoverCommand.class,
       RetentionCommand.class,
       SimulatorCommand.class,

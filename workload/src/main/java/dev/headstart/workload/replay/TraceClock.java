@@ -5,16 +5,16 @@ import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 
 /** Monotonic time since the start of the trace; negative before it. */
-record TraceClock(long startNs) {
-  static TraceClock startAt(Instant startTime) {
+public record TraceClock(long startNs) {
+  public static TraceClock startAt(Instant startTime) {
     return new TraceClock(System.nanoTime() + Duration.between(Instant.now(), startTime).toNanos());
   }
 
-  long getTimeUs() {
+  public long getTimeUs() {
     return (System.nanoTime() - startNs) / 1000;
   }
 
-  void sleepUntil(long timeUs) throws InterruptedException {
+  public void sleepUntil(long timeUs) throws InterruptedException {
     TimeUnit.MICROSECONDS.sleep(timeUs - getTimeUs());
   }
 }
