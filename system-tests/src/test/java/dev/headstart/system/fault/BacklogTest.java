@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 /** With every worker frozen the backlog cannot drain, so a warning that arrives has bypassed it. */
 class BacklogTest {
   private static final int BACKLOG_SIZE = 300_000;
-  private static final HeadstartConfig CONFIG =
+  static final HeadstartConfig CONFIG =
       TestCluster.createPacedConfig()
           .with("worker.scorer_options", "{wait_ms: 0}")
           .with("worker.max_rate", "10000/s")

@@ -49,6 +49,7 @@ final class ClusterSimulation {
   final Map<String, SimulatedAgent> agents = new TreeMap<>();
   final Set<String> launchedIds = new HashSet<>();
   final Map<String, Fence> acceptedFences = new HashMap<>();
+  boolean goalsAreIdentical;
   long staleEpochCount;
   long offeredRate = BASELINE_RATE;
   private final long seed;
@@ -123,7 +124,8 @@ final class ClusterSimulation {
             clock.random.nextLong(),
             new RecordedEvent(
                 clock.getNowMs(),
-                new MatchEvent("m1", MatchEventType.GOAL, "p" + log.getIndex()))));
+                new MatchEvent(
+                    "m1", MatchEventType.GOAL, goalsAreIdentical ? "p9" : "p" + log.getIndex()))));
     clock.scheduleAction(20_000, () -> offeredRate = BURST_RATE);
     clock.scheduleAction(35_000, () -> offeredRate = BASELINE_RATE);
   }

@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dsimulation.first=N} and {@code -Dsimulation.seeds=COUNT} select other seeds. */
 class ClusterSimulationTest {
@@ -34,15 +36,19 @@ class ClusterSimulationTest {
     }
   }
 
-  @Test
-  void invariantsHoldUnderRandomFaults() {
+  @ParameterizedTest(name = "identical goals: {0}")
+  @ValueSource(booleans = {false, true})
+  void invariantsHoldUnderRandomFaults(boolean goalsAreIdentical) {
     LongAdder staleEpochCount = new LongAdder();
     List<Throwable> violations =
         LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
             .parallel()
             .mapToObj(
                 seed ->
-                    catchThrowable(() -> staleEpochCount.add(runSimulation(seed).staleEpochCount)))
+                    catchThrowable(
+                        () ->
+                            staleEpochCount.add(
+                                runSimulation(seed, goalsAreIdentical).staleEpochCount)))
             .filter(Objects::nonNull)
             .toList();
 
@@ -52,11 +58,11 @@ class ClusterSimulationTest {
 
   @Test
   void seedDeterminesTheRun() {
-    ControlState state = runSimulation(1).log.getState();
+    ControlState state = runSimulation(1, false).log.getState();
 
     assertThat(state.position().term()).isGreaterThan(5);
     assertThat(state.fleet().failedWorkers()).isPositive();
-    assertThat(runSimulation(1).log.getState()).isEqualTo(state);
+    assertThat(runSimulation(1, false).log.getState()).isEqualTo(state);
   }
 
   @Test
@@ -72,11 +78,12 @@ class ClusterSimulationTest {
             Invariant.LAUNCH_AT_MOST_ONCE + "|" + Invariant.STALE_COMMANDS_ARE_REJECTED);
   }
 
-  private static ClusterSimulation runSimulation(long seed) {
+  private static ClusterSimulation runSimulation(long seed, boolean goalsAreIdentical) {
     Map<String, FenceStore> disks = new HashMap<>();
     ClusterSimulation simulation =
         new ClusterSimulation(
             seed, agentId -> disks.computeIfAbsent(agentId, unused -> new MemoryFenceStore()));
+    simulation.goalsAreIdentical = goalsAreIdentical;
     simulation.runScenario();
     return simulation;
   }

@@ -87,8 +87,16 @@ final class SimulatedBroker implements ControllerOutput {
     RecentItems<RecordedEvent> goals = cluster.log.getState().events();
     if (knownTerm == cluster.log.getTerm() && knownEventCount == goals.totalCount()) {
       for (RecordedEvent goal : goals.getLastItems(1)) {
+        // An identical event within 15 s is a duplicate, which does not extend the alert.
+        long originalTimeMs =
+            goals.getLastItems(10).stream()
+                .filter(other -> other.event().equals(goal.event()))
+                .mapToLong(RecordedEvent::timeMs)
+                .filter(timeMs -> goal.timeMs() - timeMs <= 15_000)
+                .min()
+                .orElseThrow();
         Invariant.ALERT_SURVIVES_FAILOVER.check(
-            clock.getNowMs() - goal.timeMs() > 30_000 || update.phase() != Phase.QUIET,
+            clock.getNowMs() - originalTimeMs > 30_000 || update.phase() != Phase.QUIET,
             goal,
             update);
       }
