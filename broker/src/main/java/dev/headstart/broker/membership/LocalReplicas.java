@@ -108,7 +108,7 @@ final class LocalReplicas implements AutoCloseable {
       Optional<ReplicaReport> leader = exchange.findRemoteLeader(group).map(Map.Entry::getValue);
       boolean isAssigned =
           placement.replicaIds().contains(context.brokerId())
-              || leader.filter(this::includesSelf).isPresent();
+              || leader.map(this::includesSelf).orElseGet(() -> isInAnyLog(group));
       if (isAssigned && factory != null) {
         replicas.computeIfAbsent(group, key -> Replica.start(context, group, factory));
       } else if (!isAssigned && leader.isPresent() && isDropped(placement, leader.get())) {
@@ -148,9 +148,16 @@ final class LocalReplicas implements AutoCloseable {
     snapshotReader.close();
   }
 
-  private boolean includesSelf(ReplicaReport leader) {
-    return Objects.equals(leader.incomingId(), context.brokerId())
-        || (leader.log() != null && leader.log().memberIds().contains(context.brokerId()));
+  /** A group that stopped in the middle of a move needs its incoming replica in order to rejoin. */
+  private boolean isInAnyLog(GroupId group) {
+    return exchange.getRecentReports().stream()
+        .flatMap(report -> report.findReplica(group).stream())
+        .anyMatch(this::includesSelf);
+  }
+
+  private boolean includesSelf(ReplicaReport peer) {
+    return Objects.equals(peer.incomingId(), context.brokerId())
+        || (peer.log() != null && peer.log().memberIds().contains(context.brokerId()));
   }
 
   /** A deposed leader, or a placement that has changed since it was saved, proves nothing. */

@@ -12,9 +12,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Gives each test its own {@link TestCluster}. */
 @Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
 abstract class ClusterTestBase {
   static final GroupId SHARD = TestCluster.SHARD;
 

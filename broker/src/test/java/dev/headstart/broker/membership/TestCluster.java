@@ -207,8 +207,13 @@ final class TestCluster implements AutoCloseable {
   /** Appends distinct values until {@code count} more have been acknowledged. */
   void appendValues(int count) {
     for (int index = 0; index < count; index++) {
-      waitUntil("an entry commits", this::tryAppend);
+      appendPipelined(1);
     }
+  }
+
+  /** Sends {@code count} values at once, and again until at least one is acknowledged. */
+  void appendPipelined(int count) {
+    waitUntil("an entry commits", () -> tryAppend(count));
   }
 
   /**
@@ -257,14 +262,20 @@ final class TestCluster implements AutoCloseable {
     List.copyOf(brokers.keySet()).forEach(this::stopBroker);
   }
 
-  private boolean tryAppend() {
-    long value = lastValue.incrementAndGet();
-    byte[] entry = ByteBuffer.allocate(ENTRY_BYTES).putLong(value).array();
-    return findLeader()
-            .map(shards::get)
-            .filter(leader -> isSuccessful(leader.getGroup().append(entry, Duration.ofSeconds(5))))
-            .isPresent()
-        && acknowledged.add(value);
+  private boolean tryAppend(int count) {
+    RecordingStateMachine leader = findLeader().map(shards::get).orElse(null);
+    Map<Long, CompletableFuture<byte[]>> results = new TreeMap<>();
+    while (leader != null && results.size() < count) {
+      long value = lastValue.incrementAndGet();
+      results.put(
+          value,
+          leader
+              .getGroup()
+              .append(
+                  ByteBuffer.allocate(ENTRY_BYTES).putLong(value).array(), Duration.ofSeconds(5)));
+    }
+    return acknowledged.addAll(
+        results.keySet().stream().filter(value -> isSuccessful(results.get(value))).toList());
   }
 
   private static boolean isSuccessful(CompletableFuture<?> future) {

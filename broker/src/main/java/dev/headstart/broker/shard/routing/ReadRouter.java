@@ -33,7 +33,7 @@ final class ReadRouter {
   CompletableFuture<ScoredRecords> read(int shard, ReadRequest request) {
     return replicas
         .findReplica(shard)
-        .filter(replica -> canServe(replica, shard, request.offset()))
+        .filter(replica -> isKeepingUp(replica, shard))
         .map(replica -> readLocallyFirst(replica, shard, request))
         .orElseGet(() -> readFromLeader(shard, request, request.maxWaitMs()))
         .thenApply(
@@ -45,9 +45,9 @@ final class ReadRouter {
             });
   }
 
-  private boolean canServe(ShardReplica replica, int shard, long offset) {
-    long scoredCount = replica.getState().getScoredCount();
-    return offset < scoredCount || scoredCount >= reports.getPreviousScoredCount(shard);
+  /** A lagging replica always has a few more records, and would hold its readers at its own lag. */
+  private boolean isKeepingUp(ShardReplica replica, int shard) {
+    return replica.getState().getScoredCount() >= reports.getPreviousScoredCount(shard);
   }
 
   private CompletableFuture<StoredRecords> readLocallyFirst(
