@@ -41,6 +41,47 @@ Both versions at the same time, one run, 50 `paced` workers, 40,000 messages/s, 
 At load averages of 195 to 260, three of six further runs of the one-way version still built a 5 s backlog, with only
 78 to 124 reissues. Dispatch needs CPU time on schedule: two credits cover a delay of 50 ms, not more.
 
+## Four faults that one scheduler could not show
+
+The first tests drove one scheduler with no network delay. `SharedFleetTest` drives several over shared workers, with a
+3 ms round trip and rates spread over 2x. All figures in this section are **simulated** with it.
+
+**The whole backlog collected on the hot shard.** A worker alternates between brokers, so each gets an equal share
+until its queue is empty. Admission and the cost simulator assume one queue, and allow 1.6 s of backlog at the fleet's
+full rate. With 600 workers, 1.5 times their capacity offered, and that limit:
+
+| Brokers | Hot key | p99 before | p99 with `BacklogBalancer` |
+|---|---|---|---|
+| 3 | none | 1,628 ms | 1,628 ms |
+| 3 | 25% | 3,113 ms | 1,682 ms |
+| 3 | 80% | 1,852 ms | 1,631 ms |
+| 6 | 25% | 4,033 ms | 1,678 ms |
+| 6 | 80% | 1,936 ms | 1,657 ms |
+
+Throughput changed by less than 0.4%, and the p99 at 95% load not at all. The benchmarks' 80% hot key had hidden the
+fault. With 4 workers and an 80% hot key nothing is gained (1,856 and 1,871 ms), because the one task that is never
+deferred carries all of a cold broker's traffic. Options that were rejected by reasoning:
+
+| Option | Consequence |
+|---|---|
+| Admit by each shard's own wait | Refuses while the fleet could still meet the deadline, so the hedge must grow. |
+| The worker takes the oldest task first | Young tasks wait on the worker, become overdue and are reissued. |
+| Smaller tasks from brokers with young messages | Every broker sends 12,000 tasks/s, and small batches score slowly. |
+| Brokers exchange their ages directly | A broker that cannot use the workers would still make the others wait. |
+
+**Resumed workers got oversized tasks.** A reserve that is built without traffic knows only the rate of its short
+calibration texts. 330 workers that announce three times their rate joined 300 saturated ones behind six brokers:
+733 reissues, 577,000 messages/s and a p99 of 2,089 ms. With 10 ms first tasks: no reissue, 623,000/s and 1,578 ms.
+The worker's estimate now also discards the calibration rate after one task, which the simulation assumes.
+
+**Long round trips idled the workers.** With 50 workers at 40,000/s and a 100 ms round trip, the p99 after 20 s was
+4,687 ms with no reissue, which matches the runs at load averages above 195. Balancing alone gave 3,133 ms, and tasks
+that grow with the round trip 546 ms. At 200 ms a backlog still builds (36,000/s, from 24,000/s). That these real runs
+had this cause is not proven: one run of 10 workers on a single contended core built no backlog.
+
+**One stall could get a worker replaced.** The moving average stayed below a fifth of the median for over 5 s when few
+tasks followed, as during an alert. A verdict now needs slow results that span 5 s.
+
 ## Roofline
 
 A task needs one write and one read on the broker, and a few copies of its texts: about 4 KB, or 50 MB/s per copy at

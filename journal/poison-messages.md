@@ -22,6 +22,9 @@ too, the worker exits instead of blaming messages. Announcements were first ackn
 - Copies of a suspected text are withheld until the verdict, since a hang takes over a second to confirm.
 - A dispatcher's timeout is no failure. The worker's watchdog counts its own 200 ms intervals, so SIGSTOP is no hang.
 - A disconnection is retracted when that worker connects again. Otherwise a partition could fail a valid message.
+- An exit counts only on the probed message. At first it counted on any copy. Killing workers while they scored
+  reissued copies of one popular text then quarantined that text for 6 hours on every broker (reproduced in
+  `PoisonMessageTest`). The price is up to two more workers when copies of a fatal text are already in flight.
 - A fleet of one or two workers gives the error without quarantine, because its evidence is weaker.
 - Only texts that ended a process go to other brokers. A scorer that returns NaN for 1% of texts would otherwise open
   thousands of connections a second.

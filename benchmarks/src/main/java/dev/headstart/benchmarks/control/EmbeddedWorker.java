@@ -7,10 +7,12 @@ import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.WorkerHello;
+import dev.headstart.core.task.WorkerLoad;
 import dev.headstart.worker.process.BrokerLinks;
 import dev.headstart.worker.process.WorkerDirective;
 import dev.headstart.worker.process.WorkerStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -73,7 +75,11 @@ final class EmbeddedWorker implements AutoCloseable {
     scored = true;
     byte[] result =
         new TaskResult(
-                task.attemptId(), TaskProtocol.MAX_CREDITS, RATE, durationMicros, new float[count])
+                task.attemptId(),
+                WorkerLoad.measure(List.of(), RATE),
+                0,
+                durationMicros,
+                new float[count])
             .encode();
     timer.schedule(
         () -> connection.send(TaskProtocol.RESULT, result),

@@ -40,6 +40,11 @@ final class AttemptTracker {
     return reissuedTasks;
   }
 
+  /** Returns the count of attempts that are outstanding and not overdue. */
+  int getTimedAttemptCount() {
+    return timedAttempts.size();
+  }
+
   void startAttempt(Task unscreenedTask, WorkerSession worker, long nowMs) {
     Task task = poison.screenTask(unscreenedTask);
     if (task.indexes().length == 0) {
@@ -51,7 +56,8 @@ final class AttemptTracker {
     worker.attempts.add(attempt);
     workers.updateAvailability(worker);
     TextBatch texts = task.segment().texts.selectTexts(task.indexes());
-    worker.link.sendTask(new TaskRequest(attempt.id, task.kind() != Task.Kind.BATCH, texts));
+    worker.link.sendTask(
+        new TaskRequest(attempt.id, task.kind() != Task.Kind.BATCH, task.segment().ageMs, texts));
   }
 
   void completeAttempt(Attempt attempt, TaskResult result, long nowMs) {

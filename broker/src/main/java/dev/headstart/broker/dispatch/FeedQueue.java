@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class FeedQueue {
   private static final int MAX_SEGMENT_BYTES = 256 << 10;
 
-  private record Block(long sequence, long endOffset, MessageCursor cursor) {}
+  private record Block(long sequence, long arrivalMs, long endOffset, MessageCursor cursor) {}
 
   private final Deque<Block> blocks = new ArrayDeque<>();
   private final Deque<Segment> segments = new ArrayDeque<>();
@@ -34,10 +34,10 @@ public final class FeedQueue {
     endOffset = firstOffset;
   }
 
-  void addBlock(long sequence, int count, MessageCursor cursor) {
+  void addBlock(long sequence, int count, MessageCursor cursor, long nowMs) {
     if (count > 0) {
       endOffset += count;
-      blocks.add(new Block(sequence, endOffset, cursor));
+      blocks.add(new Block(sequence, nowMs, endOffset, cursor));
     }
   }
 
@@ -55,9 +55,15 @@ public final class FeedQueue {
     return blocks.element().sequence();
   }
 
+  /** Returns how long the oldest queued message, which must exist, has been queued. */
+  long getHeadAgeMs(long nowMs) {
+    return nowMs - blocks.element().arrivalMs();
+  }
+
   /** Removes between 1 and {@code maxCount} queued messages. */
-  Segment cutSegment(int maxCount) {
+  Segment cutSegment(int maxCount, long nowMs) {
     long sequence = getHeadSequence();
+    long ageMs = getHeadAgeMs(nowMs);
     int sourceBytes = 0;
     while (!blocks.isEmpty()
         && texts.getCount() < maxCount
@@ -74,7 +80,7 @@ public final class FeedQueue {
         blocks.remove();
       }
     }
-    Segment segment = new Segment(sequence, texts.build(), sourceBytes);
+    Segment segment = new Segment(sequence, ageMs, texts.build(), sourceBytes);
     segments.add(segment);
     return segment;
   }

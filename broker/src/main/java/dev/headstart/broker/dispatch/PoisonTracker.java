@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * clears the text. Failures on three different workers quarantine it. Failures on every worker of a
  * smaller fleet, which could otherwise never advance, fail only the withheld copies. A stall is not
  * a failure.
+ *
+ * <p>An exit counts only on the probed message. Many workers score copies of a popular text at any
+ * moment, so a lost machine or connection would otherwise be enough to quarantine it.
  */
 final class PoisonTracker {
   private static final int MAX_FAILED_WORKERS = 3;
@@ -36,6 +39,10 @@ final class PoisonTracker {
     Suspect(Segment segment, int index) {
       this.segment = segment;
       this.index = index;
+    }
+
+    boolean isProbedMessage(Segment source, int sourceIndex) {
+      return segment.equals(source) && index == sourceIndex;
     }
 
     void withholdMessage(Segment source, int sourceIndex) {
@@ -87,7 +94,7 @@ final class PoisonTracker {
   void recordFailure(Segment segment, int index, String workerId, boolean exited) {
     suspectMessage(segment, index);
     Suspect suspect = suspects.get(segment.texts.getText(index));
-    if (suspect != null) {
+    if (suspect != null && (!exited || suspect.isProbedMessage(segment, index))) {
       suspect.failedWorkerIds.add(workerId);
       suspect.endedWorker |= exited;
     }

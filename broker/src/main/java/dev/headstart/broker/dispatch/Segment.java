@@ -9,6 +9,9 @@ final class Segment {
   /** The arrival order of the first message among all feeds. */
   final long sequence;
 
+  /** How long the first message was queued before the segment was cut. */
+  final long ageMs;
+
   final TextBatch texts;
   final int sourceBytes;
   final float[] scores;
@@ -19,8 +22,9 @@ final class Segment {
   private final boolean[] resolved;
   private int resolvedCount;
 
-  Segment(long sequence, TextBatch texts, int sourceBytes) {
+  Segment(long sequence, long ageMs, TextBatch texts, int sourceBytes) {
     this.sequence = sequence;
+    this.ageMs = ageMs;
     this.texts = texts;
     this.sourceBytes = sourceBytes;
     scores = new float[texts.getCount()];

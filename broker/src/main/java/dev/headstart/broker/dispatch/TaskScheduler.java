@@ -23,10 +23,13 @@ public final class TaskScheduler {
   private final List<FeedQueue> feeds = new ArrayList<>();
   private final WorkerRegistry workers = new WorkerRegistry();
   private final RetryQueue retries = new RetryQueue();
+  private final BacklogBalancer balancer = new BacklogBalancer();
+  private final TaskSizer sizer = new TaskSizer();
   private final PoisonTracker poison;
   private final AttemptTracker attempts;
   private DispatchStatistics statistics = DispatchStatistics.EMPTY;
   private long lastBlockSequence;
+  private long lastCycleMs;
   private long nextAssessmentMs = Long.MIN_VALUE;
 
   /**
@@ -44,7 +47,7 @@ public final class TaskScheduler {
 
   /** Appends the next {@code count} messages of {@code feed}. */
   public void addBlock(FeedQueue feed, int count, MessageCursor messages) {
-    feed.addBlock(++lastBlockSequence, count, messages);
+    feed.addBlock(++lastBlockSequence, count, messages, lastCycleMs);
   }
 
   public void removeFeed(FeedQueue feed) {
@@ -85,7 +88,10 @@ public final class TaskScheduler {
   public void onResult(WorkerLink link, TaskResult result, long nowMs) {
     Attempt attempt = findAttempt(link, result.attemptId());
     if (attempt != null) {
+      double residenceMs = (result.queuedMicros() + result.busyMicros()) / 1000.0;
+      sizer.recordRoundTrip(nowMs - attempt.sentMs - residenceMs, workers.getWorkerCount());
       attempts.completeAttempt(attempt, result, nowMs);
+      balancer.recordResult(result.load().competingAgeMs(), workers.getWorkerCount(), nowMs);
     }
   }
 
@@ -112,6 +118,7 @@ public final class TaskScheduler {
 
   /** Applies timeouts, sends a task for every usable credit, and delivers finished scores. */
   public void runCycle(long nowMs) {
+    lastCycleMs = nowMs;
     if (nowMs >= nextAssessmentMs) {
       nextAssessmentMs = nowMs + ASSESSMENT_INTERVAL_MS;
       assessFleet(nowMs);
@@ -149,9 +156,14 @@ public final class TaskScheduler {
     FeedQueue feed;
     WorkerSession worker;
     while ((feed = findOldestFeed()) != null
+        && !balancer.shouldDefer(
+            feed.getHeadAgeMs(nowMs),
+            attempts.getTimedAttemptCount(),
+            workers.getWorkerCount(),
+            nowMs)
         && (worker = workers.findAvailable(Set.of())) != null) {
       attempts.startAttempt(
-          Task.coverSegment(feed.cutSegment(worker.getTaskSize())), worker, nowMs);
+          Task.coverSegment(feed.cutSegment(sizer.getTaskSize(worker), nowMs)), worker, nowMs);
     }
   }
 

@@ -52,6 +52,10 @@ final class WorkerRegistry {
     return sessionsById.get(workerId);
   }
 
+  int getWorkerCount() {
+    return sessionsById.size();
+  }
+
   Set<String> getWorkerIds() {
     return sessionsById.keySet();
   }
@@ -95,13 +99,14 @@ final class WorkerRegistry {
             .toArray();
     List<WorkerStatistics> statistics = new ArrayList<>(rates.length);
     for (WorkerSession worker : sessionsById.values()) {
-      if (worker.ratePerSecond >= SLOW_FRACTION_OF_MEDIAN * rates[rates.length / 2]
-          || worker.getTaskSize() == WorkerSession.MAX_TASK_MESSAGES) {
+      double rate = Math.max(worker.ratePerSecond, worker.lastTaskRatePerSecond);
+      if (rate >= SLOW_FRACTION_OF_MEDIAN * rates[rates.length / 2]
+          || rate >= TaskSizer.MAX_DISTINGUISHED_RATE) {
         worker.lastNormalRateMs = nowMs;
       }
       boolean needsReplacement =
           worker.getOldestAttemptAgeMs(nowMs) > UNRESPONSIVE_AFTER_MS
-              || nowMs - worker.lastNormalRateMs > SLOW_AFTER_MS
+              || worker.lastResultMs - worker.lastNormalRateMs > SLOW_AFTER_MS
               || worker.spuriousFailures >= MAX_SPURIOUS_FAILURES;
       if (!worker.draining) {
         statistics.add(

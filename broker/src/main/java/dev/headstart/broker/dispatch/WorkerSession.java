@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the scheduler knows about one worker, from its hello until it drains or disconnects. */
 final class WorkerSession {
-  /** Bounds a task of a scorer that costs almost nothing. */
-  static final int MAX_TASK_MESSAGES = 1024;
-
   final String workerId;
   final WorkerLink link;
 
@@ -20,9 +17,14 @@ final class WorkerSession {
 
   int credits = TaskProtocol.MAX_CREDITS;
   double ratePerSecond;
+
+  /** The rate of the latest task alone, which recovers from a stall before the average does. */
+  double lastTaskRatePerSecond;
+
   long scoredMessages;
   long busyMicros;
   long lastContactMs;
+  long lastResultMs;
   long lastNormalRateMs;
   boolean draining;
 
@@ -47,11 +49,6 @@ final class WorkerSession {
     return !draining && attempts.size() < credits;
   }
 
-  int getTaskSize() {
-    long count = Math.round(ratePerSecond * TaskProtocol.TASK_DURATION_MS / 1000);
-    return (int) Math.max(1, Math.min(count, MAX_TASK_MESSAGES));
-  }
-
   long getOldestAttemptAgeMs(long nowMs) {
     return attempts.isEmpty() ? 0 : nowMs - attempts.get(0).sentMs;
   }
@@ -66,10 +63,12 @@ final class WorkerSession {
   }
 
   void recordResult(TaskResult result, long nowMs) {
-    credits = Math.max(1, Math.min(result.credits(), TaskProtocol.MAX_CREDITS));
-    ratePerSecond = result.ratePerSecond();
+    credits = Math.max(1, Math.min(result.load().credits(), TaskProtocol.MAX_CREDITS));
+    ratePerSecond = result.load().ratePerSecond();
     scoredMessages += result.scores().length;
     busyMicros += result.busyMicros();
+    lastTaskRatePerSecond = result.scores().length * 1e6 / Math.max(1, result.busyMicros());
+    lastResultMs = nowMs;
     lastContactMs = nowMs;
   }
 }

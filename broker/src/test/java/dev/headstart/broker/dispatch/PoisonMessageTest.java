@@ -2,6 +2,7 @@ package dev.headstart.broker.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.core.task.TaskRequest;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -83,5 +84,29 @@ class PoisonMessageTest {
     fleet.finishAllMessages();
 
     assertThat(fleet.scheduler.getStatistics().failedMessages()).isZero();
+  }
+
+  @Test
+  void doesNotQuarantineAPopularTextWhenAMachineDiesDuringReissues() {
+    SimulatedFleet fleet = new SimulatedFleet(20, 1000);
+    fleet.runLoad(10_000, 500);
+    fleet.finishAllMessages();
+    fleet.offerTexts(Collections.nCopies(500, "text that every fan posts"));
+    fleet.runLoad(0, 5);
+    fleet.workers.stream()
+        .filter(worker -> !worker.tasks.isEmpty())
+        .limit(3)
+        .forEach(SimulatedWorker::kill);
+    fleet.runLoad(0, 5);
+    List<SimulatedWorker> reissuedTo =
+        fleet.workers.stream()
+            .filter(worker -> worker.tasks.stream().anyMatch(TaskRequest::isolated))
+            .toList();
+    assertThat(reissuedTo).hasSizeGreaterThan(3);
+
+    reissuedTo.forEach(SimulatedWorker::kill);
+    fleet.finishAllMessages();
+
+    assertThat(fleet.broadcastTexts).isEmpty();
   }
 }

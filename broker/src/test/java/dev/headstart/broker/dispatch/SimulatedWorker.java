@@ -6,8 +6,10 @@ import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
+import dev.headstart.core.task.WorkerLoad;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /** A worker in virtual time, connected to one scheduler. */
 final class SimulatedWorker implements WorkerLink {
@@ -16,6 +18,7 @@ final class SimulatedWorker implements WorkerLink {
   final String id;
   final Deque<TaskRequest> tasks = new ArrayDeque<>();
   double ratePerSecond;
+  double reportedRateMultiplier = 1;
   boolean frozen;
   boolean failsEveryText;
   boolean connected = true;
@@ -87,7 +90,12 @@ final class SimulatedWorker implements WorkerLink {
     long busyMicros = (long) (scores.length * 1e6 / ratePerSecond);
     scheduler.onResult(
         this,
-        new TaskResult(tasks.remove().attemptId(), 2, ratePerSecond, busyMicros, scores),
+        new TaskResult(
+            tasks.remove().attemptId(),
+            WorkerLoad.measure(List.of(), reportedRateMultiplier * ratePerSecond),
+            0,
+            busyMicros,
+            scores),
         nowMs);
   }
 }

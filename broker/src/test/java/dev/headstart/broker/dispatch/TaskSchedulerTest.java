@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.WorkerHello;
+import dev.headstart.core.task.WorkerLoad;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -18,8 +19,10 @@ class TaskSchedulerTest {
   @CsvSource({"5, 1", "50, 3", "1000, 50", "5000, 250", "1e9, 1024"})
   void sizesTasksByTheWorkersRate(double ratePerSecond, int expectedSize) {
     SimulatedFleet fleet = new SimulatedFleet(1, ratePerSecond);
+    fleet.offerMessages(1);
+    fleet.finishAllMessages();
     fleet.offerMessages(5000);
-    fleet.scheduler.runCycle(0);
+    fleet.scheduler.runCycle(fleet.nowMs);
 
     assertThat(fleet.workers.get(0).tasks)
         .extracting(task -> task.texts().getCount())
@@ -71,6 +74,25 @@ class TaskSchedulerTest {
     assertThat(fleet.getWorkersToReplace()).containsExactly("w3");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void doesNotReportAWorkerForOneStalledTask(int laterTaskCount) {
+    SimulatedFleet fleet = new SimulatedFleet(3, 1000);
+    SimulatedWorker stalled = fleet.workers.get(0);
+    stalled.ratePerSecond = 1;
+    fleet.offerMessages(1);
+    fleet.runLoad(0, 1100);
+    stalled.ratePerSecond = 1000;
+    stalled.reportedRateMultiplier = 0.05;
+
+    for (int task = 0; task < 30; task++) {
+      fleet.offerMessages(task < laterTaskCount ? 1 : 0);
+      fleet.runLoad(0, 300);
+    }
+
+    assertThat(fleet.getWorkersToReplace()).isEmpty();
+  }
+
   @Test
   void acceptsALateResultOnceAndIgnoresTheSecond() {
     SimulatedFleet fleet = new SimulatedFleet(2, 1000);
@@ -85,7 +107,9 @@ class TaskSchedulerTest {
     assertThat(fleet.getUnscoredCount()).isZero();
 
     fleet.scheduler.onResult(
-        second, new TaskResult(reissueId, 2, 1000, 1, new float[10]), fleet.nowMs);
+        second,
+        new TaskResult(reissueId, WorkerLoad.measure(List.of(), 1000), 0, 1, new float[10]),
+        fleet.nowMs);
     fleet.offerMessages(10);
     fleet.finishAllMessages();
   }
@@ -99,7 +123,7 @@ class TaskSchedulerTest {
     fleet.scheduler.onDrain(worker);
     fleet.runLoad(0, 20_000);
 
-    assertThat(fleet.getUnscoredCount()).isEqualTo(400);
+    assertThat(fleet.getUnscoredCount()).isEqualTo(480);
     assertThat(fleet.scheduler.getStatistics().workers()).isEmpty();
     assertThat(worker.connected).isTrue();
     fleet.scheduler.onHello(worker, new WorkerHello(worker.id, 1000), fleet.nowMs);
@@ -125,7 +149,7 @@ class TaskSchedulerTest {
     fleet.runLoad(0, 2000);
 
     assertThat(fleet.getUnscoredCount()).isEqualTo(500);
-    assertThat(fleet.workers.get(0).receivedMessages).isEqualTo(100);
+    assertThat(fleet.workers.get(0).receivedMessages).isEqualTo(20);
   }
 
   @Property(seed = "3", tries = 150)

@@ -8,11 +8,12 @@ import java.nio.ByteBuffer;
  * @param attemptId unique within one dispatcher
  * @param isolated whether the worker must score one text at a time and announce each with a {@link
  *     TaskProgress}, so that the dispatcher knows which text ended the process
+ * @param ageMs how long the first text was queued in the dispatcher before its first attempt
  */
-public record TaskRequest(long attemptId, boolean isolated, TextBatch texts) {
+public record TaskRequest(long attemptId, boolean isolated, long ageMs, TextBatch texts) {
   public byte[] encode() {
-    ByteBuffer buffer = ByteBuffer.allocate(Long.BYTES + 1 + texts.getEncodedSize());
-    texts.writeTo(buffer.putLong(attemptId).put((byte) (isolated ? 1 : 0)));
+    ByteBuffer buffer = ByteBuffer.allocate(2 * Long.BYTES + 1 + texts.getEncodedSize());
+    texts.writeTo(buffer.putLong(attemptId).put((byte) (isolated ? 1 : 0)).putLong(ageMs));
     return buffer.array();
   }
 
@@ -20,6 +21,8 @@ public record TaskRequest(long attemptId, boolean isolated, TextBatch texts) {
     return Payloads.decode(
         payload,
         "task",
-        buffer -> new TaskRequest(buffer.getLong(), buffer.get() != 0, TextBatch.readFrom(buffer)));
+        buffer ->
+            new TaskRequest(
+                buffer.getLong(), buffer.get() != 0, buffer.getLong(), TextBatch.readFrom(buffer)));
   }
 }

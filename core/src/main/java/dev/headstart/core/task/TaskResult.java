@@ -5,19 +5,19 @@ import java.nio.ByteBuffer;
 /**
  * A worker's response to one {@link TaskRequest}.
  *
- * @param credits the most tasks that the broker may now have outstanding on this worker; an
- *     absolute limit, so no accounting error can accumulate
- * @param ratePerSecond the worker's recent messages per second of busy time
+ * @param queuedMicros the time for which this task waited on the worker
  * @param busyMicros the time spent on this task
  * @param scores one for each text, NaN where the text by itself failed the scorer
  */
 @SuppressWarnings("ArrayRecordComponent") // Results are never compared.
 public record TaskResult(
-    long attemptId, int credits, double ratePerSecond, long busyMicros, float[] scores) {
+    long attemptId, WorkerLoad load, long queuedMicros, long busyMicros, float[] scores) {
   public byte[] encode() {
-    ByteBuffer buffer = ByteBuffer.allocate(3 * Long.BYTES + Integer.BYTES * (2 + scores.length));
-    buffer.putLong(attemptId).putInt(credits).putDouble(ratePerSecond).putLong(busyMicros);
-    buffer.putInt(scores.length);
+    ByteBuffer buffer =
+        ByteBuffer.allocate(
+            3 * Long.BYTES + WorkerLoad.ENCODED_BYTES + Integer.BYTES * (1 + scores.length));
+    load.writeTo(buffer.putLong(attemptId));
+    buffer.putLong(queuedMicros).putLong(busyMicros).putInt(scores.length);
     for (float score : scores) {
       buffer.putFloat(score);
     }
@@ -31,8 +31,8 @@ public record TaskResult(
         buffer ->
             new TaskResult(
                 buffer.getLong(),
-                buffer.getInt(),
-                Payloads.readRate(buffer),
+                WorkerLoad.readFrom(buffer),
+                buffer.getLong(),
                 buffer.getLong(),
                 readScores(buffer)));
   }

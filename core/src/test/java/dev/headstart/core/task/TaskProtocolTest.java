@@ -28,16 +28,19 @@ class TaskProtocolTest {
   void taskKeepsItsTexts(
       @ForAll List<String> texts, @ForAll long attemptId, @ForAll boolean isolated) {
     TaskRequest decoded =
-        TaskRequest.decode(new TaskRequest(attemptId, isolated, createBatch(texts)).encode());
+        TaskRequest.decode(new TaskRequest(attemptId, isolated, 1234, createBatch(texts)).encode());
 
     assertThat(decoded.attemptId()).isEqualTo(attemptId);
+    assertThat(decoded.ageMs()).isEqualTo(1234);
     assertThat(decoded.isolated()).isEqualTo(isolated);
     assertThat(decoded.texts().decodeTexts()).isEqualTo(texts);
   }
 
   @Test
   void otherMessagesSurviveEncoding() {
-    TaskResult result = new TaskResult(7, 2, 950.5, 51_000, new float[] {-1, 0.25f, Float.NaN});
+    TaskResult result =
+        new TaskResult(
+            7, new WorkerLoad(2, 950.5, 1234), 0, 51_000, new float[] {-1, 0.25f, Float.NaN});
     BrokerList brokers = new BrokerList(ClusterConfig.DEFAULTS.brokers());
     RelayMessage relayed = new RelayMessage("a.w1", "a", "two\nlines");
 
@@ -75,8 +78,8 @@ class TaskProtocolTest {
   void mutatedPayloadsFailOnlyAsCorruptData(@ForAll Random random) {
     List<byte[]> payloads =
         List.of(
-            new TaskRequest(1, false, createBatch(List.of("goal", "", "save"))).encode(),
-            new TaskResult(1, 2, 1000, 5, new float[3]).encode(),
+            new TaskRequest(1, false, 0, createBatch(List.of("goal", "", "save"))).encode(),
+            new TaskResult(1, new WorkerLoad(2, 1000, 0), 0, 5, new float[3]).encode(),
             new WorkerHello("w1", 1000).encode(),
             "0:host:7400,1:other:7401".getBytes(UTF_8));
     byte[] payload = payloads.get(random.nextInt(payloads.size()));

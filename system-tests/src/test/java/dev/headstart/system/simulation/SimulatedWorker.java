@@ -2,10 +2,10 @@ package dev.headstart.system.simulation;
 
 import dev.headstart.broker.dispatch.TaskScheduler;
 import dev.headstart.broker.dispatch.WorkerLink;
-import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.WorkerHello;
+import dev.headstart.core.task.WorkerLoad;
 import dev.headstart.worker.process.WorkerDirective;
 import dev.headstart.worker.process.WorkerStatus;
 import java.util.ArrayList;
@@ -144,7 +144,7 @@ final class SimulatedWorker {
       busyUntilMs = Math.max(busyUntilMs, clock.getNowMs()) + durationMs;
       TaskResult result =
           new TaskResult(
-              task.attemptId(), TaskProtocol.MAX_CREDITS, RATE, 1000 * durationMs, scores);
+              task.attemptId(), WorkerLoad.measure(List.of(), RATE), 0, 1000 * durationMs, scores);
       process.scheduleAction(
           busyUntilMs - clock.getNowMs(),
           () -> {

@@ -11,7 +11,11 @@ final class RateEstimator {
   /** Lets the estimate recover from a pause, after which tasks hold a single message. */
   private static final double MIN_WEIGHT = 0.02;
 
+  /** The initial rate comes from other texts, so it counts as only this much busy time. */
+  private static final double INITIAL_BUSY_NS = 5e6;
+
   private volatile double ratePerSecond;
+  private double totalBusyNs = INITIAL_BUSY_NS;
 
   RateEstimator(double initialRatePerSecond) {
     ratePerSecond = initialRatePerSecond;
@@ -23,7 +27,9 @@ final class RateEstimator {
 
   void recordTask(int messageCount, long busyNs) {
     if (messageCount > 0) {
-      double weight = Math.max(MIN_WEIGHT, 1 - Math.exp(-busyNs / TIME_CONSTANT_NS));
+      totalBusyNs += busyNs;
+      double minWeight = Math.max(MIN_WEIGHT, busyNs / totalBusyNs);
+      double weight = Math.max(minWeight, 1 - Math.exp(-busyNs / TIME_CONSTANT_NS));
       double previous = ratePerSecond;
       ratePerSecond = previous + weight * (computeRate(messageCount, busyNs) - previous);
     }

@@ -1,10 +1,11 @@
 package dev.headstart.worker.process;
 
 import dev.headstart.core.net.Connection;
-import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The tasks that a worker has received from all brokers. Reissued tasks come first, because they
@@ -14,7 +15,7 @@ final class TaskQueue {
   /** Credits keep the queue far shorter; this bound closes the connection of a faulty broker. */
   private static final int MAX_TASKS = 256;
 
-  record Entry(Connection connection, TaskRequest task) {}
+  record Entry(Connection connection, TaskRequest task, long arrivalNs) {}
 
   private final Deque<Entry> entries = new ArrayDeque<>();
   private boolean consumerBusy;
@@ -23,10 +24,11 @@ final class TaskQueue {
     if (entries.size() >= MAX_TASKS) {
       throw new IllegalStateException("more than " + MAX_TASKS + " tasks are queued");
     }
+    Entry entry = new Entry(connection, task, System.nanoTime());
     if (task.isolated()) {
-      entries.addFirst(new Entry(connection, task));
+      entries.addFirst(entry);
     } else {
-      entries.addLast(new Entry(connection, task));
+      entries.addLast(entry);
     }
     notifyAll();
   }
@@ -48,18 +50,14 @@ final class TaskQueue {
     }
   }
 
-  /**
-   * Returns the credits for {@code connection}. The second credit only hides a round trip, so it is
-   * withheld while other brokers have queued half a task's worth of work, which hides it as well.
-   */
-  synchronized int computeCredits(Connection connection, double ratePerSecond) {
-    int otherMessages = 0;
+  /** Returns the queued tasks of every connection but {@code connection}. */
+  synchronized List<TaskRequest> getCompetingTasks(Connection connection) {
+    List<TaskRequest> tasks = new ArrayList<>();
     for (Entry entry : entries) {
       if (!entry.connection().equals(connection)) {
-        otherMessages += entry.task().texts().getCount();
+        tasks.add(entry.task());
       }
     }
-    double otherWorkMs = 1000.0 * otherMessages / ratePerSecond;
-    return otherWorkMs >= TaskProtocol.TASK_DURATION_MS / 2.0 ? 1 : TaskProtocol.MAX_CREDITS;
+    return tasks;
   }
 }

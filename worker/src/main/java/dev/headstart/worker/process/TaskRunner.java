@@ -5,6 +5,7 @@ import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
+import dev.headstart.core.task.WorkerLoad;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -32,6 +33,7 @@ final class TaskRunner {
     if (!connection.isOpen()) {
       return false;
     }
+    long queuedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - entry.arrivalNs());
     TaskRequest task = entry.task();
     List<String> texts = task.texts().decodeTexts();
     float[] scores = new float[texts.size()];
@@ -48,12 +50,12 @@ final class TaskRunner {
       busyNs += System.nanoTime() - startNs;
     }
     rate.recordTask(scores.length, busyNs);
-    double ratePerSecond = rate.getRatePerSecond();
-    int credits = queue.computeCredits(connection, ratePerSecond);
+    WorkerLoad load =
+        WorkerLoad.measure(queue.getCompetingTasks(connection), rate.getRatePerSecond());
     long busyMicros = TimeUnit.NANOSECONDS.toMicros(busyNs);
     connection.send(
         TaskProtocol.RESULT,
-        new TaskResult(task.attemptId(), credits, ratePerSecond, busyMicros, scores).encode());
+        new TaskResult(task.attemptId(), load, queuedMicros, busyMicros, scores).encode());
     return true;
   }
 }

@@ -22,4 +22,19 @@ class RateEstimatorTest {
 
     assertThat(rate.getRatePerSecond()).isBetween(500.0, 1000.0);
   }
+
+  @Test
+  void replacesTheCalibrationRateAfterOneTask() {
+    rate.recordTask(10, 40_000_000);
+
+    assertThat(rate.getRatePerSecond()).isBetween(250.0, 350.0);
+  }
+
+  @Test
+  void barelyMovesAnEstablishedRateAfterOneShortTask() {
+    IntStream.range(0, 100).forEach(task -> rate.recordTask(50, 50_000_000));
+    rate.recordTask(10, 40_000_000);
+
+    assertThat(rate.getRatePerSecond()).isBetween(900.0, 1000.0);
+  }
 }

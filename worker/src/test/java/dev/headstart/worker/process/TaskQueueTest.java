@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TextBatch;
+import dev.headstart.core.task.WorkerLoad;
 import java.lang.reflect.Proxy;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,8 +20,18 @@ class TaskQueueTest {
     queue.addTask(first, createTask(1, false, 50));
     queue.addTask(second, createTask(2, false, 5));
 
-    assertThat(queue.computeCredits(first, 1000)).isEqualTo(2);
-    assertThat(queue.computeCredits(second, 1000)).isEqualTo(1);
+    assertThat(WorkerLoad.measure(queue.getCompetingTasks(first), 1000).credits()).isEqualTo(2);
+    assertThat(WorkerLoad.measure(queue.getCompetingTasks(second), 1000).credits()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsTheOldestTaskOfOtherBrokers() {
+    queue.addTask(second, createTask(2, false, 5));
+    queue.addTask(second, createTask(1, false, 5));
+    queue.addTask(first, createTask(9, false, 5));
+
+    assertThat(WorkerLoad.measure(queue.getCompetingTasks(first), 1000).competingAgeMs())
+        .isEqualTo(200);
   }
 
   @Test
@@ -34,7 +45,7 @@ class TaskQueueTest {
   private static TaskRequest createTask(long attemptId, boolean isolated, int textCount) {
     TextBatch.Builder texts = new TextBatch.Builder();
     IntStream.range(0, textCount).forEach(index -> texts.append(new byte[0], 0, 0));
-    return new TaskRequest(attemptId, isolated, texts.build());
+    return new TaskRequest(attemptId, isolated, /* ageMs= */ 100 * attemptId, texts.build());
   }
 
   /** The queue calls only {@code equals} on a connection. */

@@ -1,0 +1,51 @@
+package dev.headstart.broker.dispatch;
+
+import dev.headstart.core.task.TaskProtocol;
+
+/**
+ * Chooses how many messages a worker's next task holds.
+ *
+ * <p>A worker stays busy only if its second task lasts until the first one's result has been
+ * answered. So tasks grow when the network or a starved process keeps that round trip long. A
+ * session's first task is short, because the announced rate may come from other texts, or from
+ * before a suspension.
+ */
+final class TaskSizer {
+  /** Bounds a task of a scorer that costs almost nothing. */
+  private static final int MAX_TASK_MESSAGES = 1024;
+
+  /** Above this rate a worker's tasks no longer grow. */
+  static final double MAX_DISTINGUISHED_RATE =
+      1000.0 * MAX_TASK_MESSAGES / TaskProtocol.TASK_DURATION_MS;
+
+  /** One task from each of six brokers still ends before the longest attempt timeout. */
+  private static final double MAX_TASK_DURATION_MS = 125;
+
+  private static final double FIRST_TASK_DURATION_MS = TaskProtocol.TASK_DURATION_MS / 5.0;
+  private static final double DURATION_PER_ROUND_TRIP = 1.5;
+
+  /** With this bound and this many samples, a single stall of any length changes no task size. */
+  private static final double MAX_SAMPLE_MS = 200;
+
+  private static final int SAMPLES_PER_WORKER = 16;
+
+  private double meanRoundTripMs;
+
+  /** {@code roundTripMs} is a task's turnaround less the time that it spent on its worker. */
+  void recordRoundTrip(double roundTripMs, int workerCount) {
+    double sampleMs = Math.max(0, Math.min(roundTripMs, MAX_SAMPLE_MS));
+    meanRoundTripMs += (sampleMs - meanRoundTripMs) / (SAMPLES_PER_WORKER * workerCount);
+  }
+
+  int getTaskSize(WorkerSession worker) {
+    double durationMs = worker.scoredMessages == 0 ? FIRST_TASK_DURATION_MS : getTaskDurationMs();
+    long count = Math.round(worker.ratePerSecond * durationMs / 1000);
+    return (int) Math.max(1, Math.min(count, MAX_TASK_MESSAGES));
+  }
+
+  private double getTaskDurationMs() {
+    return Math.max(
+        TaskProtocol.TASK_DURATION_MS,
+        Math.min(DURATION_PER_ROUND_TRIP * meanRoundTripMs, MAX_TASK_DURATION_MS));
+  }
+}

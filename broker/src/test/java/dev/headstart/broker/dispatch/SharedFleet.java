@@ -1,0 +1,118 @@
+package dev.headstart.broker.dispatch;
+
+import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.task.WorkerHello;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.HdrHistogram.Histogram;
+
+/** Several schedulers that share workers across a network, in virtual time. */
+final class SharedFleet {
+  private static final int BLOCK_INTERVAL_MS = 10;
+
+  private record Action(double timeMs, long sequence, Runnable body) {}
+
+  private final class Broker {
+    final TaskScheduler scheduler = new TaskScheduler(text -> {});
+    final FeedQueue feed = new FeedQueue(0, this::recordScores);
+    final NavigableMap<Long, Long> offeredMsByOffset = new TreeMap<>();
+    final double trafficShare;
+    long endOffset;
+
+    Broker(double trafficShare) {
+      this.trafficShare = trafficShare;
+      scheduler.addFeed(feed);
+    }
+
+    void offerMessages(int count) {
+      MessageBlockWriter block = new MessageBlockWriter();
+      for (int index = 0; index < count; index++) {
+        block.append("m1", null, null, "", MessageBlockWriter.NO_TIME);
+      }
+      offeredMsByOffset.put(endOffset, getNowMs());
+      endOffset += count;
+      backlogCount += count;
+      scheduler.addBlock(feed, count, new MessageCursor(block.toByteArray()));
+    }
+
+    void recordScores(long firstOffset, float[] scores) {
+      backlogCount -= scores.length;
+      latenciesMs.recordValueWithCount(
+          getNowMs() - offeredMsByOffset.floorEntry(firstOffset).getValue(), scores.length);
+    }
+  }
+
+  final Histogram latenciesMs = new Histogram(3);
+  double roundTripMs = 3;
+
+  private final List<Broker> brokers = new ArrayList<>();
+  private final Queue<Action> actions =
+      new PriorityQueue<>(
+          Comparator.comparingDouble(Action::timeMs).thenComparingLong(Action::sequence));
+  private double nowMs;
+  private long actionCount;
+  private long backlogCount;
+  private int workerCount;
+
+  /** {@code hotKeyShare} of the traffic goes to one broker, and the rest is spread over all. */
+  SharedFleet(int brokerCount, double hotKeyShare) {
+    for (int index = 0; index < brokerCount; index++) {
+      brokers.add(new Broker((1 - hotKeyShare) / brokerCount + (index == 0 ? hotKeyShare : 0)));
+    }
+  }
+
+  /** Adds workers whose rates differ by 2x and average 1,000/s. */
+  void addWorkers(int count, double announcedRateMultiplier) {
+    for (int index = 0; index < count; index++) {
+      double ratePerSecond = 2000.0 / 3 * (1 + (index + 0.5) / count);
+      SharedWorker worker = new SharedWorker(this, ratePerSecond);
+      WorkerHello hello =
+          new WorkerHello("w" + workerCount++, announcedRateMultiplier * ratePerSecond);
+      brokers.forEach(broker -> worker.connectScheduler(broker.scheduler, hello));
+    }
+  }
+
+  /** Like admission, this offers nothing while the backlog is at {@code maxBacklogCount}. */
+  void runLoad(int messagesPerSecond, long maxBacklogCount, long durationMs) {
+    for (long timeMs = getNowMs() + 1, endMs = timeMs + durationMs; timeMs < endMs; timeMs++) {
+      while (!actions.isEmpty() && actions.element().timeMs() <= timeMs) {
+        Action action = actions.remove();
+        nowMs = action.timeMs();
+        action.body().run();
+      }
+      nowMs = (double) timeMs;
+      boolean admitted = timeMs % BLOCK_INTERVAL_MS == 0 && backlogCount < maxBacklogCount;
+      for (Broker broker : brokers) {
+        if (admitted) {
+          broker.offerMessages(
+              (int) Math.round(broker.trafficShare * messagesPerSecond * BLOCK_INTERVAL_MS / 1000));
+        }
+        broker.scheduler.runCycle(timeMs);
+      }
+    }
+  }
+
+  long countReissuedTasks() {
+    return brokers.stream()
+        .mapToLong(broker -> broker.scheduler.getStatistics().reissuedTasks())
+        .sum();
+  }
+
+  long getNowMs() {
+    return (long) nowMs;
+  }
+
+  void sendMessage(Runnable delivery) {
+    scheduleAction(roundTripMs / 2, delivery);
+  }
+
+  void scheduleAction(double delayMs, Runnable body) {
+    actions.add(new Action(nowMs + delayMs, actionCount++, body));
+  }
+}
