@@ -1,8 +1,10 @@
 package dev.headstart.cli;
 
 import dev.headstart.broker.Broker;
+import dev.headstart.core.config.HeadstartConfig;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -21,7 +23,16 @@ final class BrokerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeLifecycle.runUntilStopped(Broker.start(nodeOptions.loadConfig(), brokerId));
+    HeadstartConfig config = nodeOptions.loadConfig();
+    Broker broker = Broker.start(config, brokerId);
+    LoggerFactory.getLogger(Broker.class)
+        .info(
+            "Broker {} started at {}, bound to {}, with data in {}",
+            brokerId,
+            config.cluster().getBroker(brokerId).getUrl(config.security()),
+            config.node().bindHost(),
+            config.node().dataDirectory().toAbsolutePath());
+    NodeLifecycle.runUntilStopped(broker);
     return ExitCode.OK;
   }
 }

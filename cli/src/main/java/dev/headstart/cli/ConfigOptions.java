@@ -17,7 +17,7 @@ public final class ConfigOptions {
   @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
-      description = "Overrides one setting, such as cluster.shards=6.")
+      description = "Overrides one setting, such as admission.ceiling=400k/s.")
   Map<String, String> overrides = new LinkedHashMap<>();
 
   public HeadstartConfig loadConfig() {

@@ -22,7 +22,9 @@ import dev.headstart.core.config.ByteSize;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.config.Units;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.function.Function;
@@ -30,9 +32,11 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code headstart} command. Usage and input errors exit with 2, other failures with 1. */
 @Command(
@@ -40,6 +44,8 @@ import picocli.CommandLine.TypeConversionException;
     description = "Scores fan messages on a cluster that scales ahead of bursts.",
     version = "headstart 0.1.0",
     mixinStandardHelpOptions = true,
+    usageHelpWidth = 100,
+    usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT,
     subcommands = {
       // Whole cluster on one machine.
@@ -89,8 +95,10 @@ public final class Main {
         .registerConverter(Duration.class, createConverter(Units::parseDuration))
         .registerConverter(Rate.class, createConverter(Units::parseRate))
         .registerConverter(ByteSize.class, createConverter(Units::parseByteSize))
+        .registerConverter(URI.class, Main::parseUrl)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setParameterExceptionHandler(Main::reportUsageError)
         .setExecutionExceptionHandler(Main::reportFailure);
   }
 
@@ -102,6 +110,30 @@ public final class Main {
         throw new TypeConversionException(e.getMessage());
       }
     };
+  }
+
+  private static URI parseUrl(String text) {
+    if (!text.matches("(?i)https?://.+")) {
+      throw new TypeConversionException(
+          "expected a URL such as https://HOST:7400, found '" + text + "'");
+    }
+    return URI.create(text);
+  }
+
+  /**
+   * Omits the usage text, which would scroll the error out of view, unless no argument was given.
+   */
+  private static int reportUsageError(ParameterException failure, String[] arguments) {
+    CommandLine command = failure.getCommandLine();
+    PrintWriter errors = command.getErr();
+    if (arguments.length == 0) {
+      command.usage(errors);
+    } else {
+      errors.println("headstart: " + failure.getMessage());
+      UnmatchedArgumentException.printSuggestions(failure, errors);
+      errors.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    }
+    return ExitCode.USAGE;
   }
 
   private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed)

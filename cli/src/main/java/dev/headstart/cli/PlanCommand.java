@@ -6,16 +6,19 @@ import dev.headstart.autoscaler.FleetSizing;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.ByteSize;
-import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
+import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "plan",
@@ -24,6 +27,16 @@ import picocli.CommandLine.Option;
       "Exits 1 if autoscaler.max_workers cannot reach the ceiling."
     })
 final class PlanCommand implements Callable<Integer> {
+  /** Whole segments expire, and each spans up to an eighth of the retention. */
+  private static final double RETENTION_OVERSHOOT = 1.125;
+
+  /** A Raft log holds three complete intervals, the current one and part of an older segment. */
+  private static final int LOG_SNAPSHOT_INTERVALS = 5;
+
+  private static final int HOURS_PER_MONTH = 730;
+
+  @Spec @Nullable CommandSpec spec;
+
   @Mixin ConfigOptions configOptions = new ConfigOptions();
 
   @Option(
@@ -41,14 +54,20 @@ final class PlanCommand implements Callable<Integer> {
   @Option(
       names = "--message-size",
       paramLabel = "SIZE",
-      description = "The stored size of a message (default: ${DEFAULT-VALUE}).")
-  ByteSize messageSize = new ByteSize(80);
+      description = "The size of a compressed message and its score (default: ${DEFAULT-VALUE}).")
+  ByteSize messageSize = new ByteSize(64);
 
   @Option(
       names = "--core-hour-price",
       paramLabel = "PRICE",
       description = "The price of one core for one hour (default: ${DEFAULT-VALUE}).")
   double coreHourPrice = 0.04;
+
+  @Option(
+      names = "--disk-month-price",
+      paramLabel = "PRICE",
+      description = "The price of one GiB of disk for one month (default: ${DEFAULT-VALUE}).")
+  double diskMonthPrice = 0.08;
 
   @Override
   public Integer call() {
@@ -62,10 +81,8 @@ final class PlanCommand implements Callable<Integer> {
       throw new InvalidInputException(
           "--baseline " + baseline + " exceeds admission.ceiling " + ceiling);
     }
-    if (!(coreHourPrice >= 0)) {
-      throw new InvalidInputException(
-          "--core-hour-price must not be negative, found " + coreHourPrice);
-    }
+    checkPrice("--core-hour-price", coreHourPrice);
+    checkPrice("--disk-month-price", diskMonthPrice);
     FleetSizing fleet =
         FleetSizing.compute(
             config.autoscaler(), config.admission(), config.prices(), baseline.perSecond());
@@ -74,20 +91,28 @@ final class PlanCommand implements Callable<Integer> {
     if (fleet.reachesCeiling()) {
       return ExitCode.OK;
     }
-    System.out.printf(
-        Locale.ROOT,
-        "%nThe cluster cannot reach its ceiling: autoscaler.max_workers is %d, and %d are needed.%n",
-        config.autoscaler().maxWorkers(),
-        fleet.peakWorkers());
+    getOutput()
+        .printf(
+            Locale.ROOT,
+            "%nThe cluster cannot reach its ceiling: autoscaler.max_workers is %d, and %d are needed.%n",
+            config.autoscaler().maxWorkers(),
+            fleet.peakWorkers());
     return ExitCode.SOFTWARE;
+  }
+
+  private static void checkPrice(String option, double price) {
+    if (!(price >= 0)) {
+      throw new InvalidInputException(option + " must not be negative, found " + price);
+    }
   }
 
   private void printFleet(HeadstartConfig config, FleetSizing fleet, Rate baseline) {
     AutoscalerConfig autoscaler = config.autoscaler();
     int reservedCount = fleet.hotWorkers() + fleet.warmWorkers();
-    System.out.printf(
-        Locale.ROOT,
-        """
+    getOutput()
+        .printf(
+            Locale.ROOT,
+            """
         Ceiling %s, baseline %s, %s per worker.
         Cold start %d s, resume %d s, a warm worker costs %.0f%% of a hot one.
 
@@ -95,14 +120,14 @@ final class PlanCommand implements Callable<Integer> {
 
         State    Hot   Warm  Billed cores  Cost per hour
         """,
-        config.admission().ceiling(),
-        baseline,
-        autoscaler.workerRate(),
-        autoscaler.coldStart().toSeconds(),
-        autoscaler.resume().toSeconds(),
-        100 * config.prices().warm() / config.prices().hot(),
-        fleet.peakWorkers(),
-        reservedCount);
+            config.admission().ceiling(),
+            baseline,
+            autoscaler.workerRate(),
+            autoscaler.coldStart().toSeconds(),
+            autoscaler.resume().toSeconds(),
+            100 * config.prices().warm() / config.prices().hot(),
+            fleet.peakWorkers(),
+            reservedCount);
     printState("quiet", fleet.hotWorkers(), fleet.warmWorkers(), fleet.quietCores());
     printState(
         "alert",
@@ -111,44 +136,69 @@ final class PlanCommand implements Callable<Integer> {
         fleet.alertCores());
     printState(
         "peak", Math.min(fleet.peakWorkers(), autoscaler.maxWorkers()), 0, fleet.peakCores());
-    System.out.printf(
-        Locale.ROOT,
-        "Billed cores include %.0f broker cores, at %s per core-hour.%n",
-        config.prices().brokerCores(),
-        coreHourPrice);
+    getOutput()
+        .printf(
+            Locale.ROOT,
+            "Billed cores include %.0f broker cores, at %s per core-hour.%n",
+            config.prices().brokerCores(),
+            coreHourPrice);
   }
 
   private void printState(String state, int hotCount, int warmCount, double billedCores) {
-    System.out.printf(
-        Locale.ROOT,
-        "%-5s %6d %6d %13.1f %14.2f%n",
-        state,
-        hotCount,
-        warmCount,
-        billedCores,
-        billedCores * coreHourPrice);
+    getOutput()
+        .printf(
+            Locale.ROOT,
+            "%-5s %6d %6d %13.1f %14.2f%n",
+            state,
+            hotCount,
+            warmCount,
+            billedCores,
+            billedCores * coreHourPrice);
   }
 
   /** One hot key can put nearly all traffic on any broker, so each disk is sized for all of it. */
   private void printDisks(HeadstartConfig config, Rate meanRate) {
     double retentionSeconds = (double) config.storage().retention().toSeconds();
-    long replicaBytes = Math.round(meanRate.perSecond() * retentionSeconds * messageSize.bytes());
-    System.out.printf(
-        Locale.ROOT,
-        """
+    long segmentBytes =
+        Math.round(
+            meanRate.perSecond() * retentionSeconds * RETENTION_OVERSHOOT * messageSize.bytes());
+    long logBytes =
+        config.replication().snapshotLogSize().bytes()
+            * LOG_SNAPSHOT_INTERVALS
+            * config.cluster().shards();
+    ByteSize minFreeDisk = config.storage().minFreeDisk();
+    long diskBytes = segmentBytes + logBytes + minFreeDisk.bytes();
+    getOutput()
+        .printf(
+            Locale.ROOT,
+            """
 
-        Disks, for %.1f h of retention at a mean of %s and %s per message:
-          %s in all, on %d replicas
-          up to %s on each broker, with storage.min_free_disk
-          %s/s of writes on each broker at the ceiling, half of it with fsync
+        Disk on each broker: %s
+          %s for %.1f h of retention at a mean of %s and %s per message
+          %s for the Raft logs
+          %s for storage.min_free_disk
+        Writes on each broker at the ceiling: %s/s, half of it with fsync
         """,
-        retentionSeconds / 3600,
-        meanRate,
-        messageSize,
-        new ByteSize(replicaBytes * ClusterConfig.REPLICA_COUNT),
-        ClusterConfig.REPLICA_COUNT,
-        new ByteSize(replicaBytes + config.storage().minFreeDisk().bytes()),
-        new ByteSize(
-            Math.round(2 * config.admission().ceiling().perSecond() * messageSize.bytes())));
+            new ByteSize(diskBytes),
+            new ByteSize(segmentBytes),
+            retentionSeconds / 3600,
+            meanRate,
+            messageSize,
+            new ByteSize(logBytes),
+            minFreeDisk,
+            new ByteSize(
+                Math.round(2 * config.admission().ceiling().perSecond() * messageSize.bytes())));
+    double totalGibibytes = diskBytes / 0x1p30 * config.cluster().brokers().size();
+    getOutput()
+        .printf(
+            Locale.ROOT,
+            "The %d disks cost %.2f per hour, at %s per GiB-month.%n",
+            config.cluster().brokers().size(),
+            totalGibibytes * diskMonthPrice / HOURS_PER_MONTH,
+            diskMonthPrice);
+  }
+
+  private PrintWriter getOutput() {
+    return Objects.requireNonNull(spec).commandLine().getOut();
   }
 }

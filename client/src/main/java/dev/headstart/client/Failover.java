@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLHandshakeException;
+import org.apache.hc.core5.http.NoHttpResponseException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,7 +76,7 @@ final class Failover {
   /** Marks {@code endpoint} as suspected, and throws if the retry timeout has passed. */
   void recordFailure(Endpoint endpoint, IOException failure) throws IOException {
     requireOpen();
-    String description = endpoint.getUrl() + ": " + failure.getMessage();
+    String description = endpoint.getUrl() + ": " + describeFailure(endpoint, failure);
     LOG.debug("An attempt failed at {}", description);
     endpoint.recordFailure(System.nanoTime());
     transport.failedAttemptCount.incrementAndGet();
@@ -83,6 +86,19 @@ final class Failover {
       delayMs = ROUND_DELAY_MS << Math.min(roundCount++, MAX_DOUBLING_COUNT);
     }
     delayRetry(delayMs, description);
+  }
+
+  private static String describeFailure(Endpoint endpoint, IOException failure) {
+    if (failure instanceof SSLHandshakeException
+        && failure.getCause() instanceof CertificateException) {
+      return "the broker's certificate is not trusted; use this cluster's credentials ("
+          + failure.getMessage()
+          + ")";
+    } else if (failure instanceof NoHttpResponseException
+        && endpoint.getUrl().getScheme().equals("http")) {
+      return "the connection closed without a response; a cluster with credentials needs an https URL";
+    }
+    return String.valueOf(failure.getMessage());
   }
 
   /** Sleeps for {@code delayMs}, or throws if that would pass the retry timeout. */

@@ -55,7 +55,7 @@ function createSeries(label, color, getValue, { filled = false, dashed = false }
     stroke: getColor(color),
     fill: filled ? `${getColor(color)}22` : undefined,
     dash: dashed ? [5 * devicePixelRatio, 4 * devicePixelRatio] : undefined,
-    width: dashed ? 1 : 2,
+    width: dashed ? 1.25 : 1.75,
     points: { show: false },
     // Without a cursor, the legend shows the latest value.
     value: (plot, value, seriesIndex, sampleIndex) => {
@@ -65,7 +65,7 @@ function createSeries(label, color, getValue, { filled = false, dashed = false }
   };
 }
 
-function createChart(id, series, { height = 150, withLabels = false } = {}) {
+function createChart(id, series, { height = 160, withLabels = false } = {}) {
   const container = document.getElementById(id);
   const axis = {
     stroke: getColor("muted"), font: `11px ${FONT_FAMILY}`,
@@ -75,6 +75,7 @@ function createChart(id, series, { height = 150, withLabels = false } = {}) {
     width: 300,
     height,
     ms: 1,
+    padding: [8, 24, 0, 0],
     cursor: { sync: { key: "time" }, y: false, drag: { x: false } },
     legend: { markers: { dash: (_, index) => (series[index - 1].dash ? "dashed" : "solid") } },
     scales: { y: { range: (_, min, max) => [0, (max || 1) * 1.1] } },

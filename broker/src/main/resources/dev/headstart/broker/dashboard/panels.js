@@ -110,7 +110,7 @@ export function renderDecisions(decisions) {
   const createReason = ({ reason, limits, inputs, epoch }) => createElement("span", {
     title: Object.entries({ epoch, ...inputs })
       .map(([name, value]) => `${formatName(name)}: ${formatNumber(value)}`).join("\n"),
-  }, limits.length === 0 ? reason : `${reason} (limits: ${limits.join(", ")})`);
+  }, limits.length === 0 ? reason : `${reason} (limits: ${limits.map(formatName).join(", ")})`);
   renderTable("decisions", [...decisions].reverse(), "No decision has been made.", [
     ["Time", (decision) => formatTime(decision.time_ms)],
     ["Phase", ({ phase }) => createBadge(phase)],

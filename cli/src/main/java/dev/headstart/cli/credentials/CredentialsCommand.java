@@ -1,6 +1,7 @@
 package dev.headstart.cli.credentials;
 
 import dev.headstart.cli.ConfigOptions;
+import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,8 +17,13 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "credentials",
-    description = "Generates the certificates and tokens of a secured cluster.")
+    description = {
+      "Generates the certificates and tokens of a secured cluster.",
+      "With an existing --output, it only reissues the broker certificate."
+    })
 public final class CredentialsCommand implements Callable<Integer> {
+  private static final List<String> LOOPBACK_HOSTS = List.of("localhost", "127.0.0.1");
+
   @Mixin ConfigOptions configOptions = new ConfigOptions();
 
   @Option(
@@ -35,10 +41,18 @@ public final class CredentialsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws GeneralSecurityException, IOException {
+    for (String host : extraHosts) {
+      if (!BrokerAddress.isValidHost(host)) {
+        throw new InvalidInputException(
+            "--host must be a host name or an IPv4 address, without a scheme or a port, found '"
+                + host
+                + "'");
+      }
+    }
     List<String> configuredHosts =
         configOptions.loadConfig().cluster().brokers().stream().map(BrokerAddress::host).toList();
     List<String> hosts =
-        Stream.of(configuredHosts, extraHosts, List.of("localhost", "127.0.0.1"))
+        Stream.of(configuredHosts, extraHosts, LOOPBACK_HOSTS)
             .flatMap(List::stream)
             .distinct()
             .toList();
@@ -46,6 +60,10 @@ public final class CredentialsCommand implements Callable<Integer> {
     boolean renewal = generator.hasAuthority();
     generator.generateCredentials(hosts);
     System.out.println("Issued a broker certificate for " + String.join(", ", hosts) + ".");
+    if (LOOPBACK_HOSTS.containsAll(hosts)) {
+      System.out.println(
+          "Other machines will reject it: name the brokers with --config or --host.");
+    }
     if (renewal) {
       System.out.println("The authority, the agent certificate and the tokens are unchanged.");
     }

@@ -17,13 +17,15 @@ public record BrokerAddress(int id, String host, int port) {
   public BrokerAddress {
     require(id >= 0, "id", "must not be negative, found " + id);
     require(
-        host.matches("[\\w.-]+"),
-        "host",
-        "must be a host name or an IPv4 address, found '" + host + "'");
+        isValidHost(host), "host", "must be a host name or an IPv4 address, found '" + host + "'");
     require(
         port > 0 && port <= MAX_PORT,
         "port",
         "must be between 1 and " + MAX_PORT + ", found " + port);
+  }
+
+  public static boolean isValidHost(String host) {
+    return host.matches("[\\w.-]+");
   }
 
   public int getInternalPort() {

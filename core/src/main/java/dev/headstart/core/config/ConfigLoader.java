@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.Reader;
 import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.yaml.snakeyaml.DumperOptions.FlowStyle;
@@ -29,7 +30,8 @@ public final class ConfigLoader {
     try {
       return bindRoot(composeNodes(new UnicodeReader(new ByteArrayInputStream(content))), base);
     } catch (InvalidInputException e) {
-      throw new InvalidInputException(file + ": " + e.getMessage(), e);
+      throw new InvalidInputException(
+          file + ": " + e.getMessage() + describeNoBreakSpace(content), e);
     }
   }
 
@@ -55,6 +57,19 @@ public final class ConfigLoader {
   @SuppressWarnings("unchecked") // The result is an instance of base.getClass().
   private static <T extends Record> T bindRoot(Node root, T base) {
     return (T) RecordBinder.bindRecord(root, base.getClass(), base, "");
+  }
+
+  /**
+   * Text copied from a web page can hold U+00A0, which looks like a space and is not one in YAML.
+   */
+  private static String describeNoBreakSpace(byte[] content) {
+    String text = new String(content, StandardCharsets.UTF_8);
+    int index = text.indexOf('\u00A0');
+    return index < 0
+        ? ""
+        : " (line "
+            + text.substring(0, index + 1).lines().count()
+            + " has a no-break space, U+00A0; replace it with a space)";
   }
 
   private static Node createScalar(String value) {

@@ -86,7 +86,12 @@ final class RecordBinder {
       return bindRecord(node, rawType, base, path);
     }
     if (!(node instanceof ScalarNode scalar) || isNull(node)) {
-      throw createError(node, path + " must have a single value");
+      throw createError(
+          node,
+          path
+              + (isNull(node)
+                  ? " has no value; give one, or remove the key"
+                  : " must have a single value"));
     }
     try {
       return ScalarParser.parseScalar(scalar.getValue(), rawType);

@@ -18,6 +18,7 @@ final class ScalarParser {
     if (type == String.class) {
       return text;
     } else if (type == int.class || type == Integer.class) {
+      Units.rejectThousandsDot(text);
       return parseNumber(text, "a whole number", BigDecimal::intValueExact);
     } else if (type == long.class || type == Long.class) {
       return parseNumber(text, "a whole number", BigDecimal::longValueExact);
@@ -63,6 +64,10 @@ final class ScalarParser {
   }
 
   private static Path parsePath(String text) {
+    if (text.startsWith("~") || text.startsWith("$")) {
+      throw new InvalidInputException(
+          "~ and variables are not expanded; write the full path instead of '" + text + "'");
+    }
     try {
       return Path.of(text);
     } catch (InvalidPathException e) {

@@ -24,6 +24,10 @@ public final class Units {
   private Units() {}
 
   public static Duration parseDuration(String text) {
+    if (text.matches("[\\d ]+M *")) {
+      throw new InvalidInputException(
+          "'" + text + "' could mean minutes or months; write min or d");
+    }
     double nanoseconds =
         DURATION_PART_BOUNDARY
             .splitAsStream(text.strip())
@@ -35,12 +39,23 @@ public final class Units {
   }
 
   public static Rate parseRate(String text) {
+    rejectThousandsDot(text);
     return new Rate(parseQuantity(text, PER_SECOND, "a rate such as 40000/s or 600k/s"));
   }
 
   public static ByteSize parseByteSize(String text) {
     return new ByteSize(
         Math.round(parseQuantity(text, BYTES, "a size such as 512KiB, 16MiB or 2GB")));
+  }
+
+  /** Rejects a count or a rate such as 600.000/s, whose dot may be a thousands separator. */
+  static void rejectThousandsDot(String text) {
+    if (text.strip().matches("(?i)[1-9]\\d{0,2}\\.\\d\\d0 *(/s|/min)?")) {
+      throw new InvalidInputException(
+          "'"
+              + text
+              + "' is ambiguous; remove the dot if it separates thousands, and otherwise the trailing zeros");
+    }
   }
 
   private static double parseQuantity(String text, Map<String, Double> factors, String expected) {

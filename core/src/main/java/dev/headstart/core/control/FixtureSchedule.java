@@ -51,8 +51,10 @@ public record FixtureSchedule(List<Fixture> fixtures) {
 
     private static OptionalLong parseTimeMs(String text) {
       try {
-        return OptionalLong.of(
-            OffsetDateTime.parse(text.strip().replaceFirst(" ", "T")).toInstant().toEpochMilli());
+        // RFC 3339 allows a space for the T, and strftime's %z writes the offset without a colon.
+        String isoText =
+            text.strip().replaceFirst(" ", "T").replaceFirst(" ?([+-]\\d\\d):?(\\d\\d)$", "$1:$2");
+        return OptionalLong.of(OffsetDateTime.parse(isoText).toInstant().toEpochMilli());
       } catch (DateTimeParseException | ArithmeticException e) {
         return OptionalLong.empty();
       }

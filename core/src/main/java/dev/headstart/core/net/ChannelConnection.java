@@ -11,6 +11,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in exceptionCaught.
 final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(ChannelConnection.class);
+  private static final LogThrottle THROTTLE = new LogThrottle();
   static final int MAX_FRAME_BYTES = 64 << 20;
   private static final int MAX_QUEUED_BYTES = 64 << 20;
   static final int HEADER_BYTES = 7;
@@ -149,10 +152,23 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
-      LOG.warn("Closing the connection to {}: {}", this, cause.toString());
+    String peerHost = toString().replaceFirst(":\\d+$", "");
+    if (!(cause instanceof IOException)
+        && THROTTLE.tryAcquire(peerHost + cause.getClass(), System.nanoTime())) {
+      LOG.warn("Closing the connection to {}: {}", this, describeFailure(cause));
     }
     close();
+  }
+
+  private static String describeFailure(Throwable failure) {
+    if (failure.getCause() instanceof NotSslRecordException) {
+      return "the peer does not use TLS; set its security.credentials_directory";
+    } else if (failure.getCause() instanceof SSLHandshakeException handshake) {
+      return "the TLS handshake failed; both nodes need credentials from the same authority, and the broker certificate must name the broker's host ("
+          + handshake.getMessage()
+          + ")";
+    }
+    return failure.toString();
   }
 
   /** Closes the connection if the message is not handled, so that its sender sees the loss. */

@@ -1,12 +1,16 @@
 package dev.headstart.core.net;
 
 import java.io.IOException;
+import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link Connection} to one address that reconnects until it is closed. While it is disconnected,
@@ -17,6 +21,12 @@ public final class ReconnectingConnection implements Connection {
   static final long MIN_RETRY_DELAY_MS = 50;
   static final long MAX_RETRY_DELAY_MS = 1000;
 
+  private static final Logger LOG = LoggerFactory.getLogger(ReconnectingConnection.class);
+  private static final LogThrottle THROTTLE = new LogThrottle();
+
+  /** Shorter outages are normal while nodes start or restart. */
+  private static final long MIN_LOGGED_OUTAGE_SECONDS = 10;
+
   private final Transport transport;
   private final String host;
   private final int port;
@@ -24,6 +34,7 @@ public final class ReconnectingConnection implements Connection {
   private final Consumer<Connection> onConnect;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private volatile @Nullable Connection current;
+  private volatile long outageStartNs = System.nanoTime();
 
   private ReconnectingConnection(
       Transport transport,
@@ -119,16 +130,46 @@ public final class ReconnectingConnection implements Connection {
         .whenComplete(
             (connection, failure) -> {
               if (failure != null) {
+                logOutage(describeFailure(Objects.requireNonNullElse(failure.getCause(), failure)));
                 scheduleAttempt(startNs, retryDelayMs);
                 return;
               }
-              connection.onClose(() -> scheduleAttempt(startNs, retryDelayMs));
+              connection.onClose(
+                  () -> {
+                    recordDisconnection(startNs);
+                    scheduleAttempt(startNs, retryDelayMs);
+                  });
               onConnect.accept(connection);
               current = connection;
               if (closed.isDone()) {
                 connection.close();
               }
             });
+  }
+
+  /** A connection that closes at once, as after a failed handshake, does not end an outage. */
+  private void recordDisconnection(long startNs) {
+    long nowNs = System.nanoTime();
+    if (TimeUnit.NANOSECONDS.toMillis(nowNs - startNs) > MAX_RETRY_DELAY_MS) {
+      outageStartNs = nowNs;
+    }
+    logOutage("each connection closes at once; check security.credentials_directory on both nodes");
+  }
+
+  private void logOutage(String cause) {
+    long nowNs = System.nanoTime();
+    long outageSeconds = TimeUnit.NANOSECONDS.toSeconds(nowNs - outageStartNs);
+    if (outageSeconds >= MIN_LOGGED_OUTAGE_SECONDS
+        && !closed.isDone()
+        && THROTTLE.tryAcquire(toString(), nowNs)) {
+      LOG.warn("No connection to {} for {} s: {}", this, outageSeconds, cause);
+    }
+  }
+
+  private static String describeFailure(Throwable cause) {
+    return cause instanceof UnresolvedAddressException
+        ? "the host name does not resolve"
+        : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
   }
 
   /** Backs off only while attempts end quickly, as they do when the peer refuses them. */

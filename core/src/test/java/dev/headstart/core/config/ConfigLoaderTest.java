@@ -69,6 +69,27 @@ class ConfigLoaderTest {
         .isEqualTo(config);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "admission.ceiling, 600.000/s, is ambiguous",
+    "autoscaler.max_warm_workers, 1.000, is ambiguous",
+    "storage.retention, 1M, minutes or months",
+    "storage.retention, '', has no value",
+    "node.data_directory, ~/data, not expanded",
+    "node.data_directory, $HOME/data, not expanded"
+  })
+  void rejectsValueThatWouldBeMisread(String key, String value, String expectedMessage) {
+    assertThatThrownBy(() -> HeadstartConfig.DEFAULTS.with(key, value))
+        .hasMessageContainingAll(key, expectedMessage);
+  }
+
+  @Test
+  void namesNoBreakSpace() throws IOException {
+    Path file = Files.writeString(directory.resolve("a.yaml"), "cluster:\n  shards:\u00A06\n");
+    assertThatThrownBy(() -> ConfigLoader.loadFile(file, HeadstartConfig.DEFAULTS))
+        .hasMessageContaining("line 2 has a no-break space");
+  }
+
   @Test
   void parsesUnits() {
     assertThat(Units.parseDuration("1h 30m")).isEqualTo(Duration.ofMinutes(90));

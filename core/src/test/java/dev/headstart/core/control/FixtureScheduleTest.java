@@ -7,14 +7,25 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.headstart.core.InvalidInputException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FixtureScheduleTest {
   private static final long KICKOFF_MS = Instant.parse("2027-05-29T18:00:00Z").toEpochMilli();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"2027-05-29T20:00:00+0200", "2027-05-29 20:00 +02:00", "2027-05-29T14:30-0330"})
+  void readsOffsetVariants(String kickoff) {
+    assertThat(new FixtureSchedule.Fixture("m1", kickoff, Optional.empty()).getStartMs())
+        .isEqualTo(Instant.parse("2027-05-29T18:00:00Z").toEpochMilli());
+  }
 
   @Test
   void parsesFileWithByteOrderMarkAndCrlf() {

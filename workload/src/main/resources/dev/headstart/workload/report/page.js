@@ -39,7 +39,7 @@ function appendParameters(parameters) {
   appendTable(appendSection("Parameters"), Object.entries(parameters), {
     Name: ([name]) => name,
     Value: ([, value]) => (typeof value === "object" ? JSON.stringify(value) : value),
-  });
+  }).classList.add("unlimited");
 }
 
 function appendPlot(section, options, columns) {

@@ -69,7 +69,9 @@ function appendTimeline(title, description, series, { height = 170, withLabels =
 function appendSummary() {
   const { totals, cost, audit, windows } = data;
   appendElement(main, "h1", `Headstart: ${data.mode} run, policy ${data.policy}`);
-  appendElement(main, "p", `${formatNumber(totals.offered)} messages offered in ${formatNumber(rows.length)} s.`);
+  appendElement(main, "p", `${formatNumber(totals.offered)} messages offered in ${formatNumber(rows.length)} s.`
+    + ` The contract: up to ${formatNumber(data.contract.ceiling_per_second)} messages/s, 99% of each window's`
+    + ` messages are scored within ${formatNumber(data.contract.deadline_ms)} ms.`);
   const tiles = appendElement(main, "div", "", "tiles");
   const appendTile = (label, value, detail, className) => {
     const tile = appendElement(tiles, "div", label, "tile");
@@ -80,7 +82,7 @@ function appendSummary() {
     `${windows.filter((entry) => entry.held).length} of ${windows.length} windows held`,
     data.contract_held ? "passed" : "failed");
   appendTile("Cost in core-seconds", formatNumber(cost.core_seconds),
-    ["hot", "starting", "warm", "broker"].map((part) => `${part} ${formatCompact(cost[part])}`).join(", "));
+    ["hot", "starting", "warm", "broker"].map((part) => `${part}\u00a0${formatCompact(cost[part])}`).join(", "));
   appendTile("Late messages", formatNumber(totals.late), `${formatNumber(totals.refused)} of them refused`);
   appendTile("p99 latency", `${formatNumber(totals.p99_ms)} ms`,
     data.bursts.length ? `worst burst ${formatNumber(totals.worst_burst_p99_ms)} ms` : "no burst");
@@ -97,12 +99,13 @@ function appendSummary() {
 function appendTimelines() {
   const threshold = { stroke: COLORS.red, dash: [6, 4], width: 1 };
   appendTimeline("Load and capacity",
-    "Messages per second. Shaded: a burst's onset to its peak. Drag to zoom, double-click to reset.", [
+    "Messages per second. Shaded: a burst's onset to its peak. A decoy is a signal that no burst follows."
+    + " Hover for values, drag to zoom, double-click to reset.", [
       { label: "Offered", stroke: COLORS.blue, fill: `${COLORS.blue}22`, getValue: (row) => sumMatches(row, "offered") },
       { label: "Hot capacity", stroke: COLORS.green, width: 2, getValue: (row) => row.capacity },
       { label: "Refused", stroke: COLORS.red, getValue: (row) => sumMatches(row, "refused") },
     ], { height: 280, withLabels: true });
-  const signalColors = [COLORS.purple, COLORS.teal, COLORS.amber, COLORS.blue, COLORS.pink, COLORS.olive];
+  const signalColors = [COLORS.amber, COLORS.teal, COLORS.purple, COLORS.blue, COLORS.pink, COLORS.olive];
   appendTimeline("Signals",
     `Highest level over all matches, as a multiple of the firing threshold, clipped at ${MAX_PLOTTED_SIGNAL_LEVEL}.`, [
       ...data.signals.map(({ signal }, index) => ({
@@ -112,7 +115,8 @@ function appendTimelines() {
       })),
       { label: "Threshold", ...threshold, getValue: () => 1 },
     ]);
-  appendTimeline("Worker pools", "Starting includes resuming workers.", [
+  appendTimeline("Worker pools",
+    "Hot workers score, and warm ones are suspended. Starting includes resuming workers.", [
     { label: "Hot", stroke: COLORS.green, width: 2, getValue: (row) => row.hot },
     { label: "Starting", stroke: COLORS.amber, getValue: (row) => row.starting },
     { label: "Warm", stroke: COLORS.teal, getValue: (row) => row.warm },
@@ -140,7 +144,8 @@ function appendTables() {
     "Median lead to peak (s)": (entry) => formatNumber(entry.median_lead_to_peak_s, 1),
   });
   const getShare = (entry) => (entry.required ? entry.on_time / entry.required : 1);
-  appendTable(appendSection("Contract windows", "Worst first. One failed window fails the run."),
+  appendTable(appendSection("Contract windows",
+    "Each burst, and each minute outside one, is judged alone. One failed window fails the run. Worst first."),
     [...data.windows].sort((left, right) => left.held - right.held || getShare(left) - getShare(right)), {
       Window: (entry) => `${formatTime(entry.start_s)} to ${formatTime(entry.end_s)}`,
       Kind: (entry) => entry.kind,

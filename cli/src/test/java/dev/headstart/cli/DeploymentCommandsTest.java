@@ -1,0 +1,69 @@
+package dev.headstart.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeploymentCommandsTest {
+  private final StringWriter output = new StringWriter();
+
+  @Test
+  void plansFleetOfExampleConfiguration() {
+    assertThat(
+            runCommand(
+                "plan --config ../deploy/headstart.yaml --core-hour-price 1 --set autoscaler.headroom=10% --set autoscaler.reserve_headroom=5%"))
+        .isZero();
+    // 44 hot workers, 586 warm ones at a tenth of the price, and 24 broker cores.
+    assertThat(output.toString())
+        .contains("Worker slots: 630")
+        .containsPattern("quiet +44 +586 +126.6 +126.60")
+        .containsPattern("peak +630 +0 +654.0 +654.00");
+  }
+
+  @Test
+  void sizesDiskForWholeSegmentsLogsAndFreeSpace() {
+    assertThat(
+            runCommand(
+                "plan --mean-rate 1024/s --message-size 1KiB --set storage.retention=8192s --set cluster.shards=2 --set replication.snapshot_log_size=1GiB --disk-month-price 730"))
+        .isZero();
+    // 8 GiB are within the retention, and an eighth more is in the oldest segments.
+    assertThat(output.toString())
+        .contains(
+            "Disk on each broker: 20 GiB",
+            " 9 GiB for 2.3 h",
+            "10 GiB for the Raft logs",
+            "3 disks cost 60.00 per hour");
+  }
+
+  @Test
+  void exitsWithOneIfCeilingIsUnreachable() {
+    assertThat(runCommand("plan --set autoscaler.max_workers=500")).isOne();
+    assertThat(output.toString())
+        .contains("cannot reach its ceiling: autoscaler.max_workers is 500");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "plan --baseline 700k/s, exceeds admission.ceiling",
+    "plan --core-hour-price -1, --core-hour-price must not be negative",
+    "plan --config missing.yaml, cannot read missing.yaml: no such file",
+    "plan --set admission.celing=1/s, unknown key",
+    "plan --message-size 80, headstart plan --help",
+    "paln, Unmatched argument",
+    "status --url 127.0.0.1:7400, expected a URL",
+    "credentials --host https://broker:7400, without a scheme or a port"
+  })
+  void namesCauseOfInputError(String line, String expectedMessage) {
+    assertThat(runCommand(line)).isEqualTo(2);
+    assertThat(output.toString()).startsWith("headstart: ").contains(expectedMessage);
+  }
+
+  private int runCommand(String line) {
+    PrintWriter writer = new PrintWriter(output);
+    return Main.createCommandLine().setOut(writer).setErr(writer).execute(line.split(" "));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.headstart.system.dashboard;
+
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import dev.headstart.system.TestCluster;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** Headless Chromium from PATH. Both executables are named, so Selenium downloads nothing. */
+record Browser(ChromeDriver driver) implements AutoCloseable {
+  /** Starts the browser, or skips the calling test if it is not installed. */
+  static Browser start() {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(findExecutable("chromium"))
+            .addArguments(
+                "--headless",
+                "--window-size=1440,1200",
+                "--disable-gpu",
+                "--disable-dev-shm-usage",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--no-proxy-server",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox"); // Chromium does not start as root with its sandbox.
+    }
+    options.setAcceptInsecureCerts(true); // Each test cluster has its own certificate authority.
+    options.setCapability("goog:loggingPrefs", Map.of(LogType.BROWSER, "WARNING"));
+    return new Browser(
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(findExecutable("chromedriver"))
+                .build(),
+            options));
+  }
+
+  WebElement findElement(String selector) {
+    return driver.findElement(By.cssSelector(selector));
+  }
+
+  /** Waits until the visible text of the element contains {@code expectedText}. */
+  void waitForText(String selector, String expectedText) throws Exception {
+    TestCluster.waitUntil(
+        selector + " shows '" + expectedText + "'",
+        () -> findElement(selector).getText().contains(expectedText));
+  }
+
+  /** Returns the console's warnings and errors since the previous call. */
+  List<String> readConsole() {
+    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .map(LogEntry::getMessage)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+
+  private static File findExecutable(String name) {
+    return Pattern.compile(File.pathSeparator)
+        .splitAsStream(System.getenv().getOrDefault("PATH", ""))
+        .map(directory -> Path.of(directory, name))
+        .filter(Files::isExecutable)
+        .findFirst()
+        .orElseGet(
+            () -> abort(name + " is not on PATH; on Debian, install chromium and chromium-driver"))
+        .toFile();
+  }
+}
