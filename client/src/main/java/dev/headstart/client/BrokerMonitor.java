@@ -24,6 +24,7 @@ final class BrokerMonitor implements AutoCloseable {
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(5);
   private static final long DISCOVERY_INTERVAL_MS = 10_000;
   private static final long PROBE_INTERVAL_MS = 250;
+  private static final long READINESS_INTERVAL_MS = 500;
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)localhost|127\\.[0-9.]+|\\[::1]");
 
@@ -41,6 +42,7 @@ final class BrokerMonitor implements AutoCloseable {
     if (transport.config.discovery()) {
       discoverBrokers();
       scheduleTask(this::refreshBrokers, DISCOVERY_INTERVAL_MS);
+      scheduleTask(this::findLaggingBrokers, READINESS_INTERVAL_MS);
     }
     scheduleTask(this::probeSuspectedBrokers, PROBE_INTERVAL_MS);
   }
@@ -92,19 +94,32 @@ final class BrokerMonitor implements AutoCloseable {
     }
   }
 
+  /** Marks the brokers that are not ready while another one is. */
+  private void findLaggingBrokers() {
+    List<Endpoint> endpoints = transport.endpoints.listEndpoints();
+    List<Endpoint> ready =
+        endpoints.stream().filter(endpoint -> !endpoint.hasFailed() && isReady(endpoint)).toList();
+    endpoints.forEach(
+        endpoint -> endpoint.setLagging(!ready.isEmpty() && !ready.contains(endpoint)));
+  }
+
+  private boolean isReady(Endpoint endpoint) {
+    try {
+      return transport
+          .sendRequest(
+              endpoint, Request.ofGet(Role.CONSUME, "/readyz"), transport.config.attemptTimeout())
+          .isSuccess();
+    } catch (IOException e) {
+      LOG.debug("The probe of {} failed: {}", endpoint.getUrl(), e.getMessage());
+      endpoint.recordFailure(System.nanoTime());
+      return false;
+    }
+  }
+
   private void probeSuspectedBrokers() {
-    Request probe = Request.ofGet(Role.CONSUME, "/readyz");
     for (Endpoint endpoint : transport.endpoints.listEndpoints()) {
-      try {
-        if (endpoint.claimProbe(System.nanoTime())
-            && transport
-                .sendRequest(endpoint, probe, transport.config.attemptTimeout())
-                .isSuccess()) {
-          endpoint.recordPassedProbe();
-        }
-      } catch (IOException e) {
-        LOG.debug("The probe of {} failed: {}", endpoint.getUrl(), e.getMessage());
-        endpoint.recordFailure(System.nanoTime());
+      if (endpoint.claimProbe(System.nanoTime()) && isReady(endpoint)) {
+        endpoint.recordPassedProbe();
       }
     }
   }

@@ -14,6 +14,7 @@ final class Endpoint {
   private long nextProbeNs;
   private long probeDelayNs = MIN_PROBE_DELAY_NS;
   private boolean suspected;
+  private volatile boolean lagging;
 
   Endpoint(URI url) {
     this.url = url;
@@ -50,11 +51,25 @@ final class Endpoint {
   }
 
   synchronized void recordPassedProbe() {
+    lagging = false;
     suspected = false;
   }
 
   synchronized boolean isSuspected() {
+    return suspected || lagging;
+  }
+
+  /** A lagging broker still answers, but slowly, because it reads through other brokers. */
+  void setLagging(boolean lagging) {
+    this.lagging = lagging;
+  }
+
+  synchronized boolean hasFailed() {
     return suspected;
+  }
+
+  boolean isLagging() {
+    return lagging;
   }
 
   synchronized boolean hasWriteSince(long timeNs) {

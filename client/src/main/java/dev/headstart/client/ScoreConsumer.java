@@ -61,6 +61,11 @@ public final class ScoreConsumer implements AutoCloseable {
         tryOpenStream(failover);
         continue;
       }
+      if (current.attempt().getEndpoint().isLagging()
+          && !transport.endpoints.selectEndpoint(affinity).isSuspected()) {
+        closeStream();
+        continue;
+      }
       List<ScoredMessage> messages;
       try {
         messages = current.decoder().readMessages();

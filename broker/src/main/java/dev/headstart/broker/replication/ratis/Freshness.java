@@ -2,29 +2,47 @@ package dev.headstart.broker.replication.ratis;
 
 import org.jspecify.annotations.Nullable;
 
-/** Knows the latest time at which everything then committed has been applied here. Thread-safe. */
+/**
+ * Knows whether this node has applied what was committed at most {@code maxAgeNs} ago. After a gap
+ * it must keep up for a quarter of that time first, because the messages that waited in its sockets
+ * during a pause carry an old commit index. Thread-safe.
+ */
 final class Freshness {
   private record Commit(long index, long seenAtNs) {}
 
+  private final long maxAgeNs;
   private @Nullable Commit pending;
-  private volatile @Nullable Commit applied;
+  private @Nullable Commit applied;
+  private long keepingUpSinceNs;
+
+  Freshness(long maxAgeNs) {
+    this.maxAgeNs = maxAgeNs;
+  }
 
   /** Records the commit index of a leader that is in contact at {@code nowNs}. */
   synchronized void recordCommit(long commitIndex, long appliedIndex, long nowNs) {
     Commit current = new Commit(commitIndex, nowNs);
     if (appliedIndex >= commitIndex) {
-      applied = current;
+      recordApplied(current);
       pending = null;
     } else if (pending == null) {
       pending = current;
     } else if (appliedIndex >= pending.index()) {
-      applied = pending;
+      recordApplied(pending);
       pending = current;
     }
   }
 
-  boolean isFresh(long nowNs, long maxAgeNs) {
-    Commit commit = applied;
-    return commit != null && nowNs - commit.seenAtNs() <= maxAgeNs;
+  synchronized boolean isFresh(long nowNs) {
+    return applied != null
+        && nowNs - applied.seenAtNs() <= maxAgeNs
+        && applied.seenAtNs() - keepingUpSinceNs >= maxAgeNs / 4;
+  }
+
+  private void recordApplied(Commit commit) {
+    if (applied == null || commit.seenAtNs() - applied.seenAtNs() > maxAgeNs) {
+      keepingUpSinceNs = commit.seenAtNs();
+    }
+    applied = commit;
   }
 }

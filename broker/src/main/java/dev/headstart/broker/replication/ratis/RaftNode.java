@@ -52,7 +52,7 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
   private final ResourceStack resources;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicReference<Throwable> failure = new AtomicReference<>();
-  private final Freshness freshness = new Freshness();
+  private final Freshness freshness;
   private final StateMachineAdapter adapter;
   private final OutboundRpc outboundRpc;
   private final RaftServer.Division division;
@@ -65,6 +65,7 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
       throws IOException {
     this.context = context;
     this.resources = resources;
+    freshness = new Freshness(MAX_STALENESS_IN_ELECTION_TIMEOUTS * context.getElectionTimeoutNs());
     Consumer<Throwable> failureHandler = cause -> failure.compareAndSet(null, cause);
     QuorumTracker quorum = new QuorumTracker(context.brokerId());
     adapter = resources.add(new StateMachineAdapter(context, failureHandler));
@@ -173,8 +174,7 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
 
   @Override
   public boolean isCaughtUp() {
-    return freshness.isFresh(
-            System.nanoTime(), MAX_STALENESS_IN_ELECTION_TIMEOUTS * context.getElectionTimeoutNs())
+    return freshness.isFresh(System.nanoTime())
         && division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING
         && context.guard().hasRejoined();
   }

@@ -18,18 +18,20 @@ class LagMeasurementTest {
 
   @Test
   void replicaIsStaleWhenItLagsOrHearsNothing() {
-    Freshness freshness = new Freshness();
+    Freshness freshness = new Freshness(100);
     freshness.recordCommit(10, 0, 0);
-    assertThat(freshness.isFresh(0, 100)).isFalse();
+    freshness.recordCommit(20, 10, 30);
+    freshness.recordCommit(30, 20, 60);
+    assertThat(freshness.isFresh(130)).isTrue();
+    assertThat(freshness.isFresh(131)).isFalse();
 
-    freshness.recordCommit(20, 10, 50);
-    assertThat(freshness.isFresh(50, 100)).isTrue();
+    freshness.recordCommit(30, 30, 15_000);
+    assertThat(freshness.isFresh(15_000)).as("a message from before a pause").isFalse();
+    freshness.recordCommit(900, 40, 15_030);
+    assertThat(freshness.isFresh(15_030)).isFalse();
 
-    freshness.recordCommit(30, 15, 120);
-    assertThat(freshness.isFresh(120, 100)).isFalse();
-
-    freshness.recordCommit(30, 30, 130);
-    assertThat(freshness.isFresh(230, 100)).isTrue();
-    assertThat(freshness.isFresh(231, 100)).isFalse();
+    freshness.recordCommit(950, 950, 16_000);
+    freshness.recordCommit(960, 960, 16_030);
+    assertThat(freshness.isFresh(16_030)).isTrue();
   }
 }
