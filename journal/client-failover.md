@@ -47,6 +47,12 @@ These runs include no partition and no peak load.
 
 Every batch began at 600 ms, and the timeout doubled only after two rounds over all brokers. A lone producer whose acknowledgements take 1 s would have sent every batch seven times, adding load exactly when the cluster was slow. This was found by reading the code after a run on an overloaded machine. The timeout is now at least twice the smoothed acknowledgement time. Its gain was not measured by itself.
 
+## The client's own pauses
+
+At first a pause of the client counted as the brokers' silence. After a 1 s stall every request was cancelled and
+resent, and every broker became a suspect. The timer now discounts any gap above 100 ms between its own runs. A unit
+test covers this; the effect on latency was not measured.
+
 ## Limits
 
 A process with one producer, or only consumers, has no other batches as evidence and uses the plain 600 ms. So do the Python examples.

@@ -41,3 +41,11 @@ From the signal until a successor's status showed the alert (one shared, overloa
 At first a worker was replaced once its agent had been silent or unfenced for 4 s. In a run with 1,000 agents
 on an overloaded machine, where acknowledgements took up to 10 s, the controller launched 1,000 workers for a
 reserve of 714. Resumes still start after 4 s, because they are cheap to undo. Cold starts wait 12 s longer.
+
+A new controller also waited its full second for the last agent, and among 1,000 machines one is often stalled. It now
+acts once all but 2% have answered. The workers of those agents are not counted until they are fenced.
+
+## Faulty machines
+
+Launches went to the agent with the most free slots, and a machine whose workers keep failing always has the most.
+Agents with a failure in the last 5 minutes now come last. Both changes have unit tests only.

@@ -44,7 +44,7 @@ At load averages of 195 to 260, three of six further runs of the one-way version
 ## Four faults that one scheduler could not show
 
 The first tests drove one scheduler with no network delay. `SharedFleetTest` drives several over shared workers, with a
-3 ms round trip and rates spread over 2x. All figures in this section are **simulated** with it.
+3 ms round trip and rates spread over 2x. Figures in this section are **simulated** with it, unless stated.
 
 **The whole backlog collected on the hot shard.** A worker alternates between brokers, so each gets an equal share
 until its queue is empty. Admission and the cost simulator assume one queue, and allow 1.6 s of backlog at the fleet's
@@ -73,6 +73,9 @@ deferred carries all of a cold broker's traffic. Options that were rejected by r
 calibration texts. 330 workers that announce three times their rate joined 300 saturated ones behind six brokers:
 733 reissues, 577,000 messages/s and a p99 of 2,089 ms. With 10 ms first tasks: no reissue, 623,000/s and 1,578 ms.
 The worker's estimate now also discards the calibration rate after one task, which the simulation assumes.
+
+Both changes together, with real processes on one shared machine (`--workers 20 --rate 21400/s --duration 10s`, both
+versions at the same time, one run): p99 2,879 ms and 55 reissues before, 1,783 ms and 13 after.
 
 **Long round trips idled the workers.** With 50 workers at 40,000/s and a 100 ms round trip, the p99 after 20 s was
 4,687 ms with no reissue, which matches the runs at load averages above 195. Balancing alone gave 3,133 ms, and tasks

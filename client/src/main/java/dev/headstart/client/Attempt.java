@@ -9,6 +9,7 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import org.apache.hc.client5.http.classic.HttpClient;
@@ -34,7 +35,7 @@ final class Attempt implements Closeable {
   private final HttpUriRequestBase httpRequest;
   private final boolean write;
   private final Consumer<Attempt> closeListener;
-  private volatile long waitStartNs = System.nanoTime();
+  private final AtomicLong waitStartNs = new AtomicLong(System.nanoTime());
   private volatile long timeoutNs;
   private volatile boolean waiting = true;
   private volatile boolean timedOut;
@@ -100,7 +101,7 @@ final class Attempt implements Closeable {
 
   /** Reads part of a streamed body. The time between two calls does not count as silence. */
   int readBytes(byte[] buffer, int offset, int length, Duration timeout) throws IOException {
-    waitStartNs = System.nanoTime();
+    waitStartNs.set(System.nanoTime());
     timeoutNs = timeout.toNanos();
     waiting = true;
     try {
@@ -116,8 +117,13 @@ final class Attempt implements Closeable {
     waiting = false;
   }
 
+  /** Discounts a pause of this process, during which the response may have arrived unread. */
+  void discountPause(long pauseNs, long nowNs) {
+    waitStartNs.updateAndGet(startNs -> startNs + Math.max(0, Math.min(pauseNs, nowNs - startNs)));
+  }
+
   void checkTimeout(long nowNs, EndpointSet endpoints) {
-    if (!waiting || nowNs - waitStartNs < timeoutNs / 2) {
+    if (!waiting || nowNs - waitStartNs.get() < timeoutNs / 2) {
       return;
     }
     long limitNs = timeoutNs;
@@ -126,7 +132,7 @@ final class Attempt implements Closeable {
     } else if (endpoints.hasWriteSince(nowNs - limitNs / 4)) {
       limitNs /= 2;
     }
-    if (nowNs - waitStartNs >= limitNs) {
+    if (nowNs - waitStartNs.get() >= limitNs) {
       timedOut = true;
       httpRequest.cancel();
     }
@@ -137,7 +143,7 @@ final class Attempt implements Closeable {
     if (timedOut) {
       return new SocketTimeoutException(
           "no response for "
-              + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - waitStartNs)
+              + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - waitStartNs.get())
               + " ms");
     }
     return failure instanceof IOException ioFailure ? ioFailure : new IOException(failure);

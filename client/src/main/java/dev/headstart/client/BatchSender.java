@@ -69,8 +69,9 @@ public final class BatchSender {
         return new Outcome(accepted.intValue(), null);
       }
       if (response.status != 429) {
-        // These two depend on the bytes alone, so no earlier attempt saved anything either.
-        outcomeUnknown &= response.status != 400 && response.status != 413;
+        // A 400 depends on the bytes alone, so no earlier attempt saved anything either. A 413
+        // can also come from a limit on keys or producers that was reached since.
+        outcomeUnknown &= response.status != 400;
         throw response.toException();
       }
       if (policy == RefusalPolicy.ABANDON && !outcomeUnknown) {

@@ -20,12 +20,14 @@ import org.apache.hc.core5.util.TimeValue;
 /** The connection pool, and the timer that enforces the attempts' timeouts. Thread-safe. */
 final class HttpTransport implements AutoCloseable {
   private static final long CHECK_INTERVAL_MS = 20;
+  private static final long MAX_CHECK_GAP_NS = TimeUnit.MILLISECONDS.toNanos(5 * CHECK_INTERVAL_MS);
   private static final int MAX_CONNECTIONS = 4096;
 
   final ClientConfig config;
   final EndpointSet endpoints;
   final AtomicLong failedAttemptCount = new AtomicLong();
   private final AtomicLong smoothedWriteNs = new AtomicLong();
+  private final AtomicLong lastCheckNs = new AtomicLong(System.nanoTime());
   private final CloseableHttpClient http;
   private final Set<Attempt> attempts = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
@@ -60,7 +62,10 @@ final class HttpTransport implements AutoCloseable {
             .build();
     var unused =
         timer.scheduleWithFixedDelay(
-            this::checkTimeouts, CHECK_INTERVAL_MS, CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            () -> checkTimeouts(System.nanoTime()),
+            CHECK_INTERVAL_MS,
+            CHECK_INTERVAL_MS,
+            TimeUnit.MILLISECONDS);
   }
 
   static Thread createDaemon(String name, Runnable task) {
@@ -108,8 +113,15 @@ final class HttpTransport implements AutoCloseable {
     return timer.isShutdown();
   }
 
-  private void checkTimeouts() {
-    long nowNs = System.nanoTime();
+  /**
+   * A long gap between two calls is a pause of this process. Counting it would fail every request
+   * and make every broker a suspect.
+   */
+  void checkTimeouts(long nowNs) {
+    long pauseNs = nowNs - lastCheckNs.getAndSet(nowNs) - MAX_CHECK_GAP_NS;
+    if (pauseNs > 0) {
+      attempts.forEach(attempt -> attempt.discountPause(pauseNs, nowNs));
+    }
     attempts.forEach(attempt -> attempt.checkTimeout(nowNs, endpoints));
   }
 

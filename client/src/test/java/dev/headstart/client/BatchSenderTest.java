@@ -146,4 +146,29 @@ class BatchSenderTest {
       assertThat(transport.getBatchTimeout()).isGreaterThanOrEqualTo(Duration.ofMillis(300));
     }
   }
+
+  @Test
+  void keepsAnUnknownOutcomeAfterALimitError() throws IOException {
+    try (StubBroker broker = new StubBroker(replyWith(503, ""), replyWith(413, "{}"));
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker))) {
+      BatchSender sender = client.createBatchSender("p");
+      assertThatThrownBy(() -> sender.sendBatch(BODY, 4, RETRY)).hasMessageContaining("HTTP 413");
+      assertThat(sender.isOutcomeUnknown()).isTrue();
+    }
+  }
+
+  @Test
+  void doesNotCountItsOwnPauseAgainstABroker() throws IOException {
+    try (StubBroker broker = new StubBroker(ACCEPTED);
+        HttpTransport transport = new HttpTransport(createConfig(broker));
+        Attempt attempt =
+            transport.createAttempt(
+                transport.endpoints.listEndpoints().get(0),
+                Request.ofGet(Role.CONSUME, "/"),
+                Duration.ofSeconds(30))) {
+      transport.checkTimeouts(System.nanoTime() + Duration.ofMinutes(5).toNanos());
+
+      assertThat(transport.startAttempt(attempt)).isEqualTo(200);
+    }
+  }
 }

@@ -49,9 +49,11 @@ final class WorkerProcess {
             .onExit()
             .thenRun(
                 () -> {
+                  // Deleting comes first: a reported worker that is still listed counts as an
+                  // orphan.
+                  launcher.deleteTemporaryFiles(workerId);
                   listener.onExit(workerId, started.exitValue());
                   loaded.complete(null);
-                  launcher.deleteTemporaryFiles(workerId);
                   ended.complete(null);
                 });
   }

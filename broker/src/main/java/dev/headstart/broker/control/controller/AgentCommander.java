@@ -34,6 +34,9 @@ final class AgentCommander {
   /** The longest that a new controller waits for slow agents before it acts without them. */
   private static final long RECONCILE_TIMEOUT_MS = 1000;
 
+  /** In a large fleet some agent is always stalled, so this share of them is not waited for. */
+  private static final double MAX_UNRECONCILED_SHARE = 0.02;
+
   private final long epoch;
   private final AgentTable agents;
   private final ControllerOutput output;
@@ -111,7 +114,9 @@ final class AgentCommander {
   }
 
   boolean isReconciled(long nowMs) {
-    return reconciliation.isFinished(RECONCILE_TIMEOUT_MS, nowMs);
+    return reconciliation.isFinished(RECONCILE_TIMEOUT_MS, nowMs)
+        || reconciliation.getPendingCount()
+            <= MAX_UNRECONCILED_SHARE * reconciliation.getResult().agents();
   }
 
   ClusterStatus.Controller getStatus(int brokerId) {

@@ -17,6 +17,9 @@ final class AgentTable {
   /** After this long without a report, the agent's workers are removed from the intent. */
   static final long EXPIRY_MS = 30_000;
 
+  /** How long after a worker's failure its agent gets launches only if no other has a slot. */
+  static final long FAILURE_BACKOFF_MS = 300_000;
+
   /** One agent's latest report, with its workers indexed by id. */
   record Entry(AgentReport report, Map<String, WorkerReport> workers, long receivedMs) {
     boolean isReachable(long nowMs) {
@@ -25,6 +28,7 @@ final class AgentTable {
   }
 
   private final Map<String, Entry> entries = new LinkedHashMap<>();
+  private final Map<String, Long> lastFailureMsByAgent = new HashMap<>();
 
   /** Stores {@code report} unless a later one of the same incarnation is already stored. */
   void acceptReport(AgentReport report, long nowMs) {
@@ -41,6 +45,16 @@ final class AgentTable {
 
   void removeExpired(long nowMs) {
     entries.values().removeIf(entry -> nowMs - entry.receivedMs() > EXPIRY_MS);
+    lastFailureMsByAgent.values().removeIf(timeMs -> nowMs - timeMs > FAILURE_BACKOFF_MS);
+  }
+
+  void recordWorkerFailure(String agentId, long nowMs) {
+    lastFailureMsByAgent.put(agentId, nowMs);
+  }
+
+  /** Returns the time of the agent's recent worker failure, or {@code Long.MIN_VALUE}. */
+  long getLastFailureMs(String agentId) {
+    return lastFailureMsByAgent.getOrDefault(agentId, Long.MIN_VALUE);
   }
 
   @Nullable Entry getEntry(String agentId) {

@@ -153,6 +153,8 @@ public final class Controller {
     cost.addInterval(fleet.counts(), Math.min(elapsedMs, MAX_DECISION_GAP_MS));
     Decision decision = autoscaler.decide(createObservation(fleet, shards, wallClockMs), nowMs);
     List<String> unhealthyIds = workerHealth.selectReplacements(fleet.workers(), nowMs);
+    recordFailures(fleet.exitedIds(), nowMs);
+    recordFailures(unhealthyIds, nowMs);
     LoadStatus loadStatus = load.measureLoad(decision.inputs(), shards, nowMs);
     FleetStatus fleetStatus = status.describeFleet(state.fleet(), fleet, decision, nowMs);
     if (acting == null) {
@@ -165,7 +167,7 @@ public final class Controller {
     if (acting.canPropose(nowMs)) {
       proposeChange(
           acting,
-          new ProposalBuilder(acting.epoch, decision, fleet, wallClockMs),
+          new ProposalBuilder(acting.epoch, decision, fleet, agents, wallClockMs),
           fleet,
           unhealthyIds,
           nowMs);
@@ -184,6 +186,13 @@ public final class Controller {
             StatusCalculator.describeMatches(decision),
             StatusCalculator.describeEvents(state),
             StatusCalculator.describeSignals(state)));
+  }
+
+  private void recordFailures(List<String> workerIds, long nowMs) {
+    for (String workerId : workerIds) {
+      agents.recordWorkerFailure(
+          Objects.requireNonNull(state.fleet().workers().get(workerId)).agentId(), nowMs);
+    }
   }
 
   private Observation createObservation(

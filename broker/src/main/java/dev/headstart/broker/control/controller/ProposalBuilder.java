@@ -8,6 +8,7 @@ import dev.headstart.broker.control.state.FleetChange;
 import dev.headstart.core.Json;
 import dev.headstart.core.control.ScalingDecision;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.Queue;
 final class ProposalBuilder {
   private final long epoch;
   private final Decision decision;
+  private final AgentTable agents;
   private final long wallClockMs;
   private final List<ScalingDecision> explanations = new ArrayList<>();
   private final FleetChange change =
@@ -28,9 +30,11 @@ final class ProposalBuilder {
           new ArrayList<>(),
           new ArrayList<>());
 
-  ProposalBuilder(long epoch, Decision decision, FleetView fleet, long wallClockMs) {
+  ProposalBuilder(
+      long epoch, Decision decision, FleetView fleet, AgentTable agents, long wallClockMs) {
     this.epoch = epoch;
     this.decision = decision;
+    this.agents = agents;
     this.wallClockMs = wallClockMs;
     decision.actions().forEach(action -> addAction(action, fleet));
   }
@@ -78,12 +82,16 @@ final class ProposalBuilder {
     addExplanation(counts, action.reason());
   }
 
-  /** Places each worker on the agent with the most free slots, which spreads the fleet. */
-  private static List<String> selectAgents(int count, Map<String, Integer> freeSlots) {
+  /**
+   * Assigns each worker to the agent with the most free slots, which spreads the fleet. Agents with
+   * a recent worker failure come last, or a faulty machine would get every replacement.
+   */
+  private List<String> selectAgents(int count, Map<String, Integer> freeSlots) {
     Queue<Map.Entry<String, Integer>> candidates =
         new PriorityQueue<>(
-            Map.Entry.<String, Integer>comparingByValue()
-                .reversed()
+            Comparator.<Map.Entry<String, Integer>>comparingLong(
+                    agent -> agents.getLastFailureMs(agent.getKey()))
+                .thenComparing(Map.Entry.comparingByValue(Comparator.reverseOrder()))
                 .thenComparing(Map.Entry.comparingByKey()));
     candidates.addAll(freeSlots.entrySet());
     List<String> agentIds = new ArrayList<>();

@@ -52,6 +52,10 @@ final class ControllerHarness implements ControllerOutput {
     controller.acceptReplica(state, OptionalLong.empty(), nowMs);
   }
 
+  void exitWorkers(String agentId) {
+    commands.get(agentId).workers().forEach(intent -> exitedWorkers.add(intent.workerId()));
+  }
+
   void commitEntry(ControlEntry entry) {
     state = state.applyEntry(entry, new LogPosition(epoch, ++logIndex));
     controller.acceptReplica(state, OptionalLong.of(epoch), nowMs);

@@ -14,6 +14,7 @@ import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ControllerTest {
@@ -123,16 +124,58 @@ class ControllerTest {
   @Test
   void replacesExitedWorkers() {
     long coldStarts = buildReserve();
-    harness
-        .commands
-        .get("a")
-        .workers()
-        .forEach(intent -> harness.exitedWorkers.add(intent.workerId()));
+    harness.exitWorkers("a");
     harness.advanceTime(1000);
 
     assertThat(harness.state.fleet().failedWorkers()).isEqualTo(harness.exitedWorkers.size());
     assertThat(harness.state.fleet().coldStarts())
         .isEqualTo(coldStarts + harness.exitedWorkers.size());
+  }
+
+  @Test
+  void restoresTheReserveElsewhereWhenOneAgentsWorkersKeepExiting() {
+    long reserveSize = buildReserve();
+    for (int second = 0; second < 10; second++) {
+      harness.exitWorkers("a");
+      harness.advanceTime(1000);
+    }
+
+    assertThat(harness.commands.get("a").workers()).isEmpty();
+    assertThat(harness.state.fleet().workers()).hasSize((int) reserveSize);
+  }
+
+  @Test
+  void launchesOnAHealthyAgentRatherThanOnOneThatFailuresHaveEmptied() {
+    buildReserve();
+    harness.exitWorkers("a");
+    harness.advanceTime(1000);
+
+    harness.commitEntry(new ControlEntry.SetCeiling(1, 13_000.0));
+    long coldStarts = harness.state.fleet().coldStarts();
+    harness.advanceTime(1000);
+
+    assertThat(harness.state.fleet().coldStarts()).isGreaterThan(coldStarts);
+    assertThat(harness.commands.get("a").workers()).isEmpty();
+
+    harness.commitEntry(new ControlEntry.SetCeiling(2, 20_000.0));
+    harness.advanceTime(1000);
+    assertThat(harness.commands.get("a").workers()).isNotEmpty();
+  }
+
+  @Test
+  void successorDoesNotWaitForOneStalledAgentOfMany() {
+    buildReserve();
+    IntStream.range(0, 100).forEach(index -> harness.reportingAgents.add("spare" + index));
+    harness.commitEntry(GOAL);
+    harness.replaceWithStandby();
+    harness.advanceTime(1000);
+    long resumes = harness.state.fleet().resumes();
+    harness.reportingAgents.remove("spare0");
+
+    harness.electController();
+    harness.advanceTime(250);
+
+    assertThat(harness.state.fleet().resumes()).isGreaterThan(resumes);
   }
 
   @Test
