@@ -81,7 +81,6 @@ public final class Broker implements AutoCloseable {
     resources.add(MetricsRoute.start(router, meters, control::getStatus));
     readinessChecks.put("replicas", replication::isReady);
     readinessChecks.put("workers", control::canScore);
-    readinessChecks.put("workers", () -> !dispatcher.getStatistics().workers().isEmpty());
 
     resources.add(
         transport.listen(config.node().bindHost(), address.getInternalPort(), context.handlers()));

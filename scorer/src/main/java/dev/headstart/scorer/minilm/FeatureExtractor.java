@@ -20,7 +20,10 @@ public final class FeatureExtractor implements AutoCloseable {
   public static final int EMBEDDING_FEATURE_COUNT = Embedder.DIMENSIONS;
   public static final int FEATURE_COUNT = EMBEDDING_FEATURE_COUNT + 5;
 
-  private static final Pattern LINK_OR_MENTION = Pattern.compile("https?://\\S*|@\\w+");
+  /** Links, mentions with their repost markers, and the sign of a hashtag. */
+  private static final Pattern MARKUP =
+      Pattern.compile("https?://\\S*|(?:\\bRT )?@\\w+:?|#(?=\\w)");
+
   private static final Pattern CAPITALS = Pattern.compile("[A-Z]{3}");
   private static final int MAX_EXCLAMATION_COUNT = 3;
 
@@ -36,7 +39,7 @@ public final class FeatureExtractor implements AutoCloseable {
   /** Returns one row of {@link #FEATURE_COUNT} features for each of {@code texts}. */
   public float[][] extractFeatures(List<String> texts) {
     List<String> plainTexts =
-        texts.stream().map(text -> LINK_OR_MENTION.matcher(text).replaceAll(" ")).toList();
+        texts.stream().map(text -> MARKUP.matcher(text).replaceAll(" ")).toList();
     List<int[]> sequences = plainTexts.stream().map(tokenizer::tokenizeText).toList();
     int[] embeddedRows =
         IntStream.range(0, texts.size()).filter(row -> hasKnownToken(sequences.get(row))).toArray();
