@@ -46,14 +46,16 @@ final class HeadstartSystem implements SystemUnderTest {
     putSetting("ceiling", Map.of("ceiling", 2 * workerCount * TrialRunner.WORKER_RATE + "/s"));
   }
 
-  /**
-   * Starts a new cluster, because the autoscaler would suspend the workers instead of ending them.
-   */
   @Override
-  public void shrinkFleet(int workerCount)
+  public void prepareFleet(int workerCount, StreamsTuning tuning)
       throws IOException, InterruptedException, GeneralSecurityException {
-    cluster.close();
-    cluster = BenchmarkCluster.start(createConfig(workerCount), options);
+    if (workerCount == maxWorkerCount) {
+      growFleet(workerCount);
+    } else {
+      // A new cluster, because the autoscaler would suspend the workers instead of ending them.
+      cluster.close();
+      cluster = BenchmarkCluster.start(createConfig(workerCount), options);
+    }
   }
 
   @Override

@@ -60,13 +60,14 @@ public final class KafkaCommand implements Callable<Integer> {
       names = "--seconds",
       paramLabel = "N",
       description = "The duration of one trial (default: ${DEFAULT-VALUE}).")
-  int durationS = 20;
+  int durationS = 15;
 
   @Option(
       names = "--warm-up-seconds",
       paramLabel = "N",
-      description = "The duration of the unreported first trial (default: ${DEFAULT-VALUE}).")
-  int warmUpS = 30;
+      description =
+          "The warm-up before the rate cases; the other cases get a third of it (default: ${DEFAULT-VALUE}).")
+  int warmUpS = 42;
 
   @Mixin ClusterOptions options = new ClusterOptions();
   @Mixin KafkaOptions kafkaOptions = new KafkaOptions();
@@ -106,8 +107,41 @@ public final class KafkaCommand implements Callable<Integer> {
       throws IOException, InterruptedException, GeneralSecurityException {
     TrialRunner runner = new TrialRunner(system, new ConstantRateTrace(workerCount, options.seed));
     String label = name.name().toLowerCase(Locale.ROOT);
-    system.growFleet(workerCount);
-    double moderateRate = warmUpFleet(runner, workerCount, warmUpS);
+    if (cases.contains(Case.EVEN) || cases.contains(Case.HOT)) {
+      int commitMs = kafkaOptions.rateCommitMs / (name == SystemName.KAFKA_SCATTER ? 2 : 1);
+      system.prepareFleet(workerCount, new StreamsTuning(commitMs, false));
+      warmUpFleet(runner, workerCount, warmUpS);
+      runRateCases(name, label, runner);
+    }
+    List<Integer> commitsMs = kafkaOptions.latencyCommitsMs;
+    if (cases.contains(Case.LATENCY)) {
+      for (int commitMs : name == SystemName.HEADSTART ? commitsMs.subList(0, 1) : commitsMs) {
+        system.prepareFleet(workerCount, new StreamsTuning(commitMs, true));
+        Trial trial = runner.runTrial(warmUpFleet(runner, workerCount, warmUpS / 3), durationS, 0);
+        rows.add(
+            label
+                + " latency "
+                + trial.formatFigures()
+                + (name == SystemName.HEADSTART ? "" : " commit_ms=" + commitMs));
+      }
+    }
+    if (cases.contains(Case.GROWTH)) {
+      int initialCount = Math.max(1, workerCount / GROWTH_FACTOR);
+      system.prepareFleet(initialCount, new StreamsTuning(commitsMs.get(0), true));
+      double initialRate = warmUpFleet(runner, initialCount, warmUpS / 3);
+      TrialRunner.Growth growth = runner.measureGrowth(initialRate, durationS, workerCount);
+      rows.add(
+          label
+              + " growth "
+              + growth.trial().formatFigures()
+              + " growth_ms="
+              + growth.durationMs());
+    }
+    rows.add(label + " audited_messages=" + runner.getAuditedCount());
+  }
+
+  private void runRateCases(SystemName name, String label, TrialRunner runner)
+      throws IOException, InterruptedException {
     double fleetRate = (double) workerCount * TrialRunner.WORKER_RATE;
     if (cases.contains(Case.EVEN)) {
       rows.add(label + " even " + runner.findHighestRate(fleetRate, durationS, 0).formatFigures());
@@ -121,22 +155,6 @@ public final class KafkaCommand implements Callable<Integer> {
               + " hot "
               + runner.findHighestRate(upperBound, durationS, HOT_SHARE).formatFigures());
     }
-    if (cases.contains(Case.LATENCY)) {
-      rows.add(label + " latency " + runner.runTrial(moderateRate, durationS, 0).formatFigures());
-    }
-    if (cases.contains(Case.GROWTH)) {
-      int initialCount = Math.max(1, workerCount / GROWTH_FACTOR);
-      system.shrinkFleet(initialCount);
-      double initialRate = warmUpFleet(runner, initialCount, warmUpS / 3);
-      TrialRunner.Growth growth = runner.measureGrowth(initialRate, durationS, workerCount);
-      rows.add(
-          label
-              + " growth "
-              + growth.trial().formatFigures()
-              + " growth_ms="
-              + growth.durationMs());
-    }
-    rows.add(label + " audited_messages=" + runner.getAuditedCount());
   }
 
   /** Runs an unreported trial on exactly {@code activeCount} workers, and returns its rate. */

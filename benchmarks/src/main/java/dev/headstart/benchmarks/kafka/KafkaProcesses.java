@@ -23,7 +23,7 @@ final class KafkaProcesses implements AutoCloseable {
   private static final List<String> BROKER_JVM_OPTIONS =
       List.of("-Xms2560m", "-Xmx2560m", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20");
   private static final List<String> WORKER_JVM_OPTIONS =
-      List.of("-Xms256m", "-Xmx512m", "-Xmn32m", "-XX:+UseSerialGC");
+      List.of("-Xms256m", "-Xmx512m", "-Xmn32m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=1");
 
   private final List<BrokerAddress> brokers =
       ClusterConfig.createLoopbackBrokers(
@@ -66,28 +66,31 @@ final class KafkaProcesses implements AutoCloseable {
     }
   }
 
-  void launchStage(JobStage stage, int threadCount) throws IOException {
+  void launchStage(JobStage stage, int threadCount, StreamsTuning tuning) throws IOException {
     Properties properties = options.loadStreamsProperties();
     properties.setProperty("application.id", stage.name());
     properties.setProperty("bootstrap.servers", getBootstrapServers());
     properties.setProperty("num.stream.threads", String.valueOf(threadCount));
+    properties.setProperty("commit.interval.ms", String.valueOf(tuning.commitIntervalMs()));
     if (stage == JobStage.SCATTER || stage == JobStage.GATHER) {
       // These stages take microseconds per record, so they keep the larger default.
       properties.remove("main.consumer.max.poll.records");
       launchProcess(stage.name(), BROKER_JVM_OPTIONS, properties, "state.dir");
     } else {
-      launchProcess(stage.name(), WORKER_JVM_OPTIONS, properties, "state.dir");
+      List<String> jvmOptions = new ArrayList<>(WORKER_JVM_OPTIONS);
+      jvmOptions.add("-XX:TieredStopAtLevel=" + (tuning.c1Only() ? 1 : 4));
+      launchProcess(stage.name(), jvmOptions, properties, "state.dir");
     }
   }
 
-  /** Closes the {@code count} processes that were launched last, which leave their group. */
-  void stopLatestProcesses(int count) throws IOException {
-    List<Process> latest = processes.subList(processes.size() - count, processes.size());
-    for (Process process : latest) {
+  /** Closes every Kafka Streams process, which leaves its group. */
+  void stopStages() throws IOException {
+    List<Process> stages = processes.subList(brokers.size(), processes.size());
+    for (Process process : stages) {
       process.getOutputStream().close();
     }
-    latest.forEach(process -> process.onExit().join());
-    latest.clear();
+    stages.forEach(process -> process.onExit().join());
+    stages.clear();
   }
 
   void requireAllAlive() throws IOException {

@@ -1,6 +1,7 @@
 package dev.headstart.benchmarks.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -18,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -35,9 +37,10 @@ final class KafkaSystem implements SystemUnderTest {
   private final Admin admin;
   private final KafkaClients clients;
   private final List<String> texts;
+  private @Nullable StreamsTuning tuning;
   private int launchedWorkerCount;
 
-  /** Starts everything but the workers, which will run {@code scoringStage}. */
+  /** Starts the brokers and creates the topics. The workers will run {@code scoringStage}. */
   KafkaSystem(
       JobStage scoringStage, int maxWorkerCount, ClusterOptions options, KafkaOptions kafkaOptions)
       throws IOException, InterruptedException {
@@ -66,8 +69,6 @@ final class KafkaSystem implements SystemUnderTest {
     if (scoringStage == JobStage.SCORE) {
       createTopic(JobStage.SCORE.sourceTopic, maxWorkerCount);
       createTopic(JobStage.SCORE.sinkTopic, keyPartitionCount);
-      processes.launchStage(JobStage.SCATTER, keyPartitionCount);
-      processes.launchStage(JobStage.GATHER, keyPartitionCount);
     }
     clients = resources.add(new KafkaClients(processes.getBootstrapServers(), keyPartitionCount));
   }
@@ -88,14 +89,21 @@ final class KafkaSystem implements SystemUnderTest {
   @Override
   public synchronized void growFleet(int workerCount) throws IOException {
     for (; launchedWorkerCount < workerCount; launchedWorkerCount++) {
-      processes.launchStage(scoringStage, 1);
+      processes.launchStage(
+          scoringStage, 1, requireNonNull(tuning, "prepareFleet must precede growFleet"));
     }
   }
 
   @Override
-  public synchronized void shrinkFleet(int workerCount) throws IOException {
-    processes.stopLatestProcesses(launchedWorkerCount - workerCount);
-    launchedWorkerCount = workerCount;
+  public synchronized void prepareFleet(int workerCount, StreamsTuning tuning) throws IOException {
+    processes.stopStages();
+    launchedWorkerCount = 0;
+    this.tuning = tuning;
+    if (scoringStage == JobStage.SCORE) {
+      processes.launchStage(JobStage.SCATTER, ORDERING_PARTITION_COUNT, tuning);
+      processes.launchStage(JobStage.GATHER, ORDERING_PARTITION_COUNT, tuning);
+    }
+    growFleet(workerCount);
   }
 
   @Override

@@ -15,8 +15,8 @@ interface SystemUnderTest extends AutoCloseable {
   /** Launches worker processes without waiting for them. May be called during a replay. */
   void growFleet(int workerCount) throws IOException;
 
-  /** Ends the worker processes beyond {@code workerCount}. */
-  void shrinkFleet(int workerCount)
+  /** Sets the size of the fleet between trials. Only Kafka uses {@code tuning}. */
+  void prepareFleet(int workerCount, StreamsTuning tuning)
       throws IOException, InterruptedException, GeneralSecurityException;
 
   /** Returns the number of workers that are assigned scoring work. */

@@ -96,14 +96,14 @@ final class TrialRunner {
                 waitForWorkers(workerCount);
                 durationMs.set((System.nanoTime() - startNs) / 1_000_000);
               });
-      Trial trial = runTrial(ratePerSecond, durationS, 0);
+      Trial trial = runTrial(ratePerSecond, GROWTH_DELAY_S + durationS, 0);
       if (tasks.getFailure() != null) {
         throw new IOException("the fleet cannot grow: " + tasks.getFailure(), tasks.getFailure());
       } else if (!growth.isDone()) {
         throw new IOException(
             "the fleet did not reach "
                 + workerCount
-                + " workers during the trial of "
+                + " workers within "
                 + durationS
                 + " s; raise --seconds");
       }
