@@ -54,5 +54,5 @@ Found by installing a cluster in five network namespaces and starting agents wit
 | Mistake | Before | Now |
 |---|---|---|
 | No credentials, or a wrong broker address | The agent logged that it had started, and nothing else. | One warning per broker after 10 s, then one a minute. |
-| Another cluster's credentials | 77 exception lines in the agent's log. | One line per broker and minute, which names the remedy. |
+| Another cluster's credentials | 77 exception lines in the agent's log. | Two lines per broker and minute, which name the remedy. |
 | A peer without TLS, in the broker's log | A hex dump of the peer's bytes at each attempt. | One line a minute, without the bytes. |

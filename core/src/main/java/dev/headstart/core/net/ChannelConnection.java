@@ -13,6 +13,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -164,9 +165,14 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
     if (failure.getCause() instanceof NotSslRecordException) {
       return "the peer does not use TLS; set its security.credentials_directory";
     } else if (failure.getCause() instanceof SSLHandshakeException handshake) {
-      return "the TLS handshake failed; both nodes need credentials from the same authority, and the broker certificate must name the broker's host ("
-          + handshake.getMessage()
-          + ")";
+      // A handshake also fails when a slow peer aborts it, which says nothing about credentials.
+      String reason = String.valueOf(handshake.getMessage());
+      return handshake.getCause() instanceof CertificateException || reason.contains("certificate")
+          ? "a certificate was rejected; both nodes need credentials from the same authority, and"
+              + " the broker certificate must name the broker's host ("
+              + reason
+              + ")"
+          : "the TLS handshake did not complete (" + reason + ")";
     }
     return failure.toString();
   }
