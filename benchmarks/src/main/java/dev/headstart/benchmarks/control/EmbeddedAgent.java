@@ -2,12 +2,12 @@ package dev.headstart.benchmarks.control;
 
 import dev.headstart.core.Json;
 import dev.headstart.core.config.HeadstartConfig;
-import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.net.TransportDialer;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.worker.agent.AgentCore;
+import dev.headstart.worker.agent.AgentHandlers;
 import dev.headstart.worker.agent.AgentSettings;
 import dev.headstart.worker.agent.Fence;
 import dev.headstart.worker.agent.FenceStore;
@@ -56,18 +56,7 @@ final class EmbeddedAgent implements WorkerDriver, FenceStore {
             this,
             report -> brokers.broadcastMessage(AgentMessages.AGENT_REPORT, Json.encode(report)),
             event -> {});
-    brokers
-        .getHandlers()
-        .onJsonMessage(
-            AgentMessages.AGENT_COMMAND,
-            AgentCommand.class,
-            (connection, command) ->
-                events.submit(
-                    nowMs ->
-                        core.onCommand(
-                            command,
-                            report -> connection.sendJson(AgentMessages.AGENT_REPORT, report),
-                            nowMs)));
+    AgentHandlers.registerHandlers(brokers, events, core);
     events.start(
         agentId,
         CYCLE_INTERVAL_MS,

@@ -127,13 +127,14 @@ public final class DispatchCommand implements Callable<Integer> {
     }
   }
 
-  private void injectFault(List<ProcessHandle> victims, LoadGenerator load) throws IOException {
+  private void injectFault(List<ProcessHandle> faultyWorkers, LoadGenerator load)
+      throws IOException {
     switch (fault) {
       case NONE -> {}
-      case KILL -> victims.forEach(ProcessHandle::destroyForcibly);
+      case KILL -> faultyWorkers.forEach(ProcessHandle::destroyForcibly);
       case FREEZE -> {
-        for (ProcessHandle victim : victims) {
-          WorkerTestbed.freezeProcess(victim);
+        for (ProcessHandle worker : faultyWorkers) {
+          WorkerTestbed.freezeProcess(worker);
         }
       }
       default -> load.offerText(FaultyScorerProvider.Fault.valueOf(fault.name()).getText());

@@ -163,7 +163,7 @@ final class ClusterMeters {
   private void registerController() {
     addLocalGauge(
         "controller.acting",
-        "1 while this broker hears from a controller",
+        "1 while this broker receives updates from a controller",
         status -> status.controller() == null ? 0 : 1);
     addLocalGauge(
         "unreachable.brokers",

@@ -4,8 +4,6 @@ package dev.headstart.broker.shard;
 public final class OffsetExpiredException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  private final long earliestOffset;
-
   public OffsetExpiredException(int shard, long offset, long earliestOffset) {
     super(
         "retention has removed offset "
@@ -14,10 +12,5 @@ public final class OffsetExpiredException extends RuntimeException {
             + shard
             + "; the earliest offset is "
             + earliestOffset);
-    this.earliestOffset = earliestOffset;
-  }
-
-  public long getEarliestOffset() {
-    return earliestOffset;
   }
 }

@@ -57,7 +57,7 @@ class PoisonMessageTest {
   }
 
   @Test
-  void blamesAFailingWorkerAndNotItsMessages() {
+  void reportsAFailingWorkerAndScoresItsMessagesElsewhere() {
     SimulatedFleet fleet = new SimulatedFleet(4, 1000);
     fleet.workers.get(0).failsEveryText = true;
     fleet.runLoad(1000, 1000);

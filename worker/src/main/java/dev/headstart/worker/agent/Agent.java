@@ -2,7 +2,6 @@ package dev.headstart.worker.agent;
 
 import dev.headstart.core.Json;
 import dev.headstart.core.config.HeadstartConfig;
-import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
@@ -73,22 +72,7 @@ public final class Agent implements AutoCloseable {
             driver,
             report -> brokers.broadcastMessage(AgentMessages.AGENT_REPORT, Json.encode(report)),
             this::recordEvent);
-    brokers
-        .getHandlers()
-        .onJsonMessage(
-            AgentMessages.AGENT_COMMAND,
-            AgentCommand.class,
-            (connection, command) ->
-                events.submit(
-                    nowMs ->
-                        core.onCommand(
-                            command,
-                            report -> connection.sendJson(AgentMessages.AGENT_REPORT, report),
-                            nowMs)));
-    brokers.addConnectListener(
-        connection ->
-            events.submit(
-                nowMs -> connection.sendJson(AgentMessages.AGENT_REPORT, core.createReport())));
+    AgentHandlers.registerHandlers(brokers, events, core);
     events.start("agent", CYCLE_INTERVAL_MS, this::runCycle);
     resources.add(() -> stopWorkers(driver));
     brokers.start(config.cluster().brokers());

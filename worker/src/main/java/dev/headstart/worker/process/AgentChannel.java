@@ -11,7 +11,7 @@ public interface AgentChannel {
   /** Precedes a {@code BrokerList}, which tells a resumed worker of brokers added meanwhile. */
   String BROKERS_PREFIX = "brokers ";
 
-  /** Waits for the next line. Returns null when the agent is gone. */
+  /** Waits for the next line. Returns null when the agent has exited or stopped responding. */
   @Nullable String readLine() throws IOException, InterruptedException;
 
   void writeLine(String line);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A worker that an operator's command started, and that reaches its agent through the brokers. The
  * agent answers every status. The worker exits after about two minutes of unanswered ones; counting
- * them, rather than time, leaves out the time for which the machine was suspended.
+ * them, rather than time, excludes the time for which the machine was suspended.
  */
 public final class RemoteWorker implements AgentChannel {
   private static final int MAX_UNANSWERED_STATUSES = 115;

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * reports status. It ends by halting the JVM, since a hung scorer cannot be stopped otherwise.
  */
 public final class Worker {
-  /** The exit code after the agent has gone. */
+  /** The exit code after the agent has exited. */
   public static final int EXIT_RELEASED = 0;
 
   /** The exit code when the scorer fails on every text, or any other error. */

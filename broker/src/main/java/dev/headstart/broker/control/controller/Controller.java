@@ -54,7 +54,7 @@ public final class Controller {
   private long handledEventCount;
   private long lastDecisionMs;
 
-  /** Since when this process has been in a position to hear from the agents. */
+  /** The start of the period in which this process has continuously received agent reports. */
   private long listeningSinceMs;
 
   public Controller(int brokerId, HeadstartConfig config, ControllerOutput output, long nowMs) {

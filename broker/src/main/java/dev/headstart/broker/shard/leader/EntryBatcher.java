@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * Packs the commands and scores of one leadership into few, large log entries, because the cost of
  * replication follows the entry count.
  *
- * <p>An entry leaves as soon as there is work, {@code entry_interval} has passed since the last
- * one, and fewer than {@link #MAX_ENTRIES_IN_FLIGHT} are uncommitted. So a lone command waits for
- * nothing, and entries grow when the disk is slow. An idle shard gets one empty entry a second,
- * which advances the log clock. Thread-safe; no method blocks.
+ * <p>An entry is appended as soon as there is work, {@code entry_interval} has passed since the
+ * last one, and fewer than {@link #MAX_ENTRIES_IN_FLIGHT} are uncommitted. So a single command
+ * waits for nothing, and entries grow when the disk is slow. An idle shard gets one empty entry a
+ * second, which advances the log clock. Thread-safe; no method blocks.
  */
 final class EntryBatcher implements AutoCloseable {
   static final int MAX_ENTRIES_IN_FLIGHT = 4;

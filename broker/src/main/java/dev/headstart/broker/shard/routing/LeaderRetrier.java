@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Repeats idempotent calls until a shard's leader answers one.
  *
  * <p>A call is sent again when its attempt has failed, and when the leader has changed. The second
- * rule leaves a frozen leader as soon as its successor is known. A timeout for each attempt would
- * be slower, and would add load to a leader that is only slow. The first success of any attempt
- * wins. Thread-safe; the owner calls {@link #checkCalls} every few milliseconds.
+ * rule fails over from a frozen leader as soon as its successor is known. A timeout for each
+ * attempt would be slower, and would add load to a leader that is only slow. The first success of
+ * any attempt wins. Thread-safe; the owner calls {@link #checkCalls} every few milliseconds.
  */
 final class LeaderRetrier {
   private static final int MAX_PENDING_CALLS = 1 << 17;

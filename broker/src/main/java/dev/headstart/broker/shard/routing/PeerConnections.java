@@ -5,11 +5,10 @@ import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
+import dev.headstart.core.net.PeerTable;
 import dev.headstart.core.net.ReconnectingConnection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * This broker's connections to the others. Writes, reads and small requests each have their own, so
@@ -17,74 +16,55 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class PeerConnections implements AutoCloseable {
   private record Peer(
-      BrokerAddress address,
       ReconnectingConnection writes,
       ReconnectingConnection reads,
       ReconnectingConnection requests) {
     List<ReconnectingConnection> listConnections() {
       return List.of(writes, reads, requests);
     }
+
+    Connection selectConnection(MessageType type) {
+      if (type.equals(LeaderOperation.SUBMIT.type())) {
+        return writes;
+      }
+      return type.equals(LeaderOperation.READ.type()) ? reads : requests;
+    }
   }
 
   private final BrokerContext context;
-  private final Map<Integer, Peer> peerById = new ConcurrentHashMap<>();
-  private boolean isClosed;
+  private final PeerTable<Peer> peers =
+      new PeerTable<>(
+          broker ->
+              new Peer(openConnection(broker), openConnection(broker), openConnection(broker)),
+          peer -> peer.listConnections().forEach(Connection::close));
 
   PeerConnections(BrokerContext context) {
     this.context = context;
   }
 
-  /**
-   * Connects to the brokers that are new, and disconnects from those that are gone or have moved.
-   */
-  synchronized void updateBrokers(List<BrokerAddress> brokers) {
-    for (Peer peer : List.copyOf(peerById.values())) {
-      if (!brokers.contains(peer.address())) {
-        peerById.remove(peer.address().id());
-        peer.listConnections().forEach(Connection::close);
-      }
-    }
-    for (BrokerAddress broker : brokers) {
-      if (!isClosed && broker.id() != context.address().id()) {
-        peerById.computeIfAbsent(
-            broker.id(),
-            id ->
-                new Peer(
-                    broker,
-                    openConnection(broker),
-                    openConnection(broker),
-                    openConnection(broker)));
-      }
-    }
+  void updateBrokers(List<BrokerAddress> brokers) {
+    peers.updateBrokers(
+        brokers.stream().filter(broker -> broker.id() != context.address().id()).toList());
   }
 
   /** Returns the connection for messages of {@code type}, if it is open. */
   Optional<Connection> findConnection(int brokerId, MessageType type) {
-    Peer peer = peerById.get(brokerId);
-    if (peer == null) {
-      return Optional.empty();
-    }
-    Connection connection = peer.requests();
-    if (type.equals(LeaderOperation.SUBMIT.type())) {
-      connection = peer.writes();
-    } else if (type.equals(LeaderOperation.READ.type())) {
-      connection = peer.reads();
-    }
-    return Optional.of(connection).filter(Connection::isOpen);
+    return peers
+        .findPeer(brokerId)
+        .map(peer -> peer.selectConnection(type))
+        .filter(Connection::isOpen);
   }
 
   /** Replaces the connections to a silent broker: TCP's backoff would outlast a partition. */
   void reconnect(int brokerId) {
-    Peer peer = peerById.get(brokerId);
-    if (peer != null) {
-      peer.listConnections().forEach(ReconnectingConnection::reconnect);
-    }
+    peers
+        .findPeer(brokerId)
+        .ifPresent(peer -> peer.listConnections().forEach(ReconnectingConnection::reconnect));
   }
 
   @Override
-  public synchronized void close() {
-    isClosed = true;
-    updateBrokers(List.of());
+  public void close() {
+    peers.close();
   }
 
   private ReconnectingConnection openConnection(BrokerAddress broker) {

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * An append-only sequence of {@link SegmentRecord}s in segment files, with its tail in memory.
  *
  * <p>Threading: one thread appends, and never touches the disk. Another calls {@link
- * #writePending}. Any thread reads. No disk access happens under the lock. A record leaves the tail
- * only after it has been written.
+ * #writePending}. Any thread reads. No disk access happens under the lock. A record is evicted from
+ * the tail only after it has been written.
  *
  * <p>Durability: nothing is synced here. The Raft log holds the same data until a snapshot has
  * synced the files. File names and contents depend only on the calls made, so they are identical on

@@ -22,7 +22,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Drives one controller in virtual time, with a manual log and agents that obey at once. */
+/**
+ * Drives one controller in virtual time, with a manual log and agents that apply commands at once.
+ */
 final class ControllerHarness implements ControllerOutput {
   static final HeadstartConfig CONFIG =
       HeadstartConfig.DEFAULTS.with("admission.ceiling", "10k/s").with("cluster.shards", "1");

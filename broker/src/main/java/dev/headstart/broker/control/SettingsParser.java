@@ -1,0 +1,84 @@
+package dev.headstart.broker.control;
+
+import dev.headstart.autoscaler.RuntimeSettings;
+import dev.headstart.broker.http.ApiException;
+import dev.headstart.broker.http.ApiRequest;
+import dev.headstart.core.config.Rate;
+import dev.headstart.core.config.StorageConfig;
+import dev.headstart.core.config.Units;
+import dev.headstart.core.control.FixtureSchedule;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses and validates the bodies of {@code PUT /v1/settings/...}. */
+final class SettingsParser {
+  private static final double MAX_CEILING = 1e9;
+  private static final Duration MAX_PIN_DURATION = Duration.ofDays(1);
+
+  private record CeilingBody(@Nullable String ceiling) {}
+
+  private record RetentionBody(@Nullable String retention) {}
+
+  private record PinBody(@Nullable Integer workers, @Nullable String duration) {}
+
+  private SettingsParser() {}
+
+  static double parseCeiling(ApiRequest request) {
+    double ceiling =
+        Units.parseRate(requireField("ceiling", request.parseJsonBody(CeilingBody.class).ceiling()))
+            .perSecond();
+    if (ceiling < 1 || ceiling > MAX_CEILING) {
+      throw new ApiException(
+          400, "field \"ceiling\" must be between 1/s and " + new Rate(MAX_CEILING));
+    }
+    return ceiling;
+  }
+
+  static Duration parseRetention(ApiRequest request) {
+    Duration retention =
+        Units.parseDuration(
+            requireField("retention", request.parseJsonBody(RetentionBody.class).retention()));
+    if (retention.compareTo(StorageConfig.MIN_RETENTION) < 0) {
+      throw new ApiException(400, "field \"retention\" must be at least 1s");
+    }
+    return retention;
+  }
+
+  static List<RuntimeSettings.Fixture> parseSchedule(ApiRequest request) {
+    return FixtureSchedule.parse(new String(request.getBody(), StandardCharsets.UTF_8))
+        .fixtures()
+        .stream()
+        .map(
+            fixture ->
+                new RuntimeSettings.Fixture(
+                    fixture.match(), fixture.getStartMs(), fixture.getEndMs()))
+        .toList();
+  }
+
+  static RuntimeSettings.Pin parsePin(ApiRequest request, int maxWorkers) {
+    PinBody body = request.parseJsonBody(PinBody.class);
+    int workerCount = requireField("workers", body.workers());
+    if (workerCount < 1 || workerCount > maxWorkers) {
+      throw new ApiException(
+          400,
+          "field \"workers\" must be between 1 and autoscaler.max_workers ("
+              + maxWorkers
+              + "), found "
+              + workerCount);
+    }
+    Duration duration = Units.parseDuration(requireField("duration", body.duration()));
+    if (duration.toSeconds() < 1 || duration.compareTo(MAX_PIN_DURATION) > 0) {
+      throw new ApiException(400, "field \"duration\" must be between 1s and 24h");
+    }
+    return new RuntimeSettings.Pin(workerCount, System.currentTimeMillis() + duration.toMillis());
+  }
+
+  private static <T> T requireField(String name, @Nullable T value) {
+    if (value == null) {
+      throw new ApiException(400, "field \"" + name + "\" is required");
+    }
+    return value;
+  }
+}
