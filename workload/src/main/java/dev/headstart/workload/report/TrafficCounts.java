@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Offered, refused and on-time messages by match and scheduled second. Not thread-safe. */
 public final class TrafficCounts {
@@ -33,7 +34,7 @@ public final class TrafficCounts {
   }
 
   private final int durationS;
-  private final Map<String, Series> seriesByMatch = new TreeMap<>();
+  private final Map<String, Series> seriesByMatch = new LinkedHashMap<>();
 
   public TrafficCounts(int durationS) {
     this.durationS = durationS;
@@ -49,7 +50,7 @@ public final class TrafficCounts {
   }
 
   Set<String> getMatches() {
-    return seriesByMatch.keySet();
+    return new TreeSet<>(seriesByMatch.keySet());
   }
 
   Series sumMatches() {
@@ -65,7 +66,7 @@ public final class TrafficCounts {
   }
 
   Map<String, MatchCounts> getCounts(int second) {
-    Map<String, MatchCounts> counts = new LinkedHashMap<>();
+    Map<String, MatchCounts> counts = new TreeMap<>();
     seriesByMatch.forEach(
         (match, series) ->
             counts.put(
