@@ -41,6 +41,32 @@ class ScoreConsumerTest {
   }
 
   @Test
+  void leavesABrokerThatStillAnswersButIsNotReady() throws IOException {
+    StubBroker.Reply keepAlives =
+        exchange -> {
+          while (true) {
+            exchange.getResponseBody().write('\n');
+            exchange.getResponseBody().flush();
+            Thread.sleep(20);
+          }
+        };
+    try (StubBroker lagging =
+            new StubBroker(answerDiscovery(streamBody("0:0", "", formatRecords(0), keepAlives)));
+        StubBroker healthy =
+            new StubBroker(
+                answerDiscovery(streamBody("0:1", "", formatRecords(1), StubBroker.SILENCE)));
+        HeadstartClient client =
+            HeadstartClient.connect(
+                createConfig(lagging)
+                    .withBrokers(List.of(lagging.getUrl(), healthy.getUrl()), true));
+        ScoreConsumer consumer = client.openConsumer(EARLIEST, List.of(lagging.getUrl()))) {
+      assertThat(readOffsets(consumer, 1)).containsExactly(0L);
+      healthy.ready = true;
+      assertThat(readOffsets(consumer, 1)).containsExactly(1L);
+    }
+  }
+
+  @Test
   void keepsTheFirstEndOffsetsAfterATruncatedResponse() throws IOException {
     try (StubBroker broker =
             new StubBroker(
@@ -96,6 +122,14 @@ class ScoreConsumerTest {
                     + offset
                     + ",\"match\":\"m\",\"text\":\"gól ⚽\",\"score\":0.5,\"added\":{\"a\":[1]},\"key_sequence\":1}\n\n")
         .collect(Collectors.joining());
+  }
+
+  private static StubBroker.Reply answerDiscovery(StubBroker.Reply otherRequests) {
+    return exchange ->
+        (exchange.getRequestURI().getPath().equals("/v1/status")
+                ? StubBroker.replyWith(200, "{}")
+                : otherRequests)
+            .writeTo(exchange);
   }
 
   private static StubBroker.Reply streamBody(

@@ -33,6 +33,8 @@ final class StubBroker implements AutoCloseable {
   /** Each request as its decoded target, a space and its body. */
   final List<String> requests = new CopyOnWriteArrayList<>();
 
+  volatile boolean ready;
+
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final HttpServer server;
 
@@ -61,9 +63,10 @@ final class StubBroker implements AutoCloseable {
     server.createContext(
         "/readyz",
         exchange -> {
-          exchange.sendResponseHeaders(503, -1);
+          exchange.sendResponseHeaders(ready ? 200 : 503, -1);
           exchange.close();
         });
+
     server.start();
   }
 

@@ -45,6 +45,8 @@ final class AdminClient {
       ClusterLayout layout = getLayout();
       List<String> pending = findPending.apply(layout);
       if (pending.isEmpty()) {
+        // The next request can go to another broker, whose view is up to one exchange older.
+        Thread.sleep(2 * POLL_INTERVAL_MS);
         return layout;
       }
       if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(timeout) >= 0) {

@@ -99,7 +99,8 @@ public final class BrokersCommand {
               + id
               + " would leave running brokers on fewer than 3 machines; use 'headstart brokers replace'");
     }
-    drainBroker(id, admin);
+    admin.sendCommand("POST", "brokers/" + id + "/drain", null);
+    admin.waitUntilDone(layout -> layout.getGroupsOn(id).stream().map(GroupView::name).toList());
     admin.sendCommand("DELETE", "brokers/" + id, null);
     System.out.println(
         "Broker " + id + " is removed. Stop it, and delete it from cluster.brokers.");

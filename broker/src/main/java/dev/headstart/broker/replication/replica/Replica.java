@@ -130,7 +130,7 @@ public final class Replica implements AutoCloseable {
       while (!closing.await(delayMs, MILLISECONDS)) {
         try {
           delayMs = runStep() ? STEP_INTERVAL_MS : RETRY_DELAY_MS;
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | Error e) {
           handleFailure(e);
           delayMs = RETRY_DELAY_MS;
         }
@@ -303,7 +303,7 @@ public final class Replica implements AutoCloseable {
     requestedRecovery.compareAndSet(recovery, null);
   }
 
-  private void handleFailure(Exception failure) {
+  private void handleFailure(Throwable failure) {
     String reason = "failed: " + failure.getMessage();
     if (!reason.equals(stoppedReason)
         && context.groups().getReplicaIds(group).contains(context.brokerId())) {
