@@ -3,6 +3,7 @@ package dev.headstart.autoscaler;
 import dev.headstart.autoscaler.feedback.BacklogFeedback;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.forecast.ClusterForecast;
+import dev.headstart.autoscaler.forecast.Hedge;
 import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.pool.Fleet;
@@ -116,23 +117,21 @@ final class CapacityPolicy {
               forecast.forecastRate() * peakCapacity / ceiling + margin,
               "rate forecast one resume delay ahead");
     }
+    double baseline =
+        forecast.matches().stream().mapToDouble(match -> match.signals().baselineRate()).sum();
+    Hedge.Levels levels = new Hedge.Levels(baseline, load, ceiling);
     if (holds.isReserveNeeded()) {
-      demand =
-          demand.raiseTo(
-              load + hedge.computeStandingHedge(load, ceiling, learned), "standing hedge");
+      demand = demand.raiseTo(load + hedge.computeStandingHedge(levels, learned), "standing hedge");
     }
     if (forecast.alertAgeMs().isPresent()) {
       demand =
           demand.raiseTo(
-              load
-                  + hedge.computeAlertHedge(
-                      load, ceiling, forecast.alertAgeMs().getAsLong(), learned),
+              load + hedge.computeAlertHedge(levels, forecast.alertAgeMs().getAsLong(), learned),
               "hedge against the steepest ramp");
     }
     if (nowMs < maskedUntilMs) {
       demand =
-          demand.raiseTo(
-              load + hedge.computeFullHedge(load, ceiling, learned), "hedge after a burst");
+          demand.raiseTo(load + hedge.computeFullHedge(levels, learned), "hedge after a burst");
     }
     if (holds.getCoverHoldMs() > 0 && holds.isReserveNeeded()) {
       demand =

@@ -1,6 +1,7 @@
 package dev.headstart.autoscaler;
 
 import dev.headstart.autoscaler.feedback.LearnedValues;
+import dev.headstart.autoscaler.forecast.Hedge;
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.PricesConfig;
@@ -36,19 +37,16 @@ public record FleetSizing(
     int totalCount = Math.min(peakCount, config.maxWorkers());
     HedgePolicy hedge = new HedgePolicy(config, admission);
     LearnedValues expected = LearnedValues.fromConfig(config);
+    Hedge.Levels levels = new Hedge.Levels(offeredRate, offeredRate, ceiling);
     double margin =
-        Math.max(
-            config.headroom() * offeredRate,
-            hedge.computeStandingHedge(offeredRate, ceiling, expected));
+        Math.max(config.headroom() * offeredRate, hedge.computeStandingHedge(levels, expected));
     int hotCount = Math.min(totalCount, countWorkers(config, offeredRate + margin));
     int warmCount = Math.min(totalCount - hotCount, config.maxWarmWorkers());
     int hedgedCount =
         countWorkers(
             config,
             offeredRate
-                + Math.max(
-                    margin,
-                    config.alertHedge() * hedge.computeFullHedge(offeredRate, ceiling, expected)));
+                + Math.max(margin, config.alertHedge() * hedge.computeFullHedge(levels, expected)));
     int alertCount = Math.min(totalCount, Math.max(totalCount - warmCount, hedgedCount));
     return new FleetSizing(
         hotCount,

@@ -22,29 +22,29 @@ final class HedgePolicy {
   }
 
   /** Returns the hedge against the steepest ramp. */
-  double computeFullHedge(double load, double ceiling, LearnedValues learned) {
-    return computeHedge(load, ceiling, learned.rampMs(), learned.resumeMs(), learned);
+  double computeFullHedge(Hedge.Levels levels, LearnedValues learned) {
+    return computeHedge(levels, learned.rampMs(), learned.resumeMs(), learned);
   }
 
   /**
    * Returns the hedge to resume {@code alertAgeMs} into an alert. It grows in stages: a burst peaks
    * at least {@code min_lead} after its warning, so one that begins early ramps slowly.
    */
-  double computeAlertHedge(double load, double ceiling, long alertAgeMs, LearnedValues learned) {
+  double computeAlertHedge(Hedge.Levels levels, long alertAgeMs, LearnedValues learned) {
     long onsetMs = WARNING_DETECTION_MS + alertAgeMs + learned.resumeMs() - HEDGE_SATURATION_MS;
     long rampMs =
         Math.min(
             Math.max(learned.rampMs(), config.minLead().toMillis() - onsetMs),
             Math.round(FIRST_STAGE_RAMP_MULTIPLIER * learned.rampMs()));
-    return config.alertHedge() * computeHedge(load, ceiling, rampMs, learned.resumeMs(), learned);
+    return config.alertHedge() * computeHedge(levels, rampMs, learned.resumeMs(), learned);
   }
 
   /**
    * Returns the hedge to hold without an alert: {@code standing_hedge}, or what bridges a resume
    * that ends too long after the earliest onset. The latter is 0 at the reference parameters.
    */
-  double computeStandingHedge(double load, double ceiling, LearnedValues learned) {
-    double configured = config.standingHedge() * computeFullHedge(load, ceiling, learned);
+  double computeStandingHedge(Hedge.Levels levels, LearnedValues learned) {
+    double configured = config.standingHedge() * computeFullHedge(levels, learned);
     if (config.policy() != AutoscalerConfig.Policy.SIGNAL) {
       return configured;
     }
@@ -53,16 +53,15 @@ final class HedgePolicy {
     return Math.max(
         configured,
         computeHedge(
-            load,
-            ceiling,
+            levels,
             slowRampMs,
             WARNING_DETECTION_MS + learned.resumeMs() - earliestOnsetMs,
             learned));
   }
 
   private double computeHedge(
-      double load, double ceiling, long rampMs, long bridgeMs, LearnedValues learned) {
-    return Hedge.computeCapacity(load, ceiling, rampMs, bridgeMs, maxWaitMs)
+      Hedge.Levels levels, long rampMs, long bridgeMs, LearnedValues learned) {
+    return Hedge.computeCapacity(levels, rampMs, bridgeMs, maxWaitMs)
         / (1 - learned.resumeFailureShare());
   }
 }

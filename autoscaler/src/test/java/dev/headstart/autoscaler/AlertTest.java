@@ -10,6 +10,8 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.message.MatchEventType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AlertTest {
   private final AutoscalerDriver driver = new AutoscalerDriver(HeadstartConfig.DEFAULTS);
@@ -102,6 +104,13 @@ class AlertTest {
     }
     driver.sendEvent(MatchEventType.GOAL_DISALLOWED);
     assertThat(driver.runSeconds(1)).isEqualTo(Phase.QUIET);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GOAL,ALERT", "RED_CARD,ALERT", "PENALTY,ALERT", "VAR_REVIEW,ALERT", "KICKOFF,QUIET"})
+  void hedgesTheWarningEventsOnly(MatchEventType type, Phase expectedPhase) {
+    driver.sendEvent(type);
+    assertThat(driver.runSeconds(60)).isEqualTo(expectedPhase);
   }
 
   @Test

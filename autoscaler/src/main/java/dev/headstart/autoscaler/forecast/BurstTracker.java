@@ -14,6 +14,7 @@ final class BurstTracker {
 
   private static final double MIN_RISE_OF_CEILING = 0.015;
   private static final double MIN_BURST_OF_CEILING = 0.1;
+  private static final double CERTAIN_BURST_RATIO = 6;
   private static final double ALERT_ONSET_SIGNIFICANCE = 3.5;
   private static final double QUIET_ONSET_SIGNIFICANCE = 6;
   private static final double SLOPE_MULTIPLIER = 1.5;
@@ -126,7 +127,8 @@ final class BurstTracker {
   }
 
   private boolean isLarge(double rate, double ceiling) {
-    return rate - onsetRate >= MIN_BURST_OF_CEILING * ceiling;
+    double minRise = MIN_BURST_OF_CEILING * ceiling;
+    return rate - onsetRate >= (rate >= CERTAIN_BURST_RATIO * onsetRate ? minRise / 2 : minRise);
   }
 
   private void beginBurst(double precedingRate, long nowMs) {

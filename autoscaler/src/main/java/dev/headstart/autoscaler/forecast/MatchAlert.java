@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class MatchAlert {
   private static final int MAX_WARNING_COUNT = 16;
   private static final long DUPLICATE_WINDOW_MS = 15_000;
+  private static final long REVIEW_WINDOW_MS = 30_000;
   private static final long SAME_INCIDENT_MS = 5000;
   private static final long ONSET_DETECTION_MS = 3000;
 
@@ -73,13 +74,19 @@ final class MatchAlert {
   }
 
   void addEvent(MatchEvent event, long nowMs) {
-    Warning warning = new Warning(SignalKind.EVENT, event, nowMs, nowMs);
-    switch (event.event()) {
-      case GOAL, RED_CARD, PENALTY -> addCredibleWarning(warning, nowMs);
-      case VAR_REVIEW ->
-          addWarning(new OpenWarning(warning, statistics.hasDismissedHit(), config, nowMs));
-      case GOAL_DISALLOWED -> reverseGoal();
-      default -> {}
+    if (event.event() == MatchEventType.GOAL_DISALLOWED) {
+      reverseGoal();
+    }
+    // A review of an event that is already hedged announces no further burst.
+    boolean reviewsOpenEvent =
+        event.event() == MatchEventType.VAR_REVIEW
+            && warnings.stream()
+                .map(OpenWarning::getWarning)
+                .anyMatch(
+                    warning ->
+                        warning.event() != null && nowMs - warning.startMs() <= REVIEW_WINDOW_MS);
+    if (config.warningEvents().contains(event.event()) && !reviewsOpenEvent) {
+      addCredibleWarning(new Warning(SignalKind.EVENT, event, nowMs, nowMs), nowMs);
     }
   }
 

@@ -30,7 +30,7 @@ final class MatchForecaster {
 
   void addEvent(MatchEvent event, long nowMs) {
     lastActivityMs = nowMs;
-    if (usesSignals() && config.signals().events()) {
+    if (usesSignals()) {
       alert.addEvent(event, nowMs);
     }
   }

@@ -9,12 +9,12 @@ import java.time.Duration;
  * A warning whose burst may still come, with the evidence that it is not harmless. Not thread-safe.
  *
  * <p>Every warning is hedged at once, because there is no time to wait. A text signal keeps its
- * hedge only while it is strong, or once it has been strong for {@code min_warning_duration}.
+ * hedge after it stops firing only if it was strong for {@code min_warning_duration}.
  */
 final class OpenWarning {
   // A resume takes this long anyway, so an earlier verdict would save nothing.
   private static final long MIN_ACTIVE_MS = 6000;
-  private static final long MIN_PENDING_EVIDENCE_MS = 500;
+
   // Evidence grows from none to its full rate within this fraction either side of warning_share.
   private static final double SHARE_TOLERANCE = 0.2;
   private static final double STRONG_SENTIMENT_STRENGTH = 1.25;
@@ -58,16 +58,13 @@ final class OpenWarning {
 
   /** Returns whether the warning is hedged. */
   boolean isActive(long nowMs) {
-    if (warning.signal() == SignalKind.EVENT) {
-      return credible;
-    }
-    if (nowMs - warning.startMs() < MIN_ACTIVE_MS) {
+    if (warning.signal() == SignalKind.EVENT || nowMs - warning.startMs() < MIN_ACTIVE_MS) {
       return true;
     }
     long silenceMs = nowMs - lastFiringMs;
     return credible
         ? silenceMs <= config.maxSilence().map(Duration::toMillis).orElse(Long.MAX_VALUE)
-        : silenceMs <= 0 && evidenceMs >= MIN_PENDING_EVIDENCE_MS;
+        : silenceMs <= 0;
   }
 
   void renewAt(long nowMs) {

@@ -153,7 +153,7 @@ public final class PoolPlanner {
   private List<String> selectSurplus(
       Fleet fleet, PoolState state, double surplusCapacity, int maxCount) {
     List<String> workerIds = new ArrayList<>();
-    if (surplusCapacity < fleet.getNewWorkerRate() / 2) {
+    if (maxCount <= 0 || surplusCapacity < fleet.getNewWorkerRate() / 2) {
       return workerIds;
     }
     double remaining = surplusCapacity + EPSILON;

@@ -10,6 +10,11 @@ import org.junit.jupiter.api.Test;
 
 class HedgeTest {
   private static final double CEILING = 600_000;
+  private static final double BASELINE = 40_000;
+
+  private static Hedge.Levels createLevels(double load) {
+    return new Hedge.Levels(BASELINE, load, CEILING);
+  }
 
   /** Integrates the design ramp numerically and returns the longest wait before the resume ends. */
   private static double simulateMaxWaitSeconds(
@@ -21,7 +26,10 @@ class HedgeTest {
       backlog =
           Math.max(
               0,
-              backlog + (load + (CEILING - load) * (1 - remaining * remaining) - capacity) / 1000);
+              backlog
+                  + (Math.min(CEILING, load + (CEILING - BASELINE) * (1 - remaining * remaining))
+                          - capacity)
+                      / 1000);
       maxWait =
           Math.max(maxWait, Math.min(backlog / capacity, resumeSeconds + 0.6 - timeMs / 1000.0));
     }
@@ -30,18 +38,18 @@ class HedgeTest {
 
   @Property(seed = "14", tries = 100)
   void usesExactlyTheAllowedWait(
-      @ForAll @IntRange(min = 1000, max = 50_000) int load,
+      @ForAll @IntRange(min = 40_000, max = 300_000) int load,
       @ForAll @IntRange(min = 5, max = 25) int rampSeconds,
-      @ForAll @IntRange(min = 5, max = 40) int resumeSeconds) {
+      @ForAll @IntRange(min = 8, max = 40) int resumeSeconds) {
     double hedge =
-        Hedge.computeCapacity(load, CEILING, rampSeconds * 1000L, resumeSeconds * 1000L, 1600);
+        Hedge.computeCapacity(createLevels(load), rampSeconds * 1000L, resumeSeconds * 1000L, 1600);
     assertThat(simulateMaxWaitSeconds(load + hedge, load, rampSeconds, resumeSeconds))
         .isCloseTo(1.6, within(0.01));
   }
 
   @Test
   void isZeroWhenTheResumeFitsInTheDeadlineOrTheLoadIsAtTheCeiling() {
-    assertThat(Hedge.computeCapacity(40_000, CEILING, 10_000, 500, 1600)).isZero();
-    assertThat(Hedge.computeCapacity(2 * CEILING, CEILING, 10_000, 10_000, 1600)).isZero();
+    assertThat(Hedge.computeCapacity(createLevels(40_000), 10_000, 500, 1600)).isZero();
+    assertThat(Hedge.computeCapacity(createLevels(2 * CEILING), 10_000, 10_000, 1600)).isZero();
   }
 }

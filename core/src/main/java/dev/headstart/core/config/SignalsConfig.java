@@ -1,5 +1,6 @@
 package dev.headstart.core.config;
 
+import dev.headstart.core.message.MatchEventType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -9,7 +10,7 @@ import java.util.Optional;
  *
  * @param sentiment whether a sentiment swing opens an alert
  * @param keywordVelocity whether a rise in the share of any tokens opens an alert
- * @param events whether a match event opens an alert
+ * @param warningEvents the match events that open an alert
  * @param keywords words that are also counted together, so that a rise spread over them is detected
  *     sooner; words outside this list are detected too
  * @param minKeywordShare smallest share of a match's messages with surging tokens that fires
@@ -25,7 +26,7 @@ import java.util.Optional;
 public record SignalsConfig(
     boolean sentiment,
     boolean keywordVelocity,
-    boolean events,
+    List<MatchEventType> warningEvents,
     List<String> keywords,
     double minKeywordShare,
     double minSentimentSwing,
@@ -36,7 +37,11 @@ public record SignalsConfig(
       new SignalsConfig(
           true,
           true,
-          true,
+          List.of(
+              MatchEventType.GOAL,
+              MatchEventType.RED_CARD,
+              MatchEventType.PENALTY,
+              MatchEventType.VAR_REVIEW),
           List.of("goal", "gol", "golazo", "penalty", "penal", "red", "roja", "foul", "scores"),
           0.04,
           0.1,
@@ -45,6 +50,7 @@ public record SignalsConfig(
           Optional.empty());
 
   public SignalsConfig {
+    warningEvents = List.copyOf(warningEvents);
     keywords = List.copyOf(keywords);
     ConfigChecks.require(
         minKeywordShare > 0 && minKeywordShare <= 0.4,
