@@ -2,6 +2,7 @@ package dev.headstart.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.luben.zstd.ZstdInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
 import org.apache.hc.client5.http.classic.HttpClient;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -60,7 +60,7 @@ final class Attempt implements Closeable {
       httpRequest.setHeader("Authorization", "Bearer " + token);
     }
     if (config.compression()) {
-      httpRequest.setHeader("Accept-Encoding", "gzip");
+      httpRequest.setHeader("Accept-Encoding", "zstd");
     }
   }
 
@@ -71,9 +71,7 @@ final class Attempt implements Closeable {
       if (response.getEntity() != null) {
         InputStream content = response.getEntity().getContent();
         body =
-            "gzip".equals(findHeader("Content-Encoding"))
-                ? new GZIPInputStream(content, 1 << 16)
-                : content;
+            "zstd".equals(findHeader("Content-Encoding")) ? new ZstdInputStream(content) : content;
       }
       return response.getCode();
     } catch (IOException | IllegalStateException e) {

@@ -1,5 +1,6 @@
 package dev.headstart.benchmarks.stage;
 
+import dev.headstart.broker.output.ContentCoding;
 import dev.headstart.broker.output.OffsetList;
 import dev.headstart.broker.output.ScoreWriter;
 import dev.headstart.broker.output.StreamFormat;
@@ -20,6 +21,7 @@ public class OutputBenchmark implements ScoredCursor {
   private final ScoreWriter lineWriter;
   private final ScoreWriter eventWriter;
   private final ScoreWriter gzipWriter;
+  private final ScoreWriter zstdWriter;
   private final OffsetList offsets =
       OffsetList.parse("offsets", "0:10000000,1:1000000,2:1000000", 3);
   private final SplittableRandom random = new SplittableRandom(1);
@@ -29,9 +31,10 @@ public class OutputBenchmark implements ScoredCursor {
   private double keyScore;
 
   public OutputBenchmark() {
-    lineWriter = createWriter(new StreamFormat(false, false));
-    eventWriter = createWriter(new StreamFormat(true, false));
-    gzipWriter = createWriter(new StreamFormat(false, true));
+    lineWriter = createWriter(new StreamFormat(false, ContentCoding.IDENTITY));
+    eventWriter = createWriter(new StreamFormat(true, ContentCoding.IDENTITY));
+    gzipWriter = createWriter(new StreamFormat(false, ContentCoding.GZIP));
+    zstdWriter = createWriter(new StreamFormat(false, ContentCoding.ZSTD));
   }
 
   @Benchmark
@@ -47,6 +50,11 @@ public class OutputBenchmark implements ScoredCursor {
   @Benchmark
   public void encodeGzipLines(SampleBatches batches) throws IOException {
     encodeBatch(batches, gzipWriter);
+  }
+
+  @Benchmark
+  public void encodeZstdLines(SampleBatches batches) throws IOException {
+    encodeBatch(batches, zstdWriter);
   }
 
   private void encodeBatch(SampleBatches batches, ScoreWriter writer) throws IOException {

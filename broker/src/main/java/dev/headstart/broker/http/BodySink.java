@@ -3,9 +3,9 @@ package dev.headstart.broker.http;
 import java.io.OutputStream;
 import java.util.concurrent.Executor;
 
-/** The destination of a {@link BodyStream}. Call it only on {@link #getEventLoop}. */
+/** The destination of a {@link BodyStream}. Call it only on {@link #getExecutor}. */
 public interface BodySink {
-  Executor getEventLoop();
+  Executor getExecutor();
 
   /** Returns false while the client has not read enough of what was written. */
   boolean isWritable();

@@ -1,6 +1,9 @@
 package dev.headstart.broker.http;
 
-/** Produces a chunked response body. Every method is called on the connection's event loop. */
+/**
+ * Produces a chunked response body. Once it is open, every method is called on {@link
+ * BodySink#getExecutor}.
+ */
 public interface BodyStream {
   /** Called once, after the response headers were written. */
   void onOpen(BodySink sink);

@@ -87,8 +87,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (writer != null && channel.isWritable()) {
-      // Deferred, because Netty fires this event from inside a write.
-      channel.eventLoop().execute(writer::onWritable);
+      writer.onWritable();
     }
   }
 
@@ -97,7 +96,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     cancelTimeout();
     discardExchange();
     if (writer != null) {
-      writer.closeStream();
+      writer.onConnectionClosed();
     }
     pipelined.forEach(ReferenceCountUtil::release);
     pipelined.clear();

@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -16,17 +15,15 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.io.OutputStream;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one response, complete or streamed. Confined to the connection's event loop. */
-final class ResponseWriter implements BodySink {
+final class ResponseWriter {
   private final Channel channel;
   private final HttpRequest request;
   private final boolean keepAlive;
   private final Runnable onWritten;
-  private @Nullable BodyStream openStream;
+  private @Nullable StreamedBody streamedBody;
 
   /** {@code onWritten} runs when the last byte of the response has been handed to the socket. */
   ResponseWriter(Channel channel, HttpRequest request, boolean keepAlive, Runnable onWritten) {
@@ -55,69 +52,30 @@ final class ResponseWriter implements BodySink {
     } else {
       HttpResponse message = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
       HttpUtil.setTransferEncodingChunked(message, true);
-      openStream = stream;
+
       writeMessage(addHeaders(message, response));
       if (request.method().equals(HttpMethod.HEAD)) {
-        finishBody();
+        stream.onClose();
+        writeLastMessage(LastHttpContent.EMPTY_LAST_CONTENT);
       } else {
-        stream.onOpen(this);
+        streamedBody =
+            new StreamedBody(
+                channel, stream, () -> writeLastMessage(LastHttpContent.EMPTY_LAST_CONTENT));
+        streamedBody.openStream();
       }
     }
   }
 
   void onWritable() {
-    if (openStream != null) {
-      openStream.onWritable();
+    if (streamedBody != null) {
+      streamedBody.onWritable();
     }
   }
 
-  void closeStream() {
-    BodyStream stream = openStream;
-    openStream = null;
-    if (stream != null) {
-      stream.onClose();
+  void onConnectionClosed() {
+    if (streamedBody != null) {
+      streamedBody.onConnectionClosed();
     }
-  }
-
-  @Override
-  public Executor getEventLoop() {
-    return channel.eventLoop();
-  }
-
-  @Override
-  public boolean isWritable() {
-    return channel.isWritable();
-  }
-
-  @Override
-  public OutputStream getOutputStream() {
-    return new OutputStream() {
-      @Override
-      public void write(int value) {
-        write(new byte[] {(byte) value}, 0, 1);
-      }
-
-      @Override
-      public void write(byte[] bytes, int offset, int length) {
-        if (openStream != null) {
-          writeMessage(
-              new DefaultHttpContent(
-                  channel.alloc().ioBuffer(length).writeBytes(bytes, offset, length)));
-        }
-      }
-    };
-  }
-
-  @Override
-  public void finishBody() {
-    closeStream();
-    writeLastMessage(LastHttpContent.EMPTY_LAST_CONTENT);
-  }
-
-  @Override
-  public void abortBody() {
-    closeStream();
-    channel.close().addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
   }
 
   private HttpResponse addHeaders(HttpResponse message, ApiResponse response) {

@@ -69,7 +69,9 @@ public final class OutputRoutes {
     if (!query.follow()) {
       response = response.withHeader("Headstart-End-Offsets", end.toString());
     }
-    return format.gzip() ? response.withHeader("Content-Encoding", "gzip") : response;
+    return format.coding() == ContentCoding.IDENTITY
+        ? response
+        : response.withHeader("Content-Encoding", format.coding().getHeaderValue());
   }
 
   private CompletableFuture<ApiResponse> getMatch(ApiRequest request) {

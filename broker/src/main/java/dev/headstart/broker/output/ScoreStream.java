@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The body of one {@code GET /v1/scores}. Confined to the connection's event loop.
+ * The body of one {@code GET /v1/scores}. Confined to the executor of its sink.
  *
  * <p>Each shard has at most one read outstanding or one result queued, and a result is written only
  * while the connection is writable, so a consumer that stops reading holds a fixed amount of
@@ -115,7 +115,7 @@ final class ScoreStream implements BodyStream {
                     abortStream(sink, failure);
                   }
                 },
-                sink.getEventLoop());
+                sink.getExecutor());
   }
 
   private void writeResults() {

@@ -9,8 +9,6 @@ import dev.headstart.core.message.Utf8Slice;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPOutputStream;
 
 /** Encodes scored records in a {@link StreamFormat}. Not thread-safe. */
 public final class ScoreWriter implements Closeable {
@@ -36,7 +34,7 @@ public final class ScoreWriter implements Closeable {
 
   public ScoreWriter(OutputStream output, StreamFormat format) throws IOException {
     this.serverSentEvents = format.serverSentEvents();
-    this.output = format.gzip() ? new FastGzipStream(output) : output;
+    this.output = format.coding().wrapStream(output);
   }
 
   /** Gives an event stream its position, so that a reconnect before any record skips nothing. */
@@ -114,13 +112,5 @@ public final class ScoreWriter implements Closeable {
 
   private static byte[] encodeFieldName(String name) {
     return (",\"" + name + "\":").getBytes(UTF_8);
-  }
-
-  /** Gzip at the fastest level, in which every flush reaches the consumer. */
-  private static final class FastGzipStream extends GZIPOutputStream {
-    FastGzipStream(OutputStream output) throws IOException {
-      super(output, CHUNK_BYTES, /* syncFlush= */ true);
-      def.setLevel(Deflater.BEST_SPEED);
-    }
   }
 }

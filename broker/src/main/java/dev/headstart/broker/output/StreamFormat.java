@@ -9,14 +9,17 @@ import java.util.regex.Pattern;
  *
  * @param serverSentEvents true for {@code text/event-stream}, false for JSON Lines
  */
-public record StreamFormat(boolean serverSentEvents, boolean gzip) {
+public record StreamFormat(boolean serverSentEvents, ContentCoding coding) {
   private static final String EVENT_STREAM = "text/event-stream";
   private static final Pattern ZERO_QUALITY = Pattern.compile("\\s*[qQ]=0(\\.0*)?\\s*");
 
   static StreamFormat negotiateFormat(ApiRequest request) {
-    return new StreamFormat(
-        isAccepted(request, "Accept", EVENT_STREAM),
-        isAccepted(request, "Accept-Encoding", "gzip"));
+    ContentCoding coding =
+        Arrays.stream(ContentCoding.values())
+            .filter(candidate -> isAccepted(request, "Accept-Encoding", candidate.getHeaderValue()))
+            .findFirst()
+            .orElse(ContentCoding.IDENTITY);
+    return new StreamFormat(isAccepted(request, "Accept", EVENT_STREAM), coding);
   }
 
   String getContentType() {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdInputStream;
 import dev.headstart.broker.http.InMemoryShards;
 import dev.headstart.broker.http.RawConnection;
 import dev.headstart.broker.http.TestServer;
@@ -136,6 +138,26 @@ class OutputRoutesTest {
             server.openStream("/v1/scores?shard=0", "Accept-Encoding", "br, gzip;q=0.5").body())) {
       assertThat(new String(body.readNBytes(SCORED.length()), UTF_8)).isEqualTo(SCORED);
     }
+  }
+
+  @Test
+  void prefersZstandardAndFlushesIt() throws Exception {
+    try (InputStream body =
+        new ZstdInputStream(
+            server.openStream("/v1/scores?shard=0", "Accept-Encoding", "gzip, zstd").body())) {
+      assertThat(new String(body.readNBytes(SCORED.length()), UTF_8)).isEqualTo(SCORED);
+    }
+  }
+
+  @Test
+  void endsAnEmptyZstandardResponseWithAValidFrame() throws Exception {
+    byte[] frame =
+        server
+            .openStream("/v1/scores?shard=1&follow=false", "Accept-Encoding", "zstd")
+            .body()
+            .readAllBytes();
+    assertThat(frame).isNotEmpty();
+    assertThat(Zstd.decompress(frame, 1)).isEmpty();
   }
 
   @Test

@@ -23,7 +23,8 @@ class ScoreWriterTest {
       throws IOException {
     String expected = withEmoji ? text + "😀" : text;
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try (ScoreWriter writer = new ScoreWriter(output, new StreamFormat(false, false))) {
+    try (ScoreWriter writer =
+        new ScoreWriter(output, new StreamFormat(false, ContentCoding.IDENTITY))) {
       ScoredCursor cursor = new SyntheticRecords(0, 2, expected).openCursor();
       while (cursor.next()) {
         writer.writeRecord(0, cursor, new OffsetList(1));

@@ -7,6 +7,6 @@ final class CompressionOption {
   @Option(
       names = "--compress",
       description =
-          "Uses gzip, which saves network bytes and costs CPU here and on the brokers. For slow links.")
+          "Compresses batches and scores, which saves network bytes and costs CPU here and on the brokers. For slow links.")
   boolean enabled;
 }

@@ -1,0 +1,108 @@
+package dev.headstart.broker.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.OutputStream;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs one {@link BodyStream} on a thread of its own. Encoding can take most of a core, so on an
+ * event loop it would delay that loop's requests, and two streams on one loop would both fall
+ * behind (journal/output-encoding.md).
+ *
+ * <p>{@code limits.max_consumers} bounds the threads. The task queue is bounded because each task
+ * answers one of the stream's own reads or writes.
+ */
+final class StreamedBody implements BodySink {
+  private static final ThreadFactory THREADS = new DefaultThreadFactory("http-stream", true);
+
+  private final ExecutorService executor =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          THREADS,
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final Channel channel;
+  private final BodyStream stream;
+  private final Runnable lastChunkWriter;
+  private boolean closed;
+
+  StreamedBody(Channel channel, BodyStream stream, Runnable lastChunkWriter) {
+    this.channel = channel;
+    this.stream = stream;
+    this.lastChunkWriter = lastChunkWriter;
+  }
+
+  void openStream() {
+    executor.execute(() -> stream.onOpen(this));
+  }
+
+  void onWritable() {
+    executor.execute(stream::onWritable);
+  }
+
+  void onConnectionClosed() {
+    executor.execute(this::closeStream);
+  }
+
+  @Override
+  public Executor getExecutor() {
+    return executor;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return channel.isWritable();
+  }
+
+  @Override
+  public OutputStream getOutputStream() {
+    return new OutputStream() {
+      @Override
+      public void write(int value) {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        if (!closed && length > 0) {
+          channel
+              .writeAndFlush(
+                  new DefaultHttpContent(
+                      channel.alloc().ioBuffer(length).writeBytes(bytes, offset, length)))
+              .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        }
+      }
+    };
+  }
+
+  @Override
+  public void finishBody() {
+    closeStream();
+    lastChunkWriter.run();
+  }
+
+  @Override
+  public void abortBody() {
+    channel.close().addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+    closeStream();
+  }
+
+  private void closeStream() {
+    if (!closed) {
+      closed = true;
+      executor.shutdown();
+      stream.onClose();
+    }
+  }
+}
