@@ -23,6 +23,10 @@ public enum LocalProfile {
 
   /** Returns the configuration for a machine with {@code coreCount} cores. */
   public HeadstartConfig createConfig(int coreCount) {
+    return SmallMachine.adjustConfig(createBaseConfig(coreCount), coreCount);
+  }
+
+  private HeadstartConfig createBaseConfig(int coreCount) {
     return switch (this) {
       case MACHINE ->
           createFleetConfig(Math.max(2, coreCount * 3 / 4), MODEL_RATE_PER_CORE)

@@ -38,6 +38,7 @@ public final class NodeProcess {
     this.dataDirectory = clusterDirectory.resolve(name);
     this.logFile = clusterDirectory.resolve(name + ".log");
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(SmallMachine.listJvmOptions(Runtime.getRuntime().availableProcessors()));
     command.addAll(readJvmOptions(arguments.get(0)));
     command.add("-D" + NodeLifecycle.SUPERVISED_PROPERTY + "=true");
     command.add(Main.class.getName());

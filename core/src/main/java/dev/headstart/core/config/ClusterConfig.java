@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 public record ClusterConfig(List<BrokerAddress> brokers, int shards, boolean singleMachine) {
   public static final int DEFAULT_PORT = 7400;
   public static final int REPLICA_COUNT = 3;
-  private static final int MAX_SHARDS = 64;
+  private static final int MAX_SHARDS = 16;
   public static final ClusterConfig DEFAULTS =
       new ClusterConfig(createLoopbackBrokers(DEFAULT_PORT, REPLICA_COUNT), 3, false);
 

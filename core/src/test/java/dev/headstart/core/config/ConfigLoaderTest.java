@@ -46,7 +46,7 @@ class ConfigLoaderTest {
       textBlock =
           """
       cluster:~  shard: 3 | line 2: unknown key 'cluster.shard'
-      node:~cluster:~  shards: 0 | line 3: cluster.shards must be between 1 and 64, found 0
+      node:~cluster:~  shards: 0 | line 3: cluster.shards must be between 1 and 16, found 0
       cluster:~  shards: many | line 2: cluster.shards: expected a whole number, found 'many'
       cluster:~  shards: 2~  shards: 3 | line 3: duplicate key 'shards'
       cluster:~  brokers:~  - {id: 0, host: a} | line 3: cluster.brokers.port is required
