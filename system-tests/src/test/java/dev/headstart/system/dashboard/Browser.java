@@ -1,13 +1,12 @@
 package dev.headstart.system.dashboard;
 
-import static org.junit.jupiter.api.Assumptions.abort;
-
 import dev.headstart.system.TestCluster;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
@@ -19,11 +18,14 @@ import org.openqa.selenium.logging.LogType;
 
 /** Headless Chromium from PATH. Both executables are named, so Selenium downloads nothing. */
 record Browser(ChromeDriver driver) implements AutoCloseable {
-  /** Starts the browser, or skips the calling test if it is not installed. */
+  static boolean isInstalled() {
+    return findExecutable("chromium").isPresent() && findExecutable("chromedriver").isPresent();
+  }
+
   static Browser start() {
     ChromeOptions options =
         new ChromeOptions()
-            .setBinary(findExecutable("chromium"))
+            .setBinary(findExecutable("chromium").orElseThrow())
             .addArguments(
                 "--headless",
                 "--window-size=1440,1200",
@@ -44,7 +46,7 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
     return new Browser(
         new ChromeDriver(
             new ChromeDriverService.Builder()
-                .usingDriverExecutable(findExecutable("chromedriver"))
+                .usingDriverExecutable(findExecutable("chromedriver").orElseThrow())
                 .build(),
             options));
   }
@@ -72,14 +74,12 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
     driver.quit();
   }
 
-  private static File findExecutable(String name) {
+  private static Optional<File> findExecutable(String name) {
     return Pattern.compile(File.pathSeparator)
         .splitAsStream(System.getenv().getOrDefault("PATH", ""))
         .map(directory -> Path.of(directory, name))
         .filter(Files::isExecutable)
-        .findFirst()
-        .orElseGet(
-            () -> abort(name + " is not on PATH; on Debian, install chromium and chromium-driver"))
-        .toFile();
+        .map(Path::toFile)
+        .findFirst();
   }
 }
