@@ -40,7 +40,7 @@ partitions, power losses and rollbacks. Its invariants are `OneLeaderPerTerm`, `
 - Without the leader-term check, the simulation needed 16,354 seeds to fail, so it was weak there. With per-link
   partitions and a fault rate that varies by seed, the three removed checks fail at seeds 307, 17 and 15.
 
-The final guard passed 100,000 seeds of 3,000 steps. The test runs 1,500.
+With these fixes the guard passed 100,000 seeds of 3,000 steps. The test runs 1,500.
 
 ## What the real cluster found
 
@@ -50,6 +50,11 @@ The final guard passed 100,000 seeds of 3,000 steps. The test runs 1,500.
   never discards its log.
 - **A full restart in the middle of a move waited forever** (one of ten `RandomFaultTest` runs of 60 faults). The logs named
   the incoming replica as a member, and only a leader would start it. A broker now starts a replica that any log names.
+- **One wiped disk stopped a group** (one of the next ten runs), because a new voter was blank too. Our first guess was that
+  it had not passed its guard yet, so an incoming replica now stops being blank once a majority confirms that it is not a
+  member. Twelve runs then passed, but the log showed another cause: the shard had moved away and straight back, and the broker
+  deleted its old replica, on a stale report, just after the leader had counted on it. It now stops the replica first, and
+  deletes it only on a later report.
 
 ## First boot or wiped disk
 

@@ -40,6 +40,7 @@ final class LocalReplicas implements AutoCloseable {
   private final SerialExecutor snapshotReader = new SerialExecutor("snapshot-reader");
   private final Map<GroupId.Kind, StateMachineFactory> factories = new ConcurrentHashMap<>();
   private final Map<GroupId, Replica> replicas = new ConcurrentHashMap<>();
+  private long lastStopNs = System.nanoTime();
 
   LocalReplicas(ReplicaContext context, TopologyStore topology, ReportExchange exchange) {
     this.context = context;
@@ -105,6 +106,7 @@ final class LocalReplicas implements AutoCloseable {
         topology.save().map(Topology::placements).orElse(List.of())) {
       GroupId group = placement.group();
       StateMachineFactory factory = factories.get(group.kind());
+      boolean reportsFollowStop = System.nanoTime() - lastStopNs > ReportExchange.MAX_REPORT_AGE_NS;
       Optional<ReplicaReport> leader = exchange.findRemoteLeader(group).map(Map.Entry::getValue);
       boolean isAssigned =
           placement.replicaIds().contains(context.brokerId())
@@ -112,7 +114,15 @@ final class LocalReplicas implements AutoCloseable {
       if (isAssigned && factory != null) {
         replicas.computeIfAbsent(group, key -> Replica.start(context, group, factory));
       } else if (!isAssigned && leader.isPresent() && isDropped(placement, leader.get())) {
-        deleteReplica(group);
+        // A leader may have added the running replica again since its report, and counted on its
+        // log. Only a report that was requested after the replica stopped rules that out.
+        Replica running = replicas.remove(group);
+        if (running != null) {
+          running.close();
+          lastStopNs = System.nanoTime();
+        } else if (reportsFollowStop) {
+          deleteReplica(group);
+        }
       }
     }
   }
@@ -168,7 +178,7 @@ final class LocalReplicas implements AutoCloseable {
   }
 
   private void deleteReplica(GroupId group) throws IOException {
-    Optional.ofNullable(replicas.remove(group)).ifPresent(Replica::close);
+
     Path directory = context.getDirectory(group);
     // The rename is atomic, so a crash cannot leave half a replica.
     Path deleted = directory.resolveSibling(group + ".deleted");

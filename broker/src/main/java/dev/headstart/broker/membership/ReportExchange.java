@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 final class ReportExchange implements GroupDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(ReportExchange.class);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
-  private static final long MAX_REPORT_AGE_NS = SECONDS.toNanos(1);
+  static final long MAX_REPORT_AGE_NS = SECONDS.toNanos(1);
 
   private record Poll(BrokerAddress sender, @Nullable Topology topology) {}
 

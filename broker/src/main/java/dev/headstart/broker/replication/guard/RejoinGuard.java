@@ -121,7 +121,7 @@ public final class RejoinGuard {
     boolean isMember = otherIds.remove(selfId);
 
     List<Integer> missingIds = new ArrayList<>();
-    int blankCount = isMember && own.blank() ? 1 : 0;
+    int blankCount = own.blank() ? 1 : 0;
     long term = 0;
     EntryPosition entry = EntryPosition.NONE;
     for (int id : otherIds) {
@@ -134,10 +134,17 @@ public final class RejoinGuard {
       term = Math.max(term, reported.term());
       entry = Collections.max(List.of(entry, reported.entry()));
     }
-    // A replica that is only being added has promised nothing, which any majority can confirm.
-    if (missingIds.size() > (isMember ? 0 : (otherIds.size() - 1) / 2)) {
+    // A replica that is only being added has promised nothing, which a majority with intact disks
+    // can confirm.
+    if (isMember
+        ? !missingIds.isEmpty()
+        : missingIds.size() + blankCount > (otherIds.size() - 1) / 2) {
       waitReason = "waiting for the replicas on brokers " + missingIds;
       return null;
+    }
+    if (!isMember) {
+      // It must not count as a lost disk once it is a member.
+      return new Floor(0, EntryPosition.NONE);
     }
     if (blankCount > 1 && !newest.lastEntry().equals(EntryPosition.NONE)) {
       waitReason = blankCount + " replicas have lost their disks";

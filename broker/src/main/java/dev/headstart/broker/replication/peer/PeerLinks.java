@@ -3,47 +3,37 @@ package dev.headstart.broker.replication.peer;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageType;
+import dev.headstart.core.net.PeerTable;
 import dev.headstart.core.net.Transport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /** The links to all other brokers, by broker id. Thread-safe. */
 public final class PeerLinks implements AutoCloseable {
-  private final Transport transport;
-  private final ToIntFunction<BrokerAddress> raftPorts;
-  private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
+  private final PeerTable<PeerLink> links;
 
   /** {@code raftPorts} gives the port to dial for each broker. */
   public PeerLinks(Transport transport, ToIntFunction<BrokerAddress> raftPorts) {
-    this.raftPorts = raftPorts;
-    this.transport = transport;
+    links =
+        new PeerTable<>(
+            address -> new PeerLink(transport, address, raftPorts.applyAsInt(address)),
+            PeerLink::close);
   }
 
   /** Opens and closes links until there is exactly one to each of {@code addresses}. */
-  public synchronized void setAddresses(List<BrokerAddress> addresses) {
-    for (PeerLink link : List.copyOf(links.values())) {
-      if (!addresses.contains(link.getAddress())) {
-        links.remove(link.getAddress().id());
-        link.close();
-      }
-    }
-    for (BrokerAddress address : addresses) {
-      links.computeIfAbsent(
-          address.id(), id -> new PeerLink(transport, address, raftPorts.applyAsInt(address)));
-    }
+  public void setAddresses(List<BrokerAddress> addresses) {
+    links.updateBrokers(addresses);
   }
 
   public Optional<PeerLink> findLink(int brokerId) {
-    return Optional.ofNullable(links.get(brokerId));
+    return links.findPeer(brokerId);
   }
 
   /** Sends a request on the connection that {@code selector} picks from the broker's link. */
@@ -53,7 +43,7 @@ public final class PeerLinks implements AutoCloseable {
       MessageType type,
       byte[] payload,
       Duration timeout) {
-    PeerLink link = links.get(brokerId);
+    PeerLink link = findLink(brokerId).orElse(null);
     return link == null
         ? CompletableFuture.failedFuture(
             new IOException("broker " + brokerId + " has no known address"))
@@ -79,6 +69,6 @@ public final class PeerLinks implements AutoCloseable {
 
   @Override
   public void close() {
-    setAddresses(List.of());
+    links.close();
   }
 }

@@ -58,12 +58,12 @@ class RejoinGuardTest {
     RejoinGuard guard = new RejoinGuard(3);
     LogState member = new LogState(4, new EntryPosition(4, 90), MEMBER_IDS, false);
     guard.recordReport(0, member);
-    guard.updateFloor(BLANK, MEMBER_IDS, EntryPosition.NONE);
-    assertThat(guard.acceptsLeader(4)).isFalse();
+    assertThat(guard.updateFloor(BLANK, MEMBER_IDS, EntryPosition.NONE)).isFalse();
+
+    guard.recordReport(2, BLANK);
+    assertThat(guard.updateFloor(BLANK, MEMBER_IDS, EntryPosition.NONE)).isFalse();
 
     guard.recordReport(1, member);
-    guard.updateFloor(BLANK, MEMBER_IDS, EntryPosition.NONE);
-    assertThat(guard.acceptsLeader(4)).isTrue();
-    assertThat(guard.acceptsLeader(3)).isFalse();
+    assertThat(guard.updateFloor(BLANK, MEMBER_IDS, EntryPosition.NONE)).isTrue();
   }
 }
