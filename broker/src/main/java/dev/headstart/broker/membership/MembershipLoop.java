@@ -74,6 +74,7 @@ final class MembershipLoop {
                 .planMove(burstExpected.getAsBoolean())
                 .map(moves::startMove);
       }
+      abortStuckMoves();
       warnIfNotReady();
       lastFailure = "";
     } catch (IOException | RuntimeException e) {
@@ -109,6 +110,28 @@ final class MembershipLoop {
                 .toList(),
             InitialPlacement.placeGroups(machineIds, config.cluster().shards())));
     LOG.info("Formed a new cluster of brokers {}", machineIds.keySet());
+  }
+
+  /**
+   * Ratis gives up on a silent incoming replica only while the group is idle, or with its
+   * leadership.
+   */
+  private void abortStuckMoves() {
+    for (RaftNode node : replicas.getNodes()) {
+      Integer incomingId = moves.getIncomingId(node.getId());
+      if (incomingId != null
+          && !burstExpected.getAsBoolean()
+          && observer
+              .describeLayout()
+              .findBroker(incomingId)
+              .filter(
+                  broker ->
+                      broker.reachable()
+                          || broker.stableMs() < config.replication().rebalanceAfter().toMillis())
+              .isEmpty()) {
+        var unused = node.getLeadership().resign();
+      }
+    }
   }
 
   private boolean isMember() {

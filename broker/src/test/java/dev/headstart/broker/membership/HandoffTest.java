@@ -69,6 +69,20 @@ class HandoffTest extends ClusterTestBase {
         cluster.getBroker(3).getReplicaIds(SHARD).stream().mapToInt(id -> id).toArray());
   }
 
+  @Test
+  void moveToADeadBrokerEndsWhileEntriesArrive() throws Exception {
+    cluster.setOption("replication.rebalance_after", "3s");
+    cluster.startAll(4);
+    cluster.appendValues(5);
+    cluster.stopBroker(3);
+    // Accepted, because broker 3 counts as reachable for another second.
+    cluster.getBroker(0).getAdmin().moveShard(0, 3).exceptionally(failure -> null).join();
+    appendUntil(
+        "the move has ended",
+        () -> cluster.describeGroup(cluster.awaitLeader(), SHARD).incomingId() == null);
+    cluster.assertConsistent(0, 1, 2);
+  }
+
   private void appendUntil(String description, BooleanSupplier condition) {
     cluster.waitUntil(
         description,

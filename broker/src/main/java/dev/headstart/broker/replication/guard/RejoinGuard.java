@@ -121,7 +121,7 @@ public final class RejoinGuard {
     boolean isMember = otherIds.remove(selfId);
 
     List<Integer> missingIds = new ArrayList<>();
-    int blankCount = own.blank() ? 1 : 0;
+    int blankCount = isMember && own.blank() ? 1 : 0;
     long term = 0;
     EntryPosition entry = EntryPosition.NONE;
     for (int id : otherIds) {
