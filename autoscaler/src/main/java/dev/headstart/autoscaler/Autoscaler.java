@@ -27,6 +27,10 @@ import java.util.List;
  */
 public final class Autoscaler {
   private static final long REACTION_MS = 1000;
+
+  /** A longer gap between decisions means that this process was paused. */
+  private static final long MAX_DECISION_GAP_MS = 2000;
+
   private static final long ALERT_SAVE_INTERVAL_MS = 2000;
   private static final long QUIET_SAVE_INTERVAL_MS = 30_000;
 
@@ -69,6 +73,9 @@ public final class Autoscaler {
   public Decision decide(Observation observation, long nowMs) {
     if (!started) {
       adoptState(initialState, nowMs);
+    }
+    if (nowMs - lastDecisionMs > MAX_DECISION_GAP_MS) {
+      firstDecisionMs = nowMs;
     }
     workerRates.addReports(observation.throughput(), observation.workers());
     delays.observeWorkers(observation.workers(), firstDecisionMs);

@@ -32,10 +32,11 @@ public final class DelayEstimator {
   /**
    * Compares {@code workers} with those of the previous call.
    *
-   * @param firstDecisionMs transitions that began until this time are ignored, because a new
-   *     controller does not know when they really began
+   * @param firstDecisionMs transitions that began until this time are ignored, because a new or
+   *     paused controller does not know when they really began or ended
    */
   public void observeWorkers(List<PoolWorker> workers, long firstDecisionMs) {
+    pendingWorkers.values().removeIf(worker -> worker.stateSinceMs() <= firstDecisionMs);
     Map<String, PoolWorker> stillPending = new HashMap<>();
     for (PoolWorker worker : workers) {
       PoolWorker previous = pendingWorkers.isEmpty() ? null : pendingWorkers.remove(worker.id());

@@ -66,6 +66,7 @@ final class BurstTracker {
     if (phase == Phase.BURST && nowMs - lastRiseMs > PEAK_AFTER_MS) {
       phase = Phase.DECAY;
     } else if (phase == Phase.DECAY
+        && !confirmed
         && (rates.getRate(4) < 1.3 * rates.getBaselineRate()
             || nowMs - lastRiseMs > MAX_DECAY_MS)) {
       phase = Phase.QUIET;

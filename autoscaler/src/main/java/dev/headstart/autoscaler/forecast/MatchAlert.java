@@ -46,6 +46,7 @@ final class MatchAlert {
 
   private final SignalsConfig config;
   private final long lifetimeMs;
+  private final long minLeadMs;
   private final SignalStatistics statistics;
   private final List<OpenWarning> warnings = new ArrayList<>();
   private final Trigger sentiment = new Trigger();
@@ -56,21 +57,25 @@ final class MatchAlert {
   MatchAlert(AutoscalerConfig config, SignalStatistics statistics) {
     this.config = config.signals();
     this.lifetimeMs = config.maxLead().minus(config.minRamp()).toMillis() + ONSET_DETECTION_MS;
+    this.minLeadMs = config.minLead().toMillis();
     this.statistics = statistics;
   }
 
-  /** Adds an event's or another controller's warning, unless the same one is already open. */
+  /** Adds an event's or another controller's warning, or renews the same one if it is open. */
   void addCredibleWarning(Warning added, long nowMs) {
-    if (warnings.stream()
-        .map(OpenWarning::getWarning)
-        .noneMatch(
-            warning ->
-                warning.signal() == added.signal()
-                    && Objects.equals(warning.event(), added.event())
-                    && Math.abs(added.startMs() - warning.startMs()) <= DUPLICATE_WINDOW_MS)) {
-      addWarning(new OpenWarning(added, true, config, nowMs));
-      updateActiveWarnings(nowMs);
+    for (OpenWarning open : warnings) {
+      Warning warning = open.getWarning();
+      if (warning.signal() == added.signal()
+          && Objects.equals(warning.event(), added.event())
+          && Math.abs(added.startMs() - warning.startMs()) <= DUPLICATE_WINDOW_MS) {
+        if (added.event() != null) {
+          open.renewAt(Math.max(warning.renewedMs(), added.renewedMs()));
+        }
+        return;
+      }
     }
+    addWarning(new OpenWarning(added, true, config, nowMs));
+    updateActiveWarnings(nowMs);
   }
 
   void addEvent(MatchEvent event, long nowMs) {
@@ -109,14 +114,21 @@ final class MatchAlert {
 
   /**
    * Closes the oldest warning of each signal, and the text warnings that the burst itself caused.
+   * An event that is younger than {@code min_lead} stays open, because its burst is yet to peak.
    */
-  void resolveBurst(long onsetMs) {
+  void resolveBurst(long onsetMs, long nowMs) {
     warnings.removeIf(
         open ->
             open.getWarning().signal() != SignalKind.EVENT
                 && open.getWarning().startMs() >= onsetMs - ONSET_DETECTION_MS);
     List<OpenWarning> candidates =
-        warnings.stream().filter(open -> open.getWarning().startMs() <= onsetMs).toList();
+        warnings.stream()
+            .filter(open -> open.getWarning().startMs() <= onsetMs)
+            .filter(
+                open ->
+                    open.getWarning().event() == null
+                        || nowMs - open.getWarning().renewedMs() > minLeadMs)
+            .toList();
     boolean hedged = candidates.stream().anyMatch(open -> open.isActive(onsetMs));
     Set<SignalKind> resolved = EnumSet.noneOf(SignalKind.class);
     for (OpenWarning open : candidates) {

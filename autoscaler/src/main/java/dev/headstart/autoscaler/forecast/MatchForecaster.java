@@ -41,7 +41,7 @@ final class MatchForecaster {
       lastActivityMs = nowMs;
     }
     if (burst.addRate(traffic.rate(), isHedged(), ceiling, nowMs)) {
-      alert.resolveBurst(burst.getOnsetMs());
+      alert.resolveBurst(burst.getOnsetMs(), nowMs);
 
       ramp.recordRise(burst.getSteepestRise() / ceiling, BurstTracker.RISE_SECONDS * 1000L);
     }

@@ -27,6 +27,8 @@ final class KeywordDetector {
   private static final double MEASURABLE_BASELINE_OBSERVATIONS = 3000;
   private static final double SURGE_LOG_LIKELIHOOD = 4.5;
   private static final double NEW_SURGE_LOG_LIKELIHOOD = 6;
+  // A diluted warning has few observations, and this test runs only for minutes after a burst.
+  private static final double NEW_SURGE_SENSITIVITY = 2;
   private static final int BASELINE_SAMPLE_COUNT = 500;
   private static final double BACKGROUND_MEASUREMENT_STRENGTH = 0.5;
   private static final int REPORTED_KEYWORD_COUNT = 5;
@@ -89,7 +91,7 @@ final class KeywordDetector {
 
   /** Returns the strength of the surge against both the baseline and the preceding seconds. */
   double getNewSurgeStrength() {
-    return newSurge.getStrength();
+    return newSurge.getStrength() * NEW_SURGE_SENSITIVITY;
   }
 
   /** Returns the strength of a further rise during a surge. */
@@ -189,6 +191,10 @@ final class KeywordDetector {
   private void learnInterval(Interval interval, boolean learning) {
     addToWindow(interval, TokenTable.Window.PRECEDING);
     step.learnPrecedingShare(interval.surgingCount(), interval.observationCount());
+    // Also after a burst, whose smaller vocabulary flags fewer messages by chance.
+    if (interval.tested() && getNewSurgeStrength() < 1) {
+      newSurge.learnBaseline(interval.newlySurgingCount(), interval.observationCount());
+    }
     if (learning) {
       addToWindow(interval, TokenTable.Window.BASELINE);
       baselineSamples.addAll(interval.samples());
@@ -197,7 +203,6 @@ final class KeywordDetector {
       }
       if (interval.tested()) {
         surge.learnBaseline(interval.surgingCount(), interval.observationCount());
-        newSurge.learnBaseline(interval.newlySurgingCount(), interval.observationCount());
       }
     }
   }

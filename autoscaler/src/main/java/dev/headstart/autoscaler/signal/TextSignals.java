@@ -17,7 +17,7 @@ public final class TextSignals {
   private static final long MAX_SAMPLE_AGE_MS = 5000;
   private static final double SETTLED_STRENGTH = 0.3;
   private static final long SETTLING_MS = 10_000;
-  private static final double MAX_DILUTION = 6;
+  private static final double MAX_DILUTION = 12;
 
   private final SampleNormalizer normalizer = new SampleNormalizer();
 

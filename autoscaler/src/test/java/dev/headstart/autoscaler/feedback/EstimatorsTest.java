@@ -58,6 +58,15 @@ class EstimatorsTest {
   }
 
   @Test
+  void ignoresResumesThatSpanAPauseOfTheController() {
+    DelayEstimator estimator =
+        new DelayEstimator(LearnedValues.fromConfig(AutoscalerConfig.DEFAULTS));
+    estimator.observeWorkers(createWorkers(10, PoolState.RESUMING, 1000), 0);
+    estimator.observeWorkers(createWorkers(10, PoolState.HOT, 54_000), 54_000);
+    assertThat(estimator.getResumeMs()).isEqualTo(10_000);
+  }
+
+  @Test
   void shortensTheRampAtOnceAndNeverExceedsTheConfiguredOne() {
     RampEstimator estimator = new RampEstimator(10_000);
     estimator.recordRise(0.2, 5000);

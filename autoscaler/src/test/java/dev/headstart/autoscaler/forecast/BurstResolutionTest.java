@@ -1,0 +1,39 @@
+package dev.headstart.autoscaler.forecast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.autoscaler.feedback.SignalStatistics;
+import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.message.MatchEvent;
+import dev.headstart.core.message.MatchEventType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BurstResolutionTest {
+  @Test
+  void endsABurstThatPeaksNearTheBaseline() {
+    BurstTracker tracker = new BurstTracker();
+    int peakCount = 0;
+    for (long nowMs = 0; nowMs < 200_000; nowMs += TrafficDigest.INTERVAL_MS) {
+      double rise = Math.max(0, Math.min(1, (nowMs - 100_000) / 10_000.0));
+      peakCount += tracker.addRate(400_000 + 100_000 * rise, true, 600_000, nowMs) ? 1 : 0;
+    }
+
+    assertThat(peakCount).isOne();
+    assertThat(tracker.isBeforePeak()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"19000, 1", "33000, 0"})
+  void closesAnEventOnlyAfterTheMinimumLead(long peakDetectedMs, int expectedWarningCount) {
+    MatchAlert alert = new MatchAlert(AutoscalerConfig.DEFAULTS, new SignalStatistics());
+    alert.addEvent(new MatchEvent("m1", MatchEventType.GOAL, "p9"), 0);
+
+    alert.resolveBurst(peakDetectedMs - 13_000, peakDetectedMs);
+    alert.updateActiveWarnings(peakDetectedMs);
+
+    assertThat(alert.getActiveWarnings()).hasSize(expectedWarningCount);
+  }
+}
