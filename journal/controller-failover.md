@@ -32,8 +32,16 @@ change to the detectors, 1 of 1,000 failed (seed 93, `quiet` at 20.2 s, while th
 already the peak). No other invariant failed in any seed. With the burst in the committed state, and
 alerts that stay open until the peak, all 1,000 seeds pass.
 
-The change of workload was checked independently. Merging duplicate events is required behaviour, so the first workload
-asserted something false. With distinct players every goal must still hold its own 30 s alert, which is as strict.
+That pass was luck. A change to dispatch shifted the random sequence, and with identical goals restored as a second
+workload, 13 of 4,000 runs failed (2,000 seeds each). Traces of four showed three faults in the policy:
+
+| Fault | Effect | Correction |
+|---|---|---|
+| A burst that returned to `quiet` within 3 s of its peak stayed "before its peak" | No warning expired again, so the hedge was held for good | Decay lasts until the peak is certain |
+| A controller that was paused for 53 s measured resumes across the pause | It learned a 20 s resume and kept a standing hedge | Such transitions are ignored |
+| The burst of an earlier, lost event closed a goal that was 19 s old | The goal's own burst had no hedge | A burst closes no event younger than `min_lead`, and a duplicate renews it |
+
+With all three corrections, none of the 4,000 runs failed. They were not measured one at a time.
 
 ## Real processes
 
