@@ -1,0 +1,40 @@
+# Admission
+
+## Problem
+
+The ceiling is one rate over all brokers. It must hold when all traffic goes through one broker, when that
+traffic moves at a failover, and without a controller. A refusal below the ceiling counts as a late message.
+
+## The ceiling
+
+Only the last option was built; the others were rejected by calculation.
+
+| Option | Weakness |
+|---|---|
+| The ceiling divided by the broker count | Admits a third of it through one of three brokers. |
+| Quotas from the controller | Frozen during the failover that moves the traffic. |
+| Local buckets in proportion to recent demand | A broker with a 5% share that inherits the whole load spends its 2 s allowance in 0.1 s. |
+| A replica of one shared bucket on each broker | Brokers overshoot together between reports, so a second bucket paces each at its share while the shared one is empty. |
+
+In `AdmissionGateTest` (virtual time, 3 to 6 brokers, 1.3 to 3.3 times the ceiling, random spread), the
+admitted rate is within 3% of the ceiling and a quiet match is never refused. Moving the whole ceiling to an
+idle broker, with one second of catch-up at twice the rate, refuses nothing.
+
+A broker that was paused for 15 s receives 60 reports per peer at once. The first version limited the
+resulting debt, which still left the bucket empty. Now at most 750 ms of a peer's reports count at once.
+
+## Capacity
+
+The hedge plans for a backlog of about one million messages just before the commit arrives. Backlog divided
+by current capacity is then 2.4 s, and would refuse messages that will be on time. So the gate integrates
+capacity over the next 1.6 s, with the arrival times of resuming workers from the controller. Without a
+controller it counts connected workers only.
+
+| Change | Result |
+|---|---|
+| Gate and hedge both at 1.6 s | About 28,000 late messages in 3 of 10 simulated nights: the gate's backlog includes messages in flight. |
+| Arriving workers counted for 1.76 s | None late in 20 nights, measured together with detector changes. |
+| Spared matches admitted up to 1.84 s | With 200 ms of pipeline that exceeds the deadline. In a live `feedback` run on an overloaded shared machine, 3% of admitted burst messages were late. Now 1.76 s; see also [dispatch.md](dispatch.md). |
+
+A fleet that covers the ceiling can still be backlogged by the burst allowance. Those refusals are labelled
+`ceiling`, so that they do not count as a failure of the autoscaler.

@@ -1,0 +1,86 @@
+# Detectors
+
+All figures are simulated. "Styled" traces come from a second generator (`StyledTrace`, in the simulator's
+tests) that draws line rates, weights, vocabulary sizes, warning shapes and noise at random for each seed.
+
+## Problem
+
+With a 30 s lead and a 20 s ramp, the onset comes 10 s after the warning and a resume takes 10 s. The
+deadline absorbs about 3 s of the ramp, so that is the whole detection budget. The words are unknown. A
+trace line can stand for hundreds of identical messages, so message counts overstate the evidence.
+
+## Design
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| Digest content | Distinct sampled texts with hash, weight and tokens | Token counts or a sketch cannot tell 200 copies from 200 fans, and do not give the share of messages with any surging token. |
+| Statistic | Share of messages with any token that passes a G-test against the baseline | Per-token alarms miss a warning spread over 40 words. |
+| Window | CUSUM, so a strong signal fires after few observations | A fixed window suits one line rate only. |
+| Rate noise | Measured per window length | A Poisson model is wrong by the square root of the line weight. |
+
+First version, detection delay of real text warnings:
+
+| Traces | Warnings | Median | 90th percentile | Unexplained alerts |
+|---|---|---|---|---|
+| 20 reference nights | 163 | 1.9 s | 3.3 s | 0.8 per night |
+| 60 styled traces | 135 | 1.5 s | 4.2 s | 3 in all |
+
+## Wrong guess: the flagged share is the warning's share
+
+Ordinary messages that share a common word with the surge are flagged too. A 5 s spam run read as 12 s above
+6%, and passed as a warning. A better measure of repeated texts did not help (spam cost 59,000 core-seconds
+a night before, on 10 seeds, and 62,000 after, on 20). The fix tests 500 stored baseline messages against
+the current surging tokens and subtracts their share. By itself it cut spam to 27,000 and the night from
+36.9% of `static` to 36.0%.
+
+## Warnings hidden by the previous burst
+
+`back-to-back` held in only 4 of 10 seeds. Ninety seconds after a peak, reactions still outnumber ordinary
+messages up to six to one, so a 25% warning is 4% of the sample, often in the same words.
+
+| Change | Result |
+|---|---|
+| Divide thresholds by the dilution, and test tokens against the preceding 20 s instead of 5 s | `back-to-back` 29 of 30 |
+| Add a test for a step in an already high share; pause the baseline for 400 s after a burst, not 150 s (it had absorbed the burst's words in one night) | 100 of 100 random pairs of bursts 130 to 260 s apart |
+| No text detection after a burst, for comparison | 8 of 10 reference nights hold instead of 10, at 36.6% instead of 37.6% |
+
+The held-out seeds of `back-to-back` then gave 17 of 20. The next step was tuned on 50 other, harder pairs
+(600,000/s first burst, 30 s half-life, warning 90 to 110 s after its peak), with 50 single bursts to price
+false alarms:
+
+| Variant | Pairs held | Single burst, core-seconds |
+|---|---|---|
+| Before | 44 | 120,000 |
+| Relearn the chance rate of flags during the decay (the expected cause) | 44 | 120,000 |
+| And dilution capped at 12, not 6 | 45 | 120,000 |
+| And token threshold 8, 4.5 or 3.5, not 6 | 37, 45, 46 | 120,000, 121,000, 125,000 |
+| Threshold 6, firing at half the CUSUM sum (kept) | 46 | 121,000 |
+
+The held-out seeds now give 18 of 20; they prompted the change, so that figure is not fully independent.
+One of reference nights 1 to 60 (seed 27) failed this way before this last step. `hedge_after_burst` holds
+that night and all 20 `back-to-back` seeds, but takes a night from 37.6% to 45.0% of `static`. It is off,
+because a match event is never masked, and the failure is a few seconds of explicit refusals.
+
+## Each signal by itself
+
+Reference nights 1 to 10:
+
+| Signals | Held | Of `static` |
+|---|---|---|
+| All | 10 | 37.6% |
+| Without sentiment | 10 | 37.6% |
+| Without keyword velocity | 2 | 33.9% |
+| Without events | 0 | 34.1% |
+
+Sentiment gains nothing here: a swing is made of words, and the keyword detector sees them too. It stays on
+for swings spread over too many words to surge, and costs 0.2%.
+
+## What still fails
+
+Styled seeds 1 to 100 hold in 98, but fresh seeds 1001 to 1050 in only 45. All five failures have about 25
+lines a second per match, the minimum lead and a baseline under 75 s old; four have a warning that starts at
+8% to 12%. A third generator's 22 traces hold in 19. Its failures are warnings of 4% at 333 lines/s per
+match, 10% at 20 lines/s, and 20% at 7 lines/s.
+
+On real tweets (Manchester City against Newcastle), topics shift all the time. The text detectors raise
+that trace's cost to 44% of `static`; the two real traces without text cost 24%.
