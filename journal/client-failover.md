@@ -53,6 +53,24 @@ At first a pause of the client counted as the brokers' silence. After a 1 s stal
 resent, and every broker became a suspect. The timer now discounts any gap above 100 ms between its own runs. A unit
 test covers this; the effect on latency was not measured.
 
+## A slow broker
+
+On a cluster of real machines one broker lost CPU. A followed stream of 130,000 records/s fell 34 s behind, while the stream was never silent and `/readyz` answered 200. That broker could deliver 140,000 records/s; the other two could deliver 438,000 and 709,000. The assumption that a bad broker is a silent or unready one was wrong.
+
+| Option | Outcome |
+|---|---|
+| Timestamps or lag markers in the stream | Not built: it changes the public format, and a stale replica does not know its own lag. |
+| The record's `time_ms` | Not built: it is optional and comes from the producer's clock. |
+| End offset minus the consumer's position | Not built: with a match filter the position stops while the match is idle, and a count is not a time. |
+| A second stream, to compare rates | Not built: it doubles the output load when the cluster is short of CPU. |
+| The age of each arriving record, from polled end offsets | Chosen. It uses one clock, ignores filters, and costs at most 10 empty responses per second per client. |
+
+The polls rotate over the brokers and have their own thread, so that a slow broker can neither hide the lag nor delay the readiness probes. A move changes one consumer's affinity and marks nothing: a broker that is slow for one large stream can still acknowledge batches in time. A stream counts as catching up if its lag falls by 10% of the elapsed time; the broker above reached about 8%.
+
+With simulated time (`LagDetectorTest`), a consumer leaves a broker that delivers a tenth of the rate within 1 s. A slow application, a read of history and a stream that catches up cause no move. When all brokers are slow, it settles at one move per 4.8 s. The gain on real machines was not measured.
+
+The consumer does not know whether the next broker is faster, and it does not return when the first one recovers. It does not leave a slow broker while it reads history.
+
 ## Limits
 
 A process with one producer, or only consumers, has no other batches as evidence and uses the plain 600 ms. So do the Python examples.

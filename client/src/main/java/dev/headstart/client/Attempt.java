@@ -9,9 +9,14 @@ import java.io.InputStream;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.hc.client5.http.classic.HttpClient;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -30,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt implements Closeable {
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
+  private static final Pattern OFFSET_ENTRY = Pattern.compile("(\\d{1,9}):(\\d{1,18})");
 
   private final Endpoint endpoint;
   private final HttpUriRequestBase httpRequest;
@@ -86,6 +92,19 @@ final class Attempt implements Closeable {
   @Nullable String findHeader(String name) {
     Header header = requireNonNull(response).getFirstHeader(name);
     return header == null ? null : header.getValue();
+  }
+
+  /** Parses a response header such as {@code 0:18,1:43} into offsets by shard. */
+  Map<Integer, Long> parseOffsets(String header) throws IOException {
+    Map<Integer, Long> offsets = new HashMap<>();
+    Matcher entry = OFFSET_ENTRY.matcher(Objects.toString(findHeader(header), ""));
+    while (entry.find()) {
+      offsets.put(Integer.valueOf(entry.group(1)), Long.valueOf(entry.group(2)));
+    }
+    if (offsets.isEmpty()) {
+      throw new IOException("the response has no valid " + header + " header");
+    }
+    return offsets;
   }
 
   /** Reads the whole body, which returns the connection to the pool. */

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 public final class HeadstartClient implements AutoCloseable {
   private final HttpTransport transport;
   private final BrokerMonitor monitor;
+  private final EndOffsetPoller poller;
   private final AtomicInteger nextAffinity =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 16));
 
   private HeadstartClient(ClientConfig config) {
     transport = new HttpTransport(config);
     monitor = new BrokerMonitor(transport);
+    poller = new EndOffsetPoller(transport);
   }
 
   /** Creates a client. With discovery, it throws unless a broker answers within 5 seconds. */
@@ -68,7 +70,10 @@ public final class HeadstartClient implements AutoCloseable {
   public ScoreConsumer openConsumer(Subscription subscription, List<URI> preferredUrls)
       throws IOException {
     return ScoreConsumer.open(
-        transport, subscription, new Affinity(nextAffinity.getAndIncrement(), preferredUrls));
+        transport,
+        poller,
+        subscription,
+        new Affinity(nextAffinity.getAndIncrement(), preferredUrls));
   }
 
   /** Returns the offset that each shard's next scored message will have. */
@@ -113,6 +118,7 @@ public final class HeadstartClient implements AutoCloseable {
   @Override
   public void close() {
     monitor.close();
+    poller.close();
     transport.close();
   }
 }

@@ -3,42 +3,50 @@ package dev.headstart.client;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Reads scored messages, each once and in offset order per shard. When its broker fails or goes
- * silent, it resumes on another broker from its own offsets. One thread polls; any may close.
+ * Reads scored messages, each once and in offset order per shard. When its broker fails, goes
+ * silent or falls behind, it resumes on another broker from its own offsets. One thread polls; any
+ * may close.
  */
 public final class ScoreConsumer implements AutoCloseable {
-  private static final Pattern OFFSET_ENTRY = Pattern.compile("(\\d{1,9}):(\\d{1,18})");
+  private static final Logger LOG = LoggerFactory.getLogger(ScoreConsumer.class);
 
   private record OpenStream(Attempt attempt, ScoreDecoder decoder) {}
 
   private final HttpTransport transport;
   private final Subscription subscription;
-  private final Affinity affinity;
+  private final EndOffsetPoller poller;
+  private final LagDetector lagDetector;
   private final Map<Integer, Long> nextOffsets = new TreeMap<>();
   private final Map<Integer, Long> endOffsets = new TreeMap<>();
+  private Affinity affinity;
   private volatile @Nullable OpenStream stream;
   private volatile boolean finished;
 
-  private ScoreConsumer(HttpTransport transport, Subscription subscription, Affinity affinity) {
+  private ScoreConsumer(
+      HttpTransport transport,
+      EndOffsetPoller poller,
+      Subscription subscription,
+      Affinity affinity) {
     this.transport = transport;
     this.subscription = subscription;
     this.affinity = affinity;
+    this.poller = poller;
+    lagDetector = new LagDetector(poller.history, System.nanoTime());
   }
 
-  static ScoreConsumer open(HttpTransport transport, Subscription subscription, Affinity affinity)
+  static ScoreConsumer open(
+      HttpTransport transport, EndOffsetPoller poller, Subscription subscription, Affinity affinity)
       throws IOException {
-    ScoreConsumer consumer = new ScoreConsumer(transport, subscription, affinity);
+    ScoreConsumer consumer = new ScoreConsumer(transport, poller, subscription, affinity);
     Failover failover = consumer.createFailover();
     while (consumer.stream == null) {
       consumer.tryOpenStream(failover);
@@ -80,6 +88,9 @@ public final class ScoreConsumer implements AutoCloseable {
         continue;
       }
       if (messages != null) {
+        if (subscription.follow() && !messages.isEmpty()) {
+          leaveBrokerIfSlow(current.attempt().getEndpoint(), messages.get(messages.size() - 1));
+        }
         return advanceOffsets(messages);
       }
       nextOffsets.putAll(endOffsets);
@@ -139,16 +150,12 @@ public final class ScoreConsumer implements AutoCloseable {
         attempt.suspendTimeout();
         if (nextOffsets.isEmpty()) {
           if (!subscription.follow()) {
-            endOffsets.putAll(parseOffsets(attempt, "Headstart-End-Offsets"));
+            endOffsets.putAll(attempt.parseOffsets("Headstart-End-Offsets"));
           }
-          nextOffsets.putAll(parseOffsets(attempt, "Headstart-Offsets"));
+          nextOffsets.putAll(attempt.parseOffsets("Headstart-Offsets"));
         }
-        stream =
-            new OpenStream(
-                attempt,
-                new ScoreDecoder(
-                    (buffer, offset, length) ->
-                        attempt.readBytes(buffer, offset, length, timeout)));
+        lagDetector.resetWindows();
+        stream = new OpenStream(attempt, createDecoder(attempt, timeout));
         return;
       }
       error = attempt.readResponse();
@@ -164,17 +171,34 @@ public final class ScoreConsumer implements AutoCloseable {
     failover.recordFailure(endpoint, error.toException());
   }
 
-  private static Map<Integer, Long> parseOffsets(Attempt attempt, String header)
-      throws IOException {
-    Map<Integer, Long> offsets = new HashMap<>();
-    Matcher entry = OFFSET_ENTRY.matcher(Objects.toString(attempt.findHeader(header), ""));
-    while (entry.find()) {
-      offsets.put(Integer.valueOf(entry.group(1)), Long.valueOf(entry.group(2)));
+  private ScoreDecoder createDecoder(Attempt attempt, Duration timeout) {
+    return new ScoreDecoder(
+        (buffer, offset, length) -> {
+          long startNs = System.nanoTime();
+          int readCount = attempt.readBytes(buffer, offset, length, timeout);
+          lagDetector.addReadTime(System.nanoTime() - startNs);
+          return readCount;
+        });
+  }
+
+  /** Changes only this consumer's affinity, so producers and other consumers keep the broker. */
+  private void leaveBrokerIfSlow(Endpoint endpoint, ScoredMessage lastMessage) {
+    long nowNs = System.nanoTime();
+    poller.extendPolling(nowNs);
+    if (!lagDetector.checkArrival(lastMessage.shard(), lastMessage.offset(), nowNs)) {
+      return;
     }
-    if (offsets.isEmpty()) {
-      throw new IOException("the response has no valid " + header + " header");
+    Affinity demoted = affinity.demoteUrl(endpoint.getUrl(), transport.endpoints.listMemberUrls());
+    Endpoint next = transport.endpoints.selectEndpoint(demoted);
+    if (!next.equals(endpoint) && !next.isSuspected()) {
+      LOG.info(
+          "Shard {} lags at {}; moving the consumer to {}",
+          lastMessage.shard(),
+          endpoint.getUrl(),
+          next.getUrl());
+      affinity = demoted;
+      closeStream();
     }
-    return offsets;
   }
 
   private Failover createFailover() {

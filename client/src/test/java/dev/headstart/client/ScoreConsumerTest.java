@@ -1,6 +1,7 @@
 package dev.headstart.client;
 
 import static dev.headstart.client.StubBroker.createConfig;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -63,6 +65,32 @@ class ScoreConsumerTest {
       assertThat(readOffsets(consumer, 1)).containsExactly(0L);
       healthy.ready = true;
       assertThat(readOffsets(consumer, 1)).containsExactly(1L);
+    }
+  }
+
+  @Test
+  void leavesASlowBrokerWithoutMarkingItAsFailed() throws IOException {
+    Subscription shard = Subscription.startShardAt(0, 0);
+    for (Subscription subscription :
+        List.of(shard, shard.withStripe(new Stripe(0, 2)), shard.withMatch("m"))) {
+      try (StubBroker slow = new StubBroker(streamRecords(20));
+          StubBroker fast = new StubBroker(streamRecords(1));
+          HeadstartClient client = HeadstartClient.connect(createConfig(slow, fast));
+          ScoreConsumer consumer = client.openConsumer(subscription, List.of(slow.getUrl()))) {
+        // Only the fast broker reports the true end offset; the slow one's stays at 0.
+        AtomicLong endOffset = new AtomicLong();
+        fast.endOffsets = () -> "0:" + endOffset.getAndAdd(50);
+        String resumePosition = "";
+        while (fast.requests.isEmpty()) {
+          resumePosition = consumer.formatPosition();
+          consumer.pollMessages();
+        }
+        assertThat(fast.requests)
+            .containsExactly(subscription.formatTarget("X").replace("X", resumePosition) + " ");
+        assertThat(client.getFailedAttemptCount()).isZero();
+        client.openConsumer(subscription, List.of(slow.getUrl())).close();
+        assertThat(slow.requests).hasSize(2);
+      }
     }
   }
 
@@ -122,6 +150,23 @@ class ScoreConsumerTest {
                     + offset
                     + ",\"match\":\"m\",\"text\":\"gól ⚽\",\"score\":0.5,\"added\":{\"a\":[1]},\"key_sequence\":1}\n\n")
         .collect(Collectors.joining());
+  }
+
+  /** Streams shard 0 from the requested offset, one record every {@code intervalMs}. */
+  private static StubBroker.Reply streamRecords(long intervalMs) {
+    return streamBody(
+        "0:0",
+        "",
+        "",
+        exchange -> {
+          String query = exchange.getRequestURI().getQuery();
+          long offset = Long.parseLong(query.replaceAll("from=0:(\\d+).*", "$1"));
+          while (true) {
+            exchange.getResponseBody().write(formatRecords(offset++).getBytes(UTF_8));
+            exchange.getResponseBody().flush();
+            Thread.sleep(intervalMs);
+          }
+        });
   }
 
   private static StubBroker.Reply answerDiscovery(StubBroker.Reply otherRequests) {

@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 
 /** A loopback HTTP server that answers each request with the next scripted reply. */
@@ -35,6 +36,9 @@ final class StubBroker implements AutoCloseable {
 
   volatile boolean ready;
 
+  /** Answers the polls of the end offsets, which are not part of {@link #requests}. */
+  volatile Supplier<String> endOffsets = () -> "0:0";
+
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final HttpServer server;
 
@@ -45,6 +49,12 @@ final class StubBroker implements AutoCloseable {
     server.createContext(
         "/",
         exchange -> {
+          if (exchange.getRequestURI().toString().equals(EndOffsetPoller.TARGET)) {
+            exchange.getResponseHeaders().add("Headstart-End-Offsets", endOffsets.get());
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+            return;
+          }
           InputStream body = exchange.getRequestBody();
           if (exchange.getRequestHeaders().containsKey("Content-Encoding")) {
             body = new GZIPInputStream(body);

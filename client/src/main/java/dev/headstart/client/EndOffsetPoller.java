@@ -1,0 +1,64 @@
+package dev.headstart.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Samples the end offsets for all consumers of a client, on its own thread. It asks the brokers in
+ * turn, because a slow broker's offsets may be stale. A failed poll marks no broker. Thread-safe.
+ */
+final class EndOffsetPoller implements AutoCloseable {
+  static final String TARGET = "/v1/scores?follow=false&from=latest";
+
+  private static final Logger LOG = LoggerFactory.getLogger(EndOffsetPoller.class);
+  private static final long POLL_INTERVAL_MS = 100;
+  private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+  final EndOffsetHistory history = new EndOffsetHistory();
+  private final HttpTransport transport;
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          task -> HttpTransport.createDaemon("headstart-end-offsets", task));
+  private volatile long activeUntilNs = System.nanoTime();
+  private int pollCount;
+
+  EndOffsetPoller(HttpTransport transport) {
+    this.transport = transport;
+    var unused =
+        executor.scheduleWithFixedDelay(
+            this::pollEndOffsets, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Keeps polling for another second. A client that receives no records sends no polls. */
+  void extendPolling(long nowNs) {
+    activeUntilNs = nowNs + IDLE_TIMEOUT_NS;
+  }
+
+  private void pollEndOffsets() {
+    if (System.nanoTime() - activeUntilNs > 0 || transport.endpoints.listMemberUrls().size() < 2) {
+      return;
+    }
+    Endpoint endpoint = transport.endpoints.selectEndpoint(new Affinity(pollCount++, List.of()));
+    Duration timeout = transport.config.attemptTimeout().dividedBy(3);
+    try (Attempt attempt =
+        transport.createAttempt(endpoint, Request.ofGet(Role.CONSUME, TARGET), timeout)) {
+      transport.startAttempt(attempt);
+      if (attempt.readResponse().isSuccess()) {
+        history.addSample(System.nanoTime(), attempt.parseOffsets("Headstart-End-Offsets"));
+      }
+    } catch (IOException e) {
+      LOG.debug("Polling the end offsets at {} failed: {}", endpoint.getUrl(), e.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+}
