@@ -22,7 +22,8 @@ import dev.headstart.core.config.AutoscalerConfig;
 final class CapacityPolicy {
   private static final double DRIFT_DEVIATIONS = 3;
   private static final double SHRINK_TOLERANCE = 0.03;
-  private static final double MASKING_RATE_RATIO = 2;
+  // Below this multiple of its baseline rate, the detectors still see a match's warnings.
+  private static final double MASKING_RATE_RATIO = 4;
 
   // A new controller has no rate history, so it cannot see a ramp that is in progress.
   private static final long START_UP_HOLD_MS = 15_000;
@@ -110,7 +111,9 @@ final class CapacityPolicy {
     double load = forecast.load();
     double margin =
         Math.max(config.headroom() * load, DRIFT_DEVIATIONS * forecast.driftDeviation());
-    Demand demand = new Demand(load + margin, "load plus headroom");
+    Demand demand =
+        new Demand(load + margin, "load plus headroom")
+            .raiseTo(forecast.forecastRate(), "sustained rise");
     if (forecast.phase() == Phase.BURST) {
       demand =
           demand.raiseTo(

@@ -88,7 +88,9 @@ final class BurstTracker {
    */
   double forecastRate(boolean alerted, double ceiling, long horizonMs, long nowMs) {
     if (phase != Phase.BURST) {
-      return getLoad();
+      // A rise too slow to be an onset still outgrows the headroom within one resume delay.
+      double slope = rates.getSustainedSlope();
+      return slope > 0 ? rates.getRate(1) + slope * horizonMs / 1000 : getLoad();
     }
     if (alerted && nowMs - onsetMs < MAX_COMMIT_MS) {
       return ceiling;

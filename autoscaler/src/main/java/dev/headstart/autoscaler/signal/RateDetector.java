@@ -68,6 +68,14 @@ public final class RateDetector {
     return getRise(2) / 2;
   }
 
+  /**
+   * Returns the least slope of the latest three two-second intervals, which noise rarely makes
+   * positive.
+   */
+  public double getSustainedSlope() {
+    return Math.min(getRise(2), Math.min(getRise(4) - getRise(2), getRise(6) - getRise(4))) / 2;
+  }
+
   public double getBaselineRate() {
     return baseline.getMean();
   }

@@ -20,9 +20,8 @@ import java.time.Duration;
  *     doubles the cost of a night; set it when such a burst must not be refused. See
  *     journal/hedge.md.
  * @param hedgeAfterBurst whether to hold the hedge while reactions to a burst could hide a
- *     text-only warning of the same match. It is off because it adds about a fifth to the cost of a
- *     night and most such warnings are still detected; turn it on if there is no event feed. See
- *     journal/detectors.md.
+ *     text-only warning of the same match. Without it a night costs about a tenth less, which is
+ *     safe if every burst has a match event. See journal/detectors.md.
  * @param minRamp shortest expected time from a burst's onset to the ceiling
  * @param minLead shortest expected time from a warning to its burst's peak
  * @param maxLead longest expected time from a warning to its burst's peak
@@ -60,7 +59,7 @@ public record AutoscalerConfig(
           0.05,
           1,
           0,
-          false,
+          true,
           Duration.ofSeconds(10),
           Duration.ofSeconds(30),
           Duration.ofSeconds(90),

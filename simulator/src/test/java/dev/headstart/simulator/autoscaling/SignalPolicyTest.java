@@ -39,10 +39,11 @@ class SignalPolicyTest {
   }
 
   @Test
-  void holdsTheReferenceNightBelowFortyPercentOfTheStaticCost() {
+  void holdsTheReferenceNightBelowFortyFivePercentOfTheStaticCost() {
     Report report = simulateScenario(Scenario.REFERENCE_NIGHT);
     assertThat(report.listFailedWindows()).isEmpty();
-    assertThat(report.cost().coreSeconds()).isLessThan(0.4 * (630 + 24) * report.timeline().size());
+    assertThat(report.cost().coreSeconds())
+        .isLessThan(0.45 * (630 + 24) * report.timeline().size());
   }
 
   @ParameterizedTest
@@ -83,12 +84,13 @@ class SignalPolicyTest {
 
   @Test
   void hedgeAfterBurstKeepsWorkersHotThroughTheDecay() {
-    assertThat(simulateScenario(Scenario.LONG_WARNING).timeline().get(330).hot()).isLessThan(150);
     assertThat(
-            simulateScenario(Scenario.LONG_WARNING, "autoscaler.hedge_after_burst=true")
+            simulateScenario(Scenario.LONG_WARNING, "autoscaler.hedge_after_burst=false")
                 .timeline()
                 .get(330)
                 .hot())
+        .isLessThan(150);
+    assertThat(simulateScenario(Scenario.LONG_WARNING).timeline().get(330).hot())
         .isGreaterThan(380);
   }
 
