@@ -67,7 +67,9 @@ On a cluster of real machines one broker lost CPU. A followed stream of 130,000 
 
 The polls rotate over the brokers and have their own thread, so that a slow broker can neither hide the lag nor delay the readiness probes. A move changes one consumer's affinity and marks nothing: a broker that is slow for one large stream can still acknowledge batches in time. A stream counts as catching up if its lag falls by 10% of the elapsed time; the broker above reached about 8%.
 
-With simulated time (`LagDetectorTest`), a consumer leaves a broker that delivers a tenth of the rate within 1 s. A slow application, a read of history and a stream that catches up cause no move. When all brokers are slow, it settles at one move per 4.8 s. The gain on real machines was not measured.
+With simulated time (`LagDetectorTest`), a consumer leaves a broker that delivers a tenth of the rate within 1 s. A slow application, a read of history and a stream that catches up cause no move. When all brokers are slow, it settles at one move per 4.8 s.
+
+In one run on one shared machine, `headstart consume` read 1,100 records/s from three brokers through a proxy, which was then limited to 40 kB/s. The consumer moved 1.0 s later, and its highest latency was 802 ms. Four consumers on an unthrottled broker did not move. The gain at peak load on separate machines was not measured.
 
 The consumer does not know whether the next broker is faster, and it does not return when the first one recovers. It does not leave a slow broker while it reads history.
 

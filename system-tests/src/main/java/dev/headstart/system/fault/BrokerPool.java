@@ -5,6 +5,7 @@ import dev.headstart.core.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -20,6 +21,7 @@ import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.io.CloseMode;
@@ -121,13 +123,38 @@ final class BrokerPool implements AutoCloseable {
     }
   }
 
+  /** Returns the end offsets in shard order, or an empty list if {@code broker} does not answer. */
+  List<Long> fetchEndOffsets(int broker) {
+    HttpUriRequestBase request =
+        createGet(broker, "/v1/scores?from=latest&follow=false", FAILOVER_TIMEOUT_MS / 3);
+    try {
+      return client.execute(
+          request,
+          response -> {
+            Header header = response.getFirstHeader("Headstart-End-Offsets");
+            return header == null
+                ? List.of()
+                : Arrays.stream(header.getValue().split(",", -1))
+                    .map(entry -> Long.valueOf(entry.substring(entry.indexOf(':') + 1)))
+                    .toList();
+          });
+    } catch (IOException | IllegalStateException e) {
+      return List.of();
+    }
+  }
+
   ResponseStream openStream(int broker, String path, long readTimeoutMs) throws IOException {
-    HttpUriRequestBase request = new HttpUriRequestBase("GET", urls.get(broker).resolve(path));
-    request.setConfig(
-        RequestConfig.custom().setResponseTimeout(readTimeoutMs, TimeUnit.MILLISECONDS).build());
+    HttpUriRequestBase request = createGet(broker, path, readTimeoutMs);
     ClassicHttpResponse response = client.executeOpen(null, request, null);
     return new ResponseStream(
         response.getCode(), response.getEntity().getContent(), request::cancel);
+  }
+
+  private HttpUriRequestBase createGet(int broker, String path, long readTimeoutMs) {
+    HttpUriRequestBase request = new HttpUriRequestBase("GET", urls.get(broker).resolve(path));
+    request.setConfig(
+        RequestConfig.custom().setResponseTimeout(readTimeoutMs, TimeUnit.MILLISECONDS).build());
+    return request;
   }
 
   @Override

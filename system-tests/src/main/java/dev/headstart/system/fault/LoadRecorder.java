@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 final class LoadRecorder implements AutoCloseable {
   private static final long SECOND_CONSUMER_LAG_MS = 10_000;
   private static final long ADMIN_TIMEOUT_MS = 120_000;
+  private static final long END_OFFSET_INTERVAL_MS = 100;
 
   private final RunClock clock = new RunClock();
   private final ExecutorService executor = Executors.newCachedThreadPool();
@@ -45,12 +46,16 @@ final class LoadRecorder implements AutoCloseable {
     sampler = new StatusSampler(brokers, clock);
     IntStream.range(0, urls.size())
         .forEach(broker -> startTask(() -> sampler.sampleBroker(broker)));
+    List<ShardConsumer> firstConsumers = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
       ShardOutput output = new ShardOutput(shard, schedule.getBatchesBySequence(), violations);
       outputs.add(output);
-      startTask(() -> createConsumer(output).followOutput());
+      ShardConsumer firstConsumer = createConsumer(output);
+      firstConsumers.add(firstConsumer);
+      startTask(firstConsumer::followOutput);
       startTask(() -> createConsumer(output).compareOutputWithLag(SECOND_CONSUMER_LAG_MS));
     }
+    startTask(() -> pollEndOffsets(firstConsumers));
     for (int index = 0; index < producerCount; index++) {
       String producer = "recorder-" + index;
       producers.add(submitTask(() -> produceBatches(producer)));
@@ -132,6 +137,16 @@ final class LoadRecorder implements AutoCloseable {
 
   private ShardConsumer createConsumer(ShardOutput output) {
     return new ShardConsumer(brokers, clock, output);
+  }
+
+  private void pollEndOffsets(List<ShardConsumer> consumersByShard) throws InterruptedException {
+    for (int pollCount = 0; producing; pollCount++) {
+      List<Long> endOffsets = brokers.fetchEndOffsets(brokers.chooseBroker(pollCount));
+      for (int shard = 0; shard < Math.min(endOffsets.size(), consumersByShard.size()); shard++) {
+        consumersByShard.get(shard).addEndOffset(endOffsets.get(shard));
+      }
+      Thread.sleep(END_OFFSET_INTERVAL_MS);
+    }
   }
 
   private void produceBatches(String producer) throws InterruptedException {

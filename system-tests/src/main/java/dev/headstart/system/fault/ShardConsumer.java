@@ -13,6 +13,7 @@ final class ShardConsumer {
   private final RunClock clock;
   private final ShardOutput output;
   private final byte[] buffer = new byte[256 * 1024];
+  private final ShardLag lag = new ShardLag();
   private long nextOffset;
   private long endOffset = Long.MAX_VALUE;
   private int failureCount;
@@ -25,6 +26,13 @@ final class ShardConsumer {
     this.brokers = brokers;
     this.clock = clock;
     this.output = output;
+  }
+
+  /**
+   * Supplies the shard's end offset, from any thread, so that this consumer leaves a slow broker.
+   */
+  void addEndOffset(long offset) {
+    lag.addEndOffset(offset, clock.getNowMs());
   }
 
   /** Reads as the first consumer, until the thread is interrupted. */
@@ -77,6 +85,7 @@ final class ShardConsumer {
         }
       } catch (IOException e) {
         failureCount++;
+        lag.resetWindow();
       }
       Thread.sleep(RETRY_DELAY_MS);
       if (failover) {
@@ -107,6 +116,9 @@ final class ShardConsumer {
       }
       pendingLength = limit - lineStart;
       System.arraycopy(buffer, lineStart, buffer, 0, pendingLength);
+      if (lag.checkPosition(nextOffset, clock.getNowMs())) {
+        return;
+      }
     }
   }
 }
