@@ -44,3 +44,10 @@ rebalanced, since each move starts a new epoch. These delays were reasoned, not 
 
 On one shared machine at 600,000 messages/s, the longest output stall was 102 ms with a forced leadership move of the hot
 shard, and 84 ms without.
+
+Two moves of the hot shard to a fourth broker stalled 173 and 140 ms. The first missed the contract (p99 2.6 s) on a cluster
+20 s old whose consumer had already lagged before the move; we did not separate the copy's cost from JIT warm-up.
+
+On virtual machines with workers that really wait, transfers stalled 119, 380 and 724 ms. The 724 ms cluster had a backlog of
+0.4 s. A new leader scores every uncommitted message again, behind the old leader's tasks in the workers' queues, which is the
+likely cause. Handing finished scores to the successor would shorten that, and is not built.

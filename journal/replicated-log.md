@@ -98,3 +98,17 @@ In the two bold cells the log had failed over in time, and consumers were late. 
 consumers that stayed on the lagging broker read 128 KiB per round trip over a link that its catch-up filled; and three
 compressed consumer streams shared one broker's four HTTP threads. Against the first, the client now leaves a broker
 whose `/readyz` fails, and the append batch shrank from 1 MiB to 256 KiB. Neither change has been measured by itself.
+
+A third suspect came from reading the stream code: it dropped about two thirds of each read when the connection filled, and
+read that part again, which triples the cost of reading through the leader.
+
+`bin/benchmark failover` on one shared machine missed the contract for every failure before these changes (p99 3.6 to 26 s,
+stalls 0.36 to 1.33 s) and held it for all of them afterwards (docs/recovery.md). The load average also fell from over 200 to
+about 40, and the stream and consumer code changed too, so the gain cannot be attributed. A 90 s pause at 10,000/s stalled 555 ms.
+
+## Not tried
+
+A Ratis follower sleeps one random timeout and then checks whether a whole timeout has passed, so detection takes 150 to 600 ms,
+and a split vote adds up to 300 ms. That leaves little of the 1 s target, and single stalls of 1.1 to 1.2 s have occurred.
+A maximum of 225 ms would cut the worst case by a quarter, but Ratis also uses it to depose an idle leader, so it needs a
+measurement of false elections first.
