@@ -57,13 +57,19 @@ false alarms:
 | Threshold 6, firing at half the CUSUM sum (kept) | 46 | 121,000 |
 
 The held-out seeds now give 18 of 20; they prompted the change, so that figure is not fully independent.
-One of reference nights 1 to 60 (seed 27) failed this way before this last step. `hedge_after_burst` holds
-that night and all 20 `back-to-back` seeds, but takes a night from 37.6% to 45.0% of `static`. It is off,
-because a match event is never masked, and the failure is a few seconds of explicit refusals.
+One of reference nights 1 to 60 (seed 27) failed this way before this last step. Detection alone therefore
+does not hold the contract, and `hedge_after_burst` is on. It hedges until 80 s after the match's rate falls
+below a multiple of its baseline:
+
+| Multiple | Nights 1 to 10, of `static` | Seed 27 | `back-to-back` | Hard pairs |
+|---|---|---|---|---|
+| Off | 37.9% | failed | 18 of 20 | 46 of 50 |
+| 2 | 45.0% | held | 20 of 20 | not run |
+| 4 (kept) | 43.7% | held | 20 of 20 | 50 of 50 |
 
 ## Each signal by itself
 
-Reference nights 1 to 10:
+Reference nights 1 to 10, without `hedge_after_burst`:
 
 | Signals | Held | Of `static` |
 |---|---|---|

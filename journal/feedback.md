@@ -1,7 +1,7 @@
 # The feedback loop
 
 All figures are simulated: `repeated-bursts` (four bursts to the ceiling with a 30 s lead), seeds 1001 to
-1020.
+1020, without `hedge_after_burst`. The failed windows are the same with it.
 
 ## Problem
 

@@ -16,7 +16,8 @@ steepest at its onset. The last is the design ramp, since ramps are not all line
 
 ## Each mechanism by itself
 
-Reference nights 1 to 10, tuning vocabulary, at commit 46b1c7a. Rows without a key were measured by
+Reference nights 1 to 10, tuning vocabulary, at commit 46b1c7a, where `hedge_after_burst` was off.
+Rows without a key were measured by
 disabling the line in question.
 
 | Variant | Held | Of `static` | Worst seed |
@@ -67,10 +68,15 @@ contract.
 The generator's weakest warning is 12% for 8 s, so those settings fit its boundary, and were not taken. A
 third generator then used `var_review` as a burst's only warning, and three of its traces failed. Public
 traces show no burst after 5 of 5 reviews, which is too few to rely on. Reviews are now hedged, and weak
-text is hedged for as long as it fires. Together these cost about 1.6 points.
+text is hedged for as long as it fires. Together these cost about 1.6 points. The hedge after a burst
+([detectors.md](detectors.md)) costs 5.8 more, for 43.7% on seeds 1 to 10 (worst 46.8%).
 
 ## Failures
 
+- A rise of 3% a second is too slow to be an onset, yet outgrows 10% headroom within one resume. Both recorded
+  Euro 2020 traces missed the contract that way. Extrapolating the least slope of three consecutive 2 s
+  intervals makes both hold (late messages 40,012 to 15,733, and 137,440 to 23,599), and left the cost of
+  reference nights 1 to 4 unchanged.
 - The alert was closed, and the forecast switched to the slope, 9 s into a ramp. On a noisy exponential ramp
   that suspended 411 workers 10 s before the peak. Live, the plan alternated every 250 ms. Alerts now last
   until the peak, and nothing is suspended during a rise.

@@ -45,10 +45,10 @@ final class MatchForecaster {
 
       ramp.recordRise(burst.getSteepestRise() / ceiling, BurstTracker.RISE_SECONDS * 1000L);
     }
-    if (burst.isConfirmedAndRising()) {
-      textSignals.markBurstText();
-    }
     if (usesSignals()) {
+      if (burst.isConfirmedAndRising()) {
+        textSignals.markBurstText();
+      }
       textSignals.addSamples(traffic.samples(), burst.getRates());
     }
   }

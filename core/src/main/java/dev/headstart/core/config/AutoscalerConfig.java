@@ -20,7 +20,7 @@ import java.time.Duration;
  *     doubles the cost of a night; set it when such a burst must not be refused. See
  *     journal/hedge.md.
  * @param hedgeAfterBurst whether to hold the hedge while reactions to a burst could hide a
- *     text-only warning of the same match. Without it a night costs about a tenth less, which is
+ *     text-only warning of the same match. Without it a night costs about an eighth less, which is
  *     safe if every burst has a match event. See journal/detectors.md.
  * @param minRamp shortest expected time from a burst's onset to the ceiling
  * @param minLead shortest expected time from a warning to its burst's peak
