@@ -4,7 +4,6 @@ import dev.headstart.broker.http.BodySink;
 import dev.headstart.broker.http.BodyStream;
 import dev.headstart.broker.http.FailureResponses;
 import dev.headstart.broker.shard.ScoredCursor;
-import dev.headstart.broker.shard.ScoredRecords;
 import dev.headstart.broker.shard.ShardService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,9 +20,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The body of one {@code GET /v1/scores}. Confined to the executor of its sink.
  *
- * <p>Each shard has at most one read outstanding or one result queued, and a result is written only
- * while the connection is writable, so a consumer that stops reading holds a fixed amount of
- * memory.
+ * <p>Besides the result that is being written, each shard has at most one read outstanding or one
+ * result queued, and a result is written only while the connection is writable, so a consumer that
+ * stops reading holds a fixed amount of memory.
  *
  * <p>Every byte sent is evidence that this broker is current on <em>all</em> requested shards.
  * While any read is overdue the stream sends nothing, neither keep-alives nor the other shards'
@@ -38,8 +37,6 @@ final class ScoreStream implements BodyStream {
   private static final long MIN_KEEP_ALIVE_INTERVAL_NS = MAX_READ_WAIT.toNanos() / 2;
   static final Duration READ_OVERDUE_AFTER = Duration.ofMillis(500);
 
-  private record ReadResult(int shard, ScoredRecords records) {}
-
   private record Output(BodySink sink, ScoreWriter writer) {}
 
   private final ShardService shards;
@@ -51,6 +48,7 @@ final class ScoreStream implements BodyStream {
   private final Queue<ReadResult> results = new ArrayDeque<>();
   private final Map<Integer, Long> readStartNsByShard = new HashMap<>();
   private @Nullable Output output;
+  private @Nullable ReadResult resultInProgress;
   private long lastFlushNs;
 
   ScoreStream(
@@ -74,7 +72,8 @@ final class ScoreStream implements BodyStream {
       output = new Output(sink, new ScoreWriter(sink.getOutputStream(), format));
       output.writer().writePreamble(nextOffsets);
       flushWriter(output.writer());
-      Arrays.stream(nextOffsets.getShards()).forEach(shard -> startRead(shard, sink));
+      Arrays.stream(nextOffsets.getShards())
+          .forEach(shard -> startRead(shard, nextOffsets.getOffset(shard), sink));
       writeResults();
     } catch (IOException | RuntimeException e) {
       abortStream(sink, e);
@@ -97,14 +96,14 @@ final class ScoreStream implements BodyStream {
     }
   }
 
-  private void startRead(int shard, BodySink sink) {
-    if (nextOffsets.getOffset(shard) >= endOffsets.getOffset(shard)) {
+  private void startRead(int shard, long offset, BodySink sink) {
+    if (offset >= endOffsets.getOffset(shard)) {
       return;
     }
     readStartNsByShard.put(shard, System.nanoTime());
     var unused =
         shards
-            .read(shard, nextOffsets.getOffset(shard), MAX_READ_BYTES, MAX_READ_WAIT)
+            .read(shard, offset, MAX_READ_BYTES, MAX_READ_WAIT)
             .whenCompleteAsync(
                 (records, failure) -> {
                   readStartNsByShard.remove(shard);
@@ -124,17 +123,20 @@ final class ScoreStream implements BodyStream {
       return;
     }
     try {
-      while (output != null && current.sink().isWritable() && !results.isEmpty()) {
-        ReadResult result = results.remove();
+      while (output != null && current.sink().isWritable() && hasUnwrittenResult()) {
+        ReadResult result =
+            resultInProgress != null ? resultInProgress : takeResult(current.sink());
         if (writeRecords(result, current) > 0) {
           flushWriter(current.writer());
         } else if (System.nanoTime() - lastFlushNs >= MIN_KEEP_ALIVE_INTERVAL_NS) {
           current.writer().writeKeepAlive();
           flushWriter(current.writer());
         }
-        startRead(result.shard(), current.sink());
+        long endOffset =
+            Math.min(result.records.getNextOffset(), endOffsets.getOffset(result.shard));
+        resultInProgress = nextOffsets.getOffset(result.shard) < endOffset ? result : null;
       }
-      if (output != null && results.isEmpty() && readStartNsByShard.isEmpty()) {
+      if (output != null && !hasUnwrittenResult() && readStartNsByShard.isEmpty()) {
         closeWriter();
         current.sink().finishBody();
       }
@@ -143,11 +145,24 @@ final class ScoreStream implements BodyStream {
     }
   }
 
-  /** Returns the count written. Records left over when the connection fills up are read again. */
+  private boolean hasUnwrittenResult() {
+    return resultInProgress != null || !results.isEmpty();
+  }
+
+  /**
+   * Starts the shard's next read first, so that a round trip to its leader overlaps the encoding.
+   */
+  private ReadResult takeResult(BodySink sink) {
+    ReadResult result = results.remove();
+    startRead(result.shard, result.records.getNextOffset(), sink);
+    return result;
+  }
+
+  /** Writes until the result ends or the connection fills up, and returns the count written. */
   private int writeRecords(ReadResult result, Output current) throws IOException {
-    int shard = result.shard();
+    int shard = result.shard;
     long endOffset = endOffsets.getOffset(shard);
-    ScoredCursor cursor = result.records().openCursor();
+    ScoredCursor cursor = result.resumeCursor(nextOffsets.getOffset(shard));
     int writtenCount = 0;
     while (current.sink().isWritable() && cursor.next() && cursor.getOffset() < endOffset) {
       if (cursor.getOffset() != nextOffsets.getOffset(shard)) {

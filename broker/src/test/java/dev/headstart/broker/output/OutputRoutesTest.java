@@ -210,6 +210,7 @@ class OutputRoutesTest {
         previous = shards.highestReadOffset.get();
         assertThat(previous).isLessThan(1_000_000);
       }
+      System.gc(); // Clears the paused cursor, so that the stream has to open it again.
       long lastOffset = shards.highestReadOffset.get() + 50_000;
       long[] expectedOffsets = {2, 2};
       while (Math.min(expectedOffsets[0], expectedOffsets[1]) < lastOffset) {

@@ -1,0 +1,33 @@
+package dev.headstart.broker.output;
+
+import dev.headstart.broker.shard.ScoredCursor;
+import dev.headstart.broker.shard.ScoredRecords;
+import java.lang.ref.WeakReference;
+
+/**
+ * One read of a shard, which may take several turns to write. Between turns its cursor is held
+ * weakly: a brief pause costs nothing, and a stalled consumer retains no decompressed chunk.
+ */
+final class ReadResult {
+  final int shard;
+  final ScoredRecords records;
+  private WeakReference<ScoredCursor> pausedCursor = new WeakReference<>(null);
+
+  ReadResult(int shard, ScoredRecords records) {
+    this.shard = shard;
+    this.records = records;
+  }
+
+  /** Returns a cursor before {@code nextOffset}, which is where the previous turn stopped. */
+  ScoredCursor resumeCursor(long nextOffset) {
+    ScoredCursor cursor = pausedCursor.get();
+    if (cursor == null) {
+      cursor = records.openCursor();
+      for (long offset = records.getFirstOffset(); offset < nextOffset; offset++) {
+        cursor.next();
+      }
+      pausedCursor = new WeakReference<>(cursor);
+    }
+    return cursor;
+  }
+}
