@@ -1,0 +1,66 @@
+# Broker bottlenecks on one machine
+
+Targets: 600,000 messages/s with a p99 under 500 ms on under 12 broker cores, and 1,200,000/s with free scoring. All runs
+use real tweets and the `paced` scorer on a 32-core virtual machine, idle unless said otherwise.
+
+## A shared machine measures nothing
+
+The first runs shared the machine with builds, at load averages of 100 to 360. Even 200,000/s had a p99 of 8 to 39 s
+while the brokers used under 3 cores. Such runs were kept for CPU shares only. One also showed "lost" messages that were
+not: a 20 s retention overtook the lagging consumer, which got its 410. The benchmark now keeps 60 s.
+
+## 1. The limit was one consumer connection
+
+| 1,200,000/s, one connection per shard | p99 of three runs, s |
+|---|---|
+| `baseline` | 14.1, 12.4, 13.8 |
+| 0e908cb, with the faster parser and encoder | 7.3, 6.4, 7.4 |
+
+The brokers averaged only 6 to 7 cores. The first guess was the dispatch window of twelve workers. CPU by thread showed
+otherwise: the busiest application threads were the consumer's decoder for the hot shard and the event loop that encoded
+for it. With three stripes the same step has a p99 of 275 ms, and the limit is 1,600,000/s.
+
+`baseline` with three stripes also sustained 1,600,000/s (one run). So the later work did not raise this limit. It
+lowered the cost: at 1,200,000/s, from 13.9 cores and a p99 of 847 ms to 8.9 to 10.1 cores and 337 to 531 ms. What fails
+at 2,000,000/s, with the brokers at 11 to 12 cores, is not isolated.
+
+## 2. The JIT compiler is the largest consumer of CPU
+
+All brokers, 10 s of an overloaded run on the shared machine, about 70 s after their start (async-profiler):
+
+| Threads | Share | Of which |
+|---|---|---|
+| HTTP | 25% | parsing 9, compression 7, reading and encoding 5 |
+| C2 compiler | 23% | and most of another 8% in threads that had exited |
+| Raft log, appenders and followers | 11% | Ratis's CRC in Java 1 |
+| Applying entries | 9% | decompression 4 |
+| Internal transport | 9% | |
+| Garbage collection | 4% | |
+| Dispatch and its feed | 3% | |
+
+No method of the data path had more than 2% by itself. Over a cluster's first 100 s the compilers took 41% of all CPU,
+and a first burst falls into exactly such a period. The guess was a deoptimization loop, but the compilation log has
+2,680 C2 compilations with 296 invalidated, none more than five times. They are simply large: Netty, Ratis and future
+chains inline deeply.
+
+| Shared machine, 9 million messages, run side by side | Compiler CPU, s | HTTP CPU, s | All CPU, s |
+|---|---|---|---|
+| Defaults | 107 | 30 | 257 |
+| `storage.entry_interval=25ms` | 101 | 32 | 256 |
+| `MaxInlineLevel=9 InlineSmallCode=1000 FreqInlineSize=150`, 4 GC threads | 65 | 33 | 222 |
+
+| `burst`, one run each | Peak cores | Mean cores | Burst p99, ms | CPU wait on the host, s |
+|---|---|---|---|---|
+| Defaults | 8.1 | 4.9 | 851 | 88 |
+| The three inlining options | 5.9 | 3.9 | 387 | 19 |
+
+The second table overstates the gain, because the host was busier in its first run, and its second run also has the
+dispatch change 5777a72. The options cost up to 9% in the HTTP threads for good, and save cores when it matters: in the
+first burst, and on a broker that restarts during one. Brokers are billed for all their cores anyway, so the options
+are in `broker.options`. The GC thread count gained nothing and is unchanged.
+
+## 3. Twice the ceiling
+
+At c6bc597, `burst --scale 2` had a clean audit and 3.0 GiB per broker, but its p99 stayed between 1.85 and 2.08 s for
+25 s, and 98.4% of the admitted overload was on time. Admission let the queue use so much of the deadline that the rest
+of the path, 300 to 400 ms at this rate, no longer fitted.

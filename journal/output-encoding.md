@@ -1,0 +1,49 @@
+# Output encoding and the scores stream
+
+## Problem
+
+With 80% of a burst on one key, one shard emits 480,000 records a second, and one response carries them in order. Every
+cost on that path is serial.
+
+## Encoding
+
+Nanoseconds per record from `bin/benchmark stages`, idle machine, real tweets, one JVM for each figure.
+
+| Option | JSON Lines | Server-Sent Events | With gzip level 1 | With Zstandard level 1 |
+|---|---|---|---|---|
+| Jackson's generator (`baseline`) | 693 | 968 | 2,762 | |
+| Constant field names, strings copied in runs (dd6ca09) | 421 | 463 | 3,570 (2,548 to 3,620) | 1,066 |
+
+The gzip figures differ by noise, since the deflater is the same and dominates both. Half of what remains in the plain
+case is the shortest decimal of one float and one double. Fixed digits would be faster, but `key_score` could then not
+be recomputed exactly, so that was not tried.
+
+Gzip needs more than one core for the hot shard's stream. Zstandard (8108bc7) was already a dependency of the brokers,
+and the Java client now asks for it.
+
+## Threads
+
+Streams first ran on the connection's event loop, of which a broker has four. On 8-core machines, one of four gzip
+stripes took 45% to 60% of a loop. A failover put three stripes on one broker, and latency then grew without bound (p99
+14 s). Two stripes on one loop would explain that, though it was not confirmed. More loops only make a collision less
+likely, so each stream got its own thread (8108bc7); `limits.max_consumers` bounds them. Fault runs on separate machines
+had streams fall behind after partitions and rolling restarts before that commit and not after it, but other changes
+landed between those runs too.
+
+## Reading
+
+The first version dropped the rest of a read when the connection filled up, and read it again later, so that a stalled
+consumer held nothing. That assumed that a full connection is rare. But 128 KiB of compressed records are about 800 KB
+of JSON, and the connection buffers 256 KiB, so a consumer that was behind fetched most records three times. On a
+lagging broker each fetch is a round trip to the leader.
+
+Since 0a06b75 a read is kept until it is written, and the next starts before encoding does. Only the decompressed cursor
+is given up, through a weak reference. The gain of this change by itself was not measured.
+
+## Keep-alives
+
+A timer would keep a consumer attached to a broker that is cut off. So a keep-alive is sent only in answer to a read
+that completed, and an empty read must be confirmed by the shard's leader. That is not enough when one shard is stuck
+and the others flow, because their records hide the silence. Aborting the response would also end plain curl consumers
+in every slow election. Instead, the whole stream stays silent while any read is 500 ms old: a client with a timeout
+leaves, and one without continues later.
