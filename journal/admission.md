@@ -38,3 +38,8 @@ controller it counts connected workers only.
 
 A fleet that covers the ceiling can still be backlogged by the burst allowance. Those refusals are labelled
 `ceiling`, so that they do not count as a failure of the autoscaler.
+
+Live at twice the ceiling (one idle 32-core machine, `paced` scorer), only 98.4% of admitted messages were on
+time: the queue stayed at 1.6 s for 25 s, and the rest of the path took 300 to 400 ms. A lower limit at all
+times would enlarge every hedge, so it drops to 1.2 s only after the offered rate has been 10% above the
+ceiling for 2 s.

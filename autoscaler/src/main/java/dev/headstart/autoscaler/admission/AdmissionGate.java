@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler.admission;
 
+import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.core.config.AdmissionConfig;
 import java.util.HashMap;
@@ -18,6 +19,9 @@ public final class AdmissionGate {
   // The remainder of the deadline is for batching, replication and delivery.
   private static final double MAX_WAIT_OF_DEADLINE = 0.8;
   private static final double EXTENDED_WAIT_MULTIPLIER = 1.1;
+  // Under a lasting overload the queue stays full, and delivery is slowest at the ceiling.
+  private static final double OVERLOAD_WAIT_MULTIPLIER = 0.75;
+  private static final double OVERLOAD_OF_CEILING = 1.1;
   private static final long MIN_RETRY_AFTER_MS = 100;
   private static final long MAX_RETRY_AFTER_MS = 5000;
   private static final long CAPACITY_RETRY_AFTER_MS = 500;
@@ -35,6 +39,7 @@ public final class AdmissionGate {
   private long intervalStartMs;
   private double backlogCount;
   private double peerAdmittedRate;
+  private long overloadMs;
 
   /**
    * Creates a gate that assumes {@code workerRate} messages per second until it gets an outlook.
@@ -113,6 +118,14 @@ public final class AdmissionGate {
     capacityAllocation = demand.allocateLimit(capacity.getCapacity());
     backlogCount = localBacklogCount + demand.getPeerBacklogCount();
     peerAdmittedRate = demand.getPeerAdmittedRate();
+    boolean overloaded = demand.getOfferedRate() > OVERLOAD_OF_CEILING * limiter.getCeiling();
+    long stepMs = Math.min(report.durationMs(), TrafficDigest.INTERVAL_MS);
+    overloadMs =
+        Math.max(
+            0,
+            Math.min(
+                overloadMs + (overloaded ? stepMs : -stepMs),
+                2 * config.burstAllowance().toMillis()));
     return report;
   }
 
@@ -141,6 +154,9 @@ public final class AdmissionGate {
     long maxWaitMs = getMaxWaitMs(config);
     // The end of a resume is known more exactly than the rate of a saturated fleet.
     long extendedEndMs = nowMs + Math.round(EXTENDED_WAIT_MULTIPLIER * maxWaitMs);
+    if (overloadMs > config.burstAllowance().toMillis()) {
+      maxWaitMs = Math.round(OVERLOAD_WAIT_MULTIPLIER * maxWaitMs);
+    }
     long endMs = capacityAllocation.sparesBatch(countsByMatch) ? extendedEndMs : nowMs + maxWaitMs;
     double scoredCount = capacity.predictScoredCount(intervalStartMs, endMs, extendedEndMs);
     double queuedCount =

@@ -153,6 +153,18 @@ class AdmissionGateTest {
   }
 
   @Test
+  void shortensTheQueueOnlyWhenAnOverloadOutlastsTheBurstAllowance() {
+    AdmissionGate gate = createGate("b1");
+    for (long nowMs = 250; nowMs <= 3000; nowMs += 250) {
+      gate.acceptPeerReport(
+          new AdmissionReport("b2", 250, Map.of("m1", CEILING / 2), CEILING / 4, 0, 0, 900_000),
+          nowMs);
+      gate.createReport(0, 630, nowMs);
+      assertThat(gate.admit(Map.of("m1", BATCH_SIZE), nowMs).isPresent()).isEqualTo(nowMs > 2000);
+    }
+  }
+
+  @Test
   void admitsOneBatchThatIsLargerThanTheDeadlineAllows() {
     AdmissionGate gate = createGate("b1");
     gate.createReport(0, 2, 250);
