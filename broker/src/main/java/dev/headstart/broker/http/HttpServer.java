@@ -21,8 +21,13 @@ import java.util.concurrent.TimeUnit;
  */
 public final class HttpServer implements AutoCloseable {
   private static final int MAX_THREAD_COUNT = 4;
+
+  /**
+   * A stream can hand over only this much per turn of the event loop, which bounds its rate when
+   * turns are slow. A stalled consumer holds as much direct memory.
+   */
   private static final WriteBufferWaterMark WATER_MARK =
-      new WriteBufferWaterMark(128 << 10, 256 << 10);
+      new WriteBufferWaterMark(512 << 10, 1 << 20);
 
   private final EventLoopGroup eventLoops;
   private final int port;
