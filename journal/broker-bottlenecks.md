@@ -64,3 +64,11 @@ are in `broker.options`. The GC thread count gained nothing and is unchanged.
 At c6bc597, `burst --scale 2` had a clean audit and 3.0 GiB per broker, but its p99 stayed between 1.85 and 2.08 s for
 25 s, and 98.4% of the admitted overload was on time. Admission let the queue use so much of the deadline that the rest
 of the path, 300 to 400 ms at this rate, no longer fitted.
+e70adbc shortens the queue under sustained overload ([admission.md](admission.md)); no idle run has checked it yet.
+
+## 4. The hand-off from a stream's thread to its event loop
+
+On the shared machine (load average 25 to 65), the same overload left the output 31 s behind, although it drained at
+800,000/s once the input stopped. A stream could queue only 256 KiB, about 1,100 records, before it waited for an event
+loop that was busy parsing. With 1 MiB (54fb24f) the p99 was 4.2 s at a load average of 25 to 140, and the stream
+recovered by itself. That is one noisy run each, the second also has e70adbc, and both missed the contract.

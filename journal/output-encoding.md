@@ -34,7 +34,7 @@ landed between those runs too.
 
 The first version dropped the rest of a read when the connection filled up, and read it again later, so that a stalled
 consumer held nothing. That assumed that a full connection is rare. But 128 KiB of compressed records are about 800 KB
-of JSON, and the connection buffers 256 KiB, so a consumer that was behind fetched most records three times. On a
+of JSON, and the connection then buffered 256 KiB, so a consumer that was behind fetched most records three times. On a
 lagging broker each fetch is a round trip to the leader.
 
 Since 0a06b75 a read is kept until it is written, and the next starts before encoding does. Only the decompressed cursor
