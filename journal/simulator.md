@@ -1,0 +1,60 @@
+# The simulator's model
+
+## Problem
+
+A night takes 130 minutes and 630 workers, and tuning the controller needs thousands of nights. The simulator
+has to run one in under 15 s and 1 GiB, and still predict the live cluster's cost and verdict.
+
+## What is real and what is modelled
+
+The sampler, detectors, policy, pool planner and admission gate are the production classes. Only the data plane
+and the machines are modelled.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| A fluid queue in steps of 50 ms | An event per message or task | A night has 500 million messages and 10 million tasks, against 156,000 steps. A step is 2.5% of the deadline. |
+| One FIFO queue | A queue per shard | Every worker serves every shard. This hid a real bug; see below. |
+| Three samplers | One | The sample size is bounded per broker, so one would see fewer texts of a dense trace. |
+| One admission gate | Three that exchange reports | Their coordination has its own tests. |
+| A constant 200 ms for the pipeline | A distribution | Live, without a queue, p50 was 75 to 115 ms and p99 105 to 200 ms. The contract is about the p99. |
+
+The load is open loop and the sampler sits before admission, so the digests do not depend on the policy. Several
+settings therefore share one pass over the trace, and policies that ignore text run on cached counts.
+
+## Speed
+
+A night of 2.5 million gzip lines, on a shared 32-core machine. Single runs; the first was under a profiler.
+
+| Version | Wall | CPU | Resident memory |
+|---|---|---|---|
+| One thread, G1 | 28.0 s | 46 s | 1,433 MiB |
+| Parser, three samplers and controller as a pipeline; parallel collector with a fixed young generation | 11.9 s | 37 s | 426 MiB |
+
+The two changes were measured together only. The wrong guess was that JSON parsing would dominate, because the
+file is read twice: once to validate it and index long gaps, so that the second pass needs only 2 s of lookahead.
+Parsing had 10% of the Java samples. Tokenizing had 24%, keyword counting 23% and the lexicon 19%, all of it
+production code. So the time depends on having about four free cores.
+
+## Against the live cluster
+
+`bin/benchmark simulator` replays a scenario at a twentieth of the load on real processes, and simulates it with
+the same configuration. docs/cost.md has the current table. The attempts, all on one shared machine:
+
+1. The simulation of `demo` cost 31.6% more than the live run. The simulator was right: the harness was shared
+   with the speed benchmarks, which shuffle the texts for realistic compression. The live detectors never saw the
+   decoy.
+2. Four runs agreed within 0.3% on cost and meant nothing. The reference profile had begun to pin 44 hot workers,
+   more than the scaled ceiling needs, so no policy scaled. At a load average above 300 they also missed the
+   contract with idle workers. The simulator does not predict starved brokers.
+3. With both fixed, six runs agreed within 1.0% on cost, and on every verdict. Refusals under `feedback` agreed
+   within 6%: 51,570 live against 48,943 on `demo`, 49,803 against 47,769 on `hot-key`, and 102,017 against
+   96,417 on `full-scale`. No constant of the model was fitted to these runs.
+
+Part of that agreement is trivial: the opening fleet's cold starts and the brokers are 25% to 55% of these short
+runs' cost, and are computed alike on both sides.
+
+One figure disagreed. While `feedback` was refusing, the simulator had every admitted message on time (p99 1.9 s),
+and the cluster did not (2.4, 2.6 and 3.2 s), so it had 1.5 to 2.1 times as many late messages. The dispatcher had
+a bug: under a backlog, a hot shard waited longer than the others. The model described the intended behaviour, so
+the dispatcher was changed rather than the model. After that, `hot-key` had a live p99 of 2.3 s at a load average
+above 170. The simulator remains optimistic about admitted messages during refusals.
