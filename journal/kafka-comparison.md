@@ -61,6 +61,19 @@ At a 500 ms interval, the highest even rate was 25,390/s after 20 s of warm-up a
   active workers after 15 s. The streams protocol has no warm-up replicas in 4.4.0; it paused for 1,543 ms and
   finished in 3.7 s, so it is the one published.
 
+## Why Headstart misses the latency target
+
+The target is 59 ms, half of Kafka's 118 ms; Headstart has 145 ms. A task holds up to 50 ms of scoring, and a shard's
+output waits for its oldest task. With `TaskProtocol.TASK_DURATION_MS` at 10 and nothing else changed, the p99 at
+15,000/s was 83 ms (worst second 177 ms), with 4.5 cores against 2.3, though after a shorter warm-up. That beats
+Kafka and still misses the target. It was not adopted: it allows five times as many tasks, and was not measured at
+600,000/s. Sizing tasks by the number of idle workers is the untried next step. The replayer's batching adds up to
+20 ms more.
+
+Headstart's even rate varies more than its hot rate (27,110 to 29,220/s). Both low runs had an output stall above
+200 ms in the overload trial, which lowers the estimate; the procedure never tries a higher rate, so every rate is
+a lower bound.
+
 ## Not measured
 
-Standby replicas, RocksDB stores, a binary record format in place of JSON, fleets above 30 workers, and separate machines.
+Kafka with fsync, standby replicas, RocksDB stores, a binary record format in place of JSON, fleets above 30 workers, and separate machines.
