@@ -18,6 +18,10 @@ alternative, unmeasured warm-up traffic before the trace, would have added 20 s 
 
 **Sizing by cores alone.** 200 messages/s per core ignored the brokers and the replayer, which need more than a core
 while their code is being compiled. The demo now sets 1.25 cores aside, and runs 8 workers instead of 16 on two cores.
+That alone still missed on two cores (97.2% of the burst on time, at 124 messages/s). Per-thread CPU times showed the brokers using
+1.5 to 1.7 cores at 8 messages/s, 0.8 of it in their JIT compilers. On four cores or fewer, local nodes now use only the
+first-tier compiler, one log entry per 50 ms and a longer election timeout. These three were measured only together: the brokers took
+0.7 cores at the peak, and on an idle 2-core machine the demo held with a p99 of 269 ms, in 4 min 23 s.
 
 **A shared machine.** With other jobs holding the load average at 175, the demo missed its burst (50% on time) and
 still had a clean audit. Latency figures are therefore taken on idle machines.
