@@ -43,3 +43,7 @@ Live at twice the ceiling (one idle 32-core machine, `paced` scorer), only 98.4%
 time: the queue stayed at 1.6 s for 25 s, and the rest of the path took 300 to 400 ms. A lower limit at all
 times would enlarge every hedge, so it drops to 1.2 s only after the offered rate has been 10% above the
 ceiling for 2 s.
+
+With that change, three runs at the ceiling on the idle machine refused nothing and had no late message
+([broker-bottlenecks.md](broker-bottlenecks.md#5-the-burst-against-baseline)). Twice the ceiling has not been
+measured again there, and two runs on a shared machine missed the contract, so the fix is unconfirmed.

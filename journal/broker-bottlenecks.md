@@ -72,3 +72,20 @@ On the shared machine (load average 25 to 65), the same overload left the output
 800,000/s once the input stopped. A stream could queue only 256 KiB, about 1,100 records, before it waited for an event
 loop that was busy parsing. With 1 MiB (54fb24f) the p99 was 4.2 s at a load average of 25 to 140, and the stream
 recovered by itself. That is one noisy run each, the second also has e70adbc, and both missed the contract.
+
+## 5. The burst against `baseline`
+
+`bin/benchmark burst` on `baseline` and 5db924d, alternately, with no warm-up round. Each run offered 24.8 to 24.9
+million messages and had a clean audit. Late messages include refused ones.
+
+| In run order | Windows held, of 9 | Late | Refused | Burst p99, ms | Peak cores | Mean cores | Largest broker, GiB | CPU wait on the host, s |
+|---|---|---|---|---|---|---|---|---|
+| `baseline` | 4 | 16,435,076 | 4,640,482 | 15,935 | 9.99 | 5.66 | 3.02 | 236 |
+| 5db924d | 9 | 0 | 0 | 349 | 6.15 | 4.07 | 1.95 | 10 |
+| `baseline` | 6 | 8,262,246 | 0 | 3,903 | 7.94 | 4.66 | 2.85 | 24 |
+| 5db924d | 9 | 0 | 0 | 373 | 6.20 | 3.95 | 1.97 | 9 |
+| 5db924d | 9 | 0 | 0 | 309 | 6.19 | 4.01 | 2.07 | 8 |
+
+A third `baseline` run and a `--scale 2` run were planned and skipped for lack of time. The host was much busier during
+the first `baseline` run, so the second is the fairer comparison. The whole benchmark used 2,654 and 2,265 CPU seconds on
+`baseline`, and 1,744 to 1,784 on 5db924d. These runs do not isolate what each change in between gained.
