@@ -109,7 +109,10 @@ public final class ClusterAdmin {
                 toAddress(getBroker(observer.describeLayout(), brokerId)), MemberState.DRAINING));
   }
 
-  /** Removes a broker that holds no replica. */
+  /**
+   * Removes a broker that holds no replica. Another broker must record the removal: the removed one
+   * may be stopped before its copy of the topology has spread.
+   */
   public CompletableFuture<ClusterLayout> removeBroker(int brokerId) {
     return executor.submit(
         () -> {
@@ -119,6 +122,9 @@ public final class ClusterAdmin {
           if (!groupNames.isEmpty()) {
             throw new InvalidInputException(
                 "broker " + brokerId + " still holds " + groupNames + "; drain it first");
+          }
+          if (brokerId == selfId) {
+            throw new IOException("broker " + selfId + " cannot remove itself; ask another broker");
           }
           return saveMember(toAddress(getBroker(layout, brokerId)), MemberState.REMOVED);
         });
