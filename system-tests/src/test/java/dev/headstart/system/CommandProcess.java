@@ -3,6 +3,7 @@ package dev.headstart.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.cli.Main;
+import dev.headstart.core.io.JdkExecutables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ public record CommandProcess(Process process, Path outputFile) implements AutoCl
     List<String> command =
         new ArrayList<>(
             List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                JdkExecutables.resolvePath("java"),
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName()));

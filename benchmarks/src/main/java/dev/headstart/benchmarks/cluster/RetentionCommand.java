@@ -8,10 +8,10 @@ import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.NodeProcess;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
+import dev.headstart.core.io.JdkExecutables;
 import dev.headstart.workload.report.Report;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,7 +82,7 @@ public final class RetentionCommand implements Callable<Integer> {
   private static long measureLiveHeapBytes(NodeProcess broker) throws IOException {
     Process jcmd =
         new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+                JdkExecutables.resolvePath("jcmd"),
                 String.valueOf(broker.getProcess().pid()),
                 "GC.class_histogram")
             .redirectErrorStream(true)

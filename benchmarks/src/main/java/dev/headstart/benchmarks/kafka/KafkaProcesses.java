@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.headstart.cli.local.LoopbackPorts;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.io.JdkExecutables;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -119,7 +120,7 @@ final class KafkaProcesses implements AutoCloseable {
       properties.store(output, null);
     }
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JdkExecutables.resolvePath("java"));
     command.addAll(jvmOptions);
     // The metaspace threshold avoids full collections while classes load.
     command.addAll(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.cli.Main;
 import dev.headstart.cli.NodeLifecycle;
+import dev.headstart.core.io.JdkExecutables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
@@ -37,7 +38,7 @@ public final class NodeProcess {
     this.name = name;
     this.dataDirectory = clusterDirectory.resolve(name);
     this.logFile = clusterDirectory.resolve(name + ".log");
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JdkExecutables.resolvePath("java"));
     command.addAll(SmallMachine.listJvmOptions(Runtime.getRuntime().availableProcessors()));
     command.addAll(readJvmOptions(arguments.get(0)));
     command.add("-D" + NodeLifecycle.SUPERVISED_PROPERTY + "=true");

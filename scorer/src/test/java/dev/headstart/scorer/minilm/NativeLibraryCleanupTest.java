@@ -19,7 +19,7 @@ class NativeLibraryCleanupTest {
   void leavesNoTemporaryFilesAfterSigkill(@TempDir Path directory) throws Exception {
     Process process =
         new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                ProcessHandle.current().info().command().orElseThrow(),
                 "-Djava.io.tmpdir=" + directory,
                 "-cp",
                 System.getProperty("java.class.path"),

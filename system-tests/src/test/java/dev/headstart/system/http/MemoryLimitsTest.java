@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.cli.Main;
 import dev.headstart.cli.local.LoopbackPorts;
+import dev.headstart.core.io.JdkExecutables;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.system.CommandProcess;
 import dev.headstart.system.TestCluster;
@@ -47,7 +48,7 @@ class MemoryLimitsTest {
     Path logFile = directory.resolve("local.log");
     ProcessBuilder command =
         new ProcessBuilder(
-            ProcessHandle.current().info().command().orElseThrow(),
+            JdkExecutables.resolvePath("java"),
             Main.class.getName(),
             "local",
             "--port=" + port,

@@ -9,6 +9,7 @@ import dev.headstart.core.config.ConfigLoader;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.control.WorkerTarget;
+import dev.headstart.core.io.JdkExecutables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,7 +124,7 @@ class AgentProcessTest {
           List.of(
               "env",
               "HEADSTART=" + launcher,
-              "JAVA=" + System.getProperty("java.home") + "/bin/java",
+              "JAVA=" + JdkExecutables.resolvePath("java"),
               "WORKER_CONFIG=" + directory.resolve("headstart.yaml"),
               "INSTANCE_DIRECTORY=" + directory,
               "../examples/provisioner/local-processes.sh",

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.io.FileTrees;
+import dev.headstart.core.io.JdkExecutables;
 import dev.headstart.worker.process.WorkerMain;
 import dev.headstart.worker.process.WorkerSettings;
 import dev.headstart.worker.process.WorkerStatus;
@@ -51,7 +52,7 @@ final class WorkerLauncher {
     FileTrees.deleteRecursively(directory);
     Files.createDirectories(directory);
     settings.writeFile(settingsFile);
-    commandPrefix.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    commandPrefix.add(JdkExecutables.resolvePath("java"));
     commandPrefix.addAll(JVM_OPTIONS);
     if (settings.worker().scorer().equalsIgnoreCase("paced")) {
       // Hundreds of these share a machine, and none computes enough to repay the C2 compiler.
