@@ -31,6 +31,7 @@ import java.util.function.Function;
 /**
  * The operator's commands, which any broker accepts. They run one at a time on their own thread. A
  * command that cannot be carried out fails with {@link InvalidInputException} and changes nothing.
+ * After an {@link IOException} its outcome is unknown, and it may be repeated.
  */
 public final class ClusterAdmin {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -39,6 +40,7 @@ public final class ClusterAdmin {
   private final int selfId;
   private final ReplicationConfig config;
   private final TopologyStore topology;
+  private final TopologyReplicator replicator;
   private final ClusterObserver observer;
   private final PeerLinks links;
   private final LocalReplicas replicas;
@@ -49,6 +51,7 @@ public final class ClusterAdmin {
       int selfId,
       ReplicationConfig config,
       TopologyStore topology,
+      TopologyReplicator replicator,
       ClusterObserver observer,
       PeerLinks links,
       LocalReplicas replicas,
@@ -57,6 +60,7 @@ public final class ClusterAdmin {
     this.selfId = selfId;
     this.config = config;
     this.topology = topology;
+    this.replicator = replicator;
     this.observer = observer;
     this.links = links;
     this.replicas = replicas;
@@ -81,6 +85,7 @@ public final class ClusterAdmin {
   public CompletableFuture<ClusterLayout> addBroker(BrokerAddress address) {
     return executor.submit(
         () -> {
+          Topology base = replicator.fetchTopology();
           for (BrokerView other : observer.describeLayout().brokers()) {
             boolean sameAddress =
                 other.host().equals(address.host()) && other.port() == address.port();
@@ -94,7 +99,7 @@ public final class ClusterAdmin {
                       + other.port());
             }
           }
-          return saveMember(address, MemberState.ACTIVE);
+          return saveMember(base, address, MemberState.ACTIVE);
         });
   }
 
@@ -104,18 +109,20 @@ public final class ClusterAdmin {
    */
   public CompletableFuture<ClusterLayout> drainBroker(int brokerId) {
     return executor.submit(
-        () ->
-            saveMember(
-                toAddress(getBroker(observer.describeLayout(), brokerId)), MemberState.DRAINING));
+        () -> {
+          Topology base = replicator.fetchTopology();
+          BrokerView broker = getBroker(observer.describeLayout(), brokerId);
+          return saveMember(base, toAddress(broker), MemberState.DRAINING);
+        });
   }
 
-  /**
-   * Removes a broker that holds no replica. Another broker must record the removal: the removed one
-   * may be stopped before its copy of the topology has spread.
-   */
+  /** Removes a broker that holds no replica. Removing it again succeeds, so a retry is safe. */
   public CompletableFuture<ClusterLayout> removeBroker(int brokerId) {
     return executor.submit(
         () -> {
+          Topology base = replicator.fetchTopology();
+          Topology.Member member =
+              base.findMember(brokerId).orElseThrow(() -> createUnknownBrokerError(brokerId));
           ClusterLayout layout = observer.describeLayout();
           List<String> groupNames =
               layout.getGroupsOn(brokerId).stream().map(GroupView::name).toList();
@@ -123,10 +130,7 @@ public final class ClusterAdmin {
             throw new InvalidInputException(
                 "broker " + brokerId + " still holds " + groupNames + "; drain it first");
           }
-          if (brokerId == selfId) {
-            throw new IOException("broker " + selfId + " cannot remove itself; ask another broker");
-          }
-          return saveMember(toAddress(getBroker(layout, brokerId)), MemberState.REMOVED);
+          return saveMember(base, member.address(), MemberState.REMOVED);
         });
   }
 
@@ -183,10 +187,10 @@ public final class ClusterAdmin {
   private List<RecoveryPlanner.Step> planSettledRecovery()
       throws IOException, InterruptedException {
     List<RecoveryPlanner.Step> first =
-        RecoveryPlanner.planRecovery(getTopology(), observer.collectReports());
+        RecoveryPlanner.planRecovery(topology.getRequired(), observer.collectReports());
     Thread.sleep(SETTLING_TIME.plus(config.electionTimeout().multipliedBy(4)).toMillis());
     List<RecoveryPlanner.Step> second =
-        RecoveryPlanner.planRecovery(getTopology(), observer.collectReports());
+        RecoveryPlanner.planRecovery(topology.getRequired(), observer.collectReports());
     if (!first.containsAll(second)) {
       throw new IOException("the replicas are still changing, so nothing was recovered; try again");
     }
@@ -254,22 +258,18 @@ public final class ClusterAdmin {
                 REQUEST_TIMEOUT));
   }
 
-  private ClusterLayout saveMember(BrokerAddress address, MemberState state) throws IOException {
-    topology.merge(getTopology().withMember(address, state));
-    topology.save();
+  private ClusterLayout saveMember(Topology base, BrokerAddress address, MemberState state)
+      throws IOException {
+    replicator.saveMember(base, address, state);
     return observer.describeLayout();
   }
 
-  private Topology getTopology() throws IOException {
-    return topology
-        .get()
-        .orElseThrow(() -> new IOException("broker " + selfId + " has not joined a cluster yet"));
+  private static BrokerView getBroker(ClusterLayout layout, int brokerId) {
+    return layout.findBroker(brokerId).orElseThrow(() -> createUnknownBrokerError(brokerId));
   }
 
-  private static BrokerView getBroker(ClusterLayout layout, int brokerId) {
-    return layout
-        .findBroker(brokerId)
-        .orElseThrow(() -> new InvalidInputException("the cluster has no broker " + brokerId));
+  private static InvalidInputException createUnknownBrokerError(int brokerId) {
+    return new InvalidInputException("the cluster has no broker " + brokerId);
   }
 
   private static BrokerAddress toAddress(BrokerView broker) {

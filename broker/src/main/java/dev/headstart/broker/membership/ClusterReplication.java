@@ -88,20 +88,16 @@ public final class ClusterReplication implements Replication, AutoCloseable {
                 topology,
                 exchange));
     MoveExecutor moves = new MoveExecutor(replicas);
-    observer =
-        new ClusterObserver(
-            brokerId,
-            MachineIds.resolveMachineId(config, brokerId),
-            topology,
-            exchange,
-            replicas,
-            moves);
+    String machineId = MachineIds.resolveMachineId(config, brokerId);
+    TopologyReplicator replicator = new TopologyReplicator(brokerId, machineId, topology, links);
+    observer = new ClusterObserver(brokerId, machineId, topology, exchange, replicas, moves);
     loop = new MembershipLoop(config, brokerId, topology, replicas, observer, moves);
     admin =
         new ClusterAdmin(
             brokerId,
             config.replication(),
             topology,
+            replicator,
             observer,
             links,
             replicas,
@@ -111,6 +107,7 @@ public final class ClusterReplication implements Replication, AutoCloseable {
     MessageHandlers handlers = new MessageHandlers();
     exchange.registerHandlers(handlers, () -> reportExecutor.submit(observer::createOwnReport));
     replicas.registerHandlers(handlers);
+    replicator.registerHandlers(handlers, resources.add(new SerialExecutor("topology-save")));
     admin.registerHandlers(handlers);
     resources.add(transport.listen(config.node().bindHost(), address.getRaftPort(), handlers));
     var unusedPolls =

@@ -42,6 +42,10 @@ final class TopologyStore {
     return current;
   }
 
+  Topology getRequired() throws IOException {
+    return current.orElseThrow(() -> new IOException("this broker has not joined a cluster yet"));
+  }
+
   /** Merges {@code other}, or throws {@link InvalidInputException} if it is another cluster's. */
   synchronized void merge(Topology other) {
     Topology own = current.orElse(other);

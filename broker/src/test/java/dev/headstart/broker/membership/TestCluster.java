@@ -278,7 +278,7 @@ final class TestCluster implements AutoCloseable {
         results.keySet().stream().filter(value -> isSuccessful(results.get(value))).toList());
   }
 
-  private static boolean isSuccessful(CompletableFuture<?> future) {
+  static boolean isSuccessful(CompletableFuture<?> future) {
     return future.handle((result, failure) -> failure == null).join();
   }
 

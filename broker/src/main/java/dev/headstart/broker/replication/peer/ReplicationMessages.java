@@ -19,6 +19,7 @@ public final class ReplicationMessages {
   public static final MessageType REPORT_CHANGED = MessageType.fromBroker(121, "report changed");
   public static final MessageType MOVE_GROUP = MessageType.fromBroker(122, "move group");
   public static final MessageType RECOVER_GROUP = MessageType.fromBroker(123, "recover group");
+  public static final MessageType SAVE_TOPOLOGY = MessageType.fromBroker(124, "save topology");
 
   /**
    * Tells a follower that the leader's log can only continue a snapshot at or after {@code

@@ -1,0 +1,106 @@
+package dev.headstart.broker.membership;
+
+import static dev.headstart.broker.membership.TestCluster.isSuccessful;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.broker.membership.Topology.MemberState;
+import dev.headstart.core.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** What an acknowledged add, drain or removal guarantees. */
+class MemberChangeTest extends ClusterTestBase {
+  @Test
+  void brokerWithoutPeersAcknowledgesAndChangesNothing() throws Exception {
+    cluster.startAll(3);
+    cluster.stopBroker(1);
+    cluster.stopBroker(2);
+
+    assertRetryable(getAdmin(0).addBroker(cluster.getAddress(3)));
+    assertRetryable(getAdmin(0).drainBroker(1));
+    assertThat(getAdmin(0).describeLayout().join().brokers())
+        .hasSize(3)
+        .noneMatch(broker -> broker.draining());
+  }
+
+  @Test
+  void removalNeedsTheDisksOfTwoRemainingBrokers() throws Exception {
+    cluster.startAll(3);
+    cluster.startBroker(3);
+    retryCommand(() -> getAdmin(0).addBroker(cluster.getAddress(3)));
+    cluster.awaitReady();
+    Path blocker = blockTopologyWrites(1);
+    blockTopologyWrites(2);
+    assertRetryable(getAdmin(0).removeBroker(3));
+
+    Files.delete(blocker.resolve("entry"));
+    Files.deleteIfExists(blocker);
+    retryCommand(() -> getAdmin(3).removeBroker(3));
+    assertThat(readSavedState(0, 3)).isEqualTo(MemberState.REMOVED);
+    assertThat(readSavedState(1, 3)).isEqualTo(MemberState.REMOVED);
+    assertThatThrownBy(() -> getAdmin(0).removeBroker(9).join())
+        .hasCauseInstanceOf(InvalidInputException.class);
+  }
+
+  @Test
+  void changeThroughAStaleBrokerOverridesEarlierChanges() throws Exception {
+    try (FaultyNetwork network = new FaultyNetwork()) {
+      cluster.setRaftPorts(network::getRelayPort);
+      cluster.startAll(3);
+      network.setBlocked((senderId, receiverId) -> senderId == 2 || receiverId == 2);
+      cluster.stopBroker(2);
+      retryCommand(() -> getAdmin(0).drainBroker(1));
+      retryCommand(() -> getAdmin(0).addBroker(cluster.getAddress(1)));
+      cluster.startBroker(2);
+
+      boolean isAcknowledged = isSuccessful(getAdmin(2).drainBroker(1));
+      network.setBlocked((senderId, receiverId) -> false);
+      if (!isAcknowledged) {
+        retryCommand(() -> getAdmin(2).drainBroker(1));
+      }
+      cluster.awaitReady();
+      assertThat(readSavedState(2, 1)).isEqualTo(MemberState.DRAINING);
+      cluster.waitUntil(
+          "broker 0 knows of the drain",
+          () -> getAdmin(0).describeLayout().join().findBroker(1).orElseThrow().draining());
+    }
+  }
+
+  private ClusterAdmin getAdmin(int brokerId) {
+    return cluster.getBroker(brokerId).getAdmin();
+  }
+
+  private void retryCommand(Supplier<CompletableFuture<?>> command) {
+    cluster.waitUntil("the command is acknowledged", () -> isSuccessful(command.get()));
+  }
+
+  private static void assertRetryable(CompletableFuture<?> result) {
+    assertThatThrownBy(result::join)
+        .hasCauseInstanceOf(IOException.class)
+        .hasMessageContaining("2 machines");
+  }
+
+  /** Creates a non-empty directory at the path of the topology's temporary file, and returns it. */
+  private Path blockTopologyWrites(int brokerId) {
+    Path blocker = getTopologyFile(brokerId).resolveSibling("topology.tmp");
+    cluster.waitUntil("no write is in progress", blocker.resolve("entry").toFile()::mkdirs);
+    return blocker;
+  }
+
+  private MemberState readSavedState(int brokerId, int memberId) throws IOException {
+    return new TopologyStore(getTopologyFile(brokerId), 1)
+        .get()
+        .flatMap(saved -> saved.findMember(memberId))
+        .orElseThrow()
+        .state();
+  }
+
+  private Path getTopologyFile(int brokerId) {
+    return cluster.getShardDirectory(brokerId).resolveSibling("topology");
+  }
+}

@@ -1,0 +1,86 @@
+package dev.headstart.broker.shard.routing;
+
+import static dev.headstart.broker.http.TestServer.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.InMemoryReplication;
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.replica.LocalReplicas;
+import dev.headstart.broker.shard.replica.ReadRequest;
+import dev.headstart.broker.shard.state.ShardCommand;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.net.Transport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ReadRouterTest {
+  private static final int LOCAL_RECORD_COUNT = 3;
+  private static final int LEADER_RECORD_COUNT = 20;
+
+  /** One independent replica of shard 0, and the client that calls it. */
+  private record Shard(LocalReplicas replicas, LeaderClient client) {}
+
+  @TempDir Path directory;
+  private final ResourceStack resources = new ResourceStack();
+  private BrokerContext context;
+  private PeerConnections peers;
+
+  @Test
+  void laggingReplicaIsBypassedAlthoughItHoldsTheRequestedOffset() throws Exception {
+    try (resources) {
+      HeadstartConfig config = HeadstartConfig.DEFAULTS.with("cluster.shards", "1");
+      context =
+          new BrokerContext(
+              config,
+              new BrokerAddress(0, "127.0.0.1", 1),
+              resources.add(Transport.createForBroker(config.security(), 1)),
+              new MessageHandlers(),
+              new SimpleMeterRegistry());
+      peers = resources.add(new PeerConnections(context));
+      Shard local = createShard("local", LOCAL_RECORD_COUNT);
+      Shard leader = createShard("leader", LEADER_RECORD_COUNT);
+      DiskWatermark disk = new DiskWatermark(() -> Long.MAX_VALUE, config.storage().minFreeDisk());
+      ReportExchange reports = new ReportExchange(context, leader.replicas(), peers, disk);
+      ReadRouter router = new ReadRouter(local.replicas(), leader.client(), reports);
+
+      reports.pollBrokers(List.of());
+      assertThat(readRecords(router)).as("behind for one poll").hasSize(LOCAL_RECORD_COUNT);
+
+      reports.pollBrokers(List.of());
+      assertThat(readRecords(router)).as("behind for two polls").hasSize(LEADER_RECORD_COUNT);
+    }
+  }
+
+  private Shard createShard(String name, int recordCount) throws Exception {
+    LocalReplicas replicas = resources.add(new LocalReplicas(context, new TextHashDispatcher()));
+    InMemoryReplication replication =
+        resources.add(new InMemoryReplication(context.address(), 1, directory.resolve(name)));
+    replication.register(GroupId.Kind.SHARD, replicas);
+    LeaderClient client = resources.add(new LeaderClient(context, replication, replicas, peers));
+    List<ShardFixtures.Message> messages =
+        ShardFixtures.createMessages(new Random(1), recordCount, 5);
+    ShardCommand append =
+        new ShardCommand.Append(
+            new BatchId("producer", 1, 1), ShardFixtures.encodeBlock(0, messages).chunks());
+    client.call(LeaderOperation.SUBMIT, 0, append).get();
+    waitUntil(
+        () -> replicas.findReplica(0).orElseThrow().getState().getScoredCount() == recordCount);
+    return new Shard(replicas, client);
+  }
+
+  private static List<ShardFixtures.Output> readRecords(ReadRouter router) throws Exception {
+    return ShardFixtures.decodeOutput(router.read(0, new ReadRequest(0, 1 << 20, 0)).get());
+  }
+}
