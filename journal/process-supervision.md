@@ -7,7 +7,7 @@ agent got SIGKILL.
 
 ## Options
 
-Only the last was built.
+Only the last was built at first; `setpriv` was [added later](#two-gaps-of-the-shell).
 
 | Option | Consequence |
 |---|---|
@@ -19,6 +19,29 @@ Only the last was built.
 
 The agent answered a command that resumed 44 workers in 27 ms, and one for 630 in 90 ms, including the fsync of the
 fence (shared machine, single runs). worker-footprint.md has the time until all were hot.
+
+## Two gaps of the shell
+
+1. After SIGKILL of the agent and its shell, a suspended worker remained. The new case in `AgentProcessTest` timed out
+   after 120 s.
+2. After `headstart local &` and `exit` in an interactive bash, both warm workers exited with code 129 and were replaced by
+   cold starts. With `nohup` they were continued, and ran while the agent counted them as warm. The exit orphans the job's
+   process group, and the kernel sends SIGHUP and SIGCONT to an orphaned group with a stopped member. The guess that the
+   brokers would die too was wrong on the test machine, where only stopped members were signalled, also with `sleep`
+   processes. POSIX specifies all members, so other kernels can end the whole cluster.
+
+| Option | Result |
+|---|---|
+| Kill recorded pids when the agent restarts | Not built: it does nothing for an agent that never restarts, or for gap 2. |
+| Ignore SIGHUP | The `nohup` case above, and closing a terminal would no longer stop a foreground cluster. |
+| The worker calls `prctl` and `setpgid` through JNA | One JNA call in an empty JVM cost 7 MiB of anonymous memory and 0.25 CPU s (two runs). A whole `paced` worker costs 37 MiB and 0.8 s. |
+| `setsid` for each worker | With `sched_autogroup_enabled`, each session is a scheduling group. On one core, eight busy processes in one session got 7% of the time against eight with their own sessions, and 51% against eight with their own process groups. In local mode the brokers would be that one session. |
+| **`setpriv --pdeathsig KILL perl -e 'setpgrp; exec @ARGV'`** | 9 ms for each launch and no memory, because both replace themselves with the JVM. |
+
+- The parent-death signal follows the launching thread, so the launch pool's threads last until the agent closes.
+- An agent that dies before `setpriv` has run leaves a running worker, which sees the end of its input.
+- Perl is there because Debian 12 has no `setpgid` program, and a shell cannot change its own process group.
+- The shell still kills the workers, for machines that lack these programs.
 
 ## Other decisions
 

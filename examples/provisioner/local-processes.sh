@@ -26,7 +26,8 @@ find_pid() {
 
 launch_instance() {
   find_pid "$1" >/dev/null && return
-  "$headstart" worker --config "$worker_config" --instance-id "$1" \
+  # Like a machine, an instance gets none of the signals of the agent's terminal or process group.
+  setsid "$headstart" worker --config "$worker_config" --instance-id "$1" \
     </dev/null >"$instance_directory/$1.log" 2>&1 &
   echo $! >"$instance_directory/$1.pid"
 }

@@ -64,6 +64,32 @@ class AgentProcessTest {
   }
 
   @Test
+  void suspendedWorkersDieWhenTheAgentAndItsShellAreKilledTogether() throws IOException {
+    try (WorkerTestbed testbed = new WorkerTestbed(directory, CONFIG)) {
+      testbed.sendCommand(1, 0, 1, WorkerTarget.WARM);
+      testbed.waitForWorkers(1, WorkerState.WARM);
+      ProcessHandle agent = testbed.getAgent().getProcess().toHandle();
+      ProcessHandle worker = testbed.getWorkerProcesses().get(0);
+      try {
+        // A running agent would replace its shell.
+        WorkerTestbed.freezeProcess(agent);
+        waitUntil(
+            "the agent and the worker are stopped",
+            () -> readState(agent.pid()) == 'T' && readState(worker.pid()) == 'T');
+        ProcessHandle shell =
+            agent.children().filter(child -> !child.equals(worker)).findFirst().orElseThrow();
+        shell.destroyForcibly();
+        waitUntil("the shell has ended", () -> readState(shell.pid()) == 'Z');
+        testbed.getAgent().kill();
+
+        waitUntil("the worker has ended", () -> readState(worker.pid()) == 'Z');
+      } finally {
+        worker.destroyForcibly();
+      }
+    }
+  }
+
+  @Test
   void refusesToStartWithAnUnknownScorer() {
     assertThatThrownBy(
             () -> new WorkerTestbed(directory, CONFIG.with("worker.scorer", "absent")).close())

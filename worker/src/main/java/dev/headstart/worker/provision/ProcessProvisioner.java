@@ -30,10 +30,15 @@ public final class ProcessProvisioner implements WorkerDriver {
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
   private final Map<String, WorkerProcess> workers = new ConcurrentHashMap<>();
+
+  /**
+   * These threads must last until {@link #close}: a worker ends with the thread that started it.
+   */
   private final ExecutorService launches =
       Executors.newFixedThreadPool(
           Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
           new DefaultThreadFactory("launch", true));
+
   private final WorkerLauncher launcher;
   private final SignalSender signals;
   private final WorkerListener listener;
@@ -61,16 +66,21 @@ public final class ProcessProvisioner implements WorkerDriver {
     }
     var unused = worker.ended.thenRun(() -> workers.remove(workerId));
     CompletableFuture<Void> started = new CompletableFuture<>();
-    launches.execute(
-        () -> {
-          try {
-            worker.start(launcher, signals);
-            started.complete(null);
-            worker.loaded.completeOnTimeout(null, LOAD_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
-          } catch (IOException e) {
-            started.completeExceptionally(e);
-          }
-        });
+    // Unlike execute, submit keeps the thread alive after an unchecked exception.
+    var unusedTask =
+        launches.submit(
+            () -> {
+              try {
+                worker.start(launcher, signals);
+                started.complete(null);
+                worker
+                    .loaded
+                    .completeOnTimeout(null, LOAD_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join();
+              } catch (IOException e) {
+                started.completeExceptionally(e);
+              }
+            });
     return started;
   }
 

@@ -42,6 +42,7 @@ final class WorkerLauncher {
 
   private final Path directory;
   private final Path settingsFile;
+  private final List<String> wrapperPrefix = ExecWrapper.createCommandPrefix();
   private final List<String> commandPrefix = new ArrayList<>();
 
   /** Empties {@code directory}, and checks that a worker can start with {@code settings}. */
@@ -66,11 +67,15 @@ final class WorkerLauncher {
     runPreflight(startTimeout);
   }
 
-  /** Starts a worker whose standard error is merged into its standard output. */
+  /**
+   * Starts a worker whose standard error is merged into its standard output. The worker is killed
+   * when the calling thread ends.
+   */
   Process startProcess(String workerId) throws IOException {
     List<String> command = new ArrayList<>(commandPrefix);
     command.add(1, "-Djava.io.tmpdir=" + Files.createDirectories(directory.resolve(workerId)));
     command.addAll(List.of(WorkerMain.class.getName(), settingsFile.toString(), workerId));
+    command.addAll(0, wrapperPrefix);
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     // In the environment, the class path leaves the worker id visible in a process listing.
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
