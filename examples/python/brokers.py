@@ -10,6 +10,7 @@ from pathlib import Path
 # An idle stream carries a keep-alive about every 200 ms, so 600 ms of silence is a failure.
 ATTEMPT_TIMEOUT_S = 0.6
 MAX_ATTEMPT_TIMEOUT_S = 10
+DISCOVERY_TIMEOUT_S = 15
 RETRY_TIMEOUT_S = 120
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 
@@ -34,6 +35,7 @@ class Brokers:
         self._tls_context = None
         self._failure_count = 0
         self._first_failure_time = 0.0
+        self._retry_timeout_s = DISCOVERY_TIMEOUT_S
         if credentials_directory:
             token = (credentials_directory / f"{role}.token").read_text().strip()
             self._headers["Authorization"] = f"Bearer {token}"
@@ -41,6 +43,7 @@ class Brokers:
         _, listing = self.request_json("GET", "/v1/brokers" if role == "produce" else "/v1/status")
         listed_urls = [broker["url"] for broker in listing.get("brokers", [])]
         self._urls = list(dict.fromkeys(self._urls + listed_urls))
+        self._retry_timeout_s = RETRY_TIMEOUT_S
 
     def request_json(self, method, target, body=None):
         """Returns the status and the JSON body of the first answer that is not 408 or 5xx."""
@@ -75,11 +78,11 @@ class Brokers:
         self._failure_count = 0
 
     def record_failure(self, cause):
-        """Moves to the next broker, or raises RequestError after RETRY_TIMEOUT_S of failures."""
+        """Moves to the next broker, or raises RequestError once failures outlast the retry timeout."""
         if self._failure_count == 0:
             self._first_failure_time = time.monotonic()
-        elif time.monotonic() - self._first_failure_time > RETRY_TIMEOUT_S:
-            raise RequestError(f"no answer for {RETRY_TIMEOUT_S} s; {self._urls[0]}: {cause}")
+        elif time.monotonic() - self._first_failure_time > self._retry_timeout_s:
+            raise RequestError(f"no answer for {self._retry_timeout_s} s; {self._urls[0]}: {cause}")
         self._failure_count += 1
         if self._connection:
             self._connection.close()

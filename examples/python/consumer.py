@@ -1,9 +1,13 @@
 #!/usr/bin/env python3
-"""Prints scored messages as JSON Lines, each exactly once, through broker failures."""
+"""Prints scored messages as JSON Lines, each exactly once, through broker failures.
+
+It leaves a silent broker, but not a slow one; docs/http-api.md has the rule for that.
+"""
 
 import argparse
 import json
 import sys
+import urllib.parse
 
 from brokers import NETWORK_ERRORS, Brokers, RequestError, add_broker_arguments
 
@@ -11,7 +15,7 @@ from brokers import NETWORK_ERRORS, Brokers, RequestError, add_broker_arguments
 def read_scores(brokers, position):
     """Yields records from position on: "earliest", "latest" or offsets such as "0:18,1:43"."""
     while True:
-        response = brokers.open_response("GET", f"/v1/scores?from={position}")
+        response = brokers.open_response("GET", f"/v1/scores?from={urllib.parse.quote(position)}")
         if response.status != 200:
             raise RequestError(f"HTTP {response.status}: {json.load(response)['detail']}")
         # The header also covers the shards that send no record before the broker fails.

@@ -9,10 +9,6 @@ import dev.headstart.benchmarks.dispatch.DispatchCommand;
 import dev.headstart.benchmarks.kafka.KafkaCommand;
 import dev.headstart.benchmarks.stage.StagesCommand;
 import dev.headstart.cli.Main;
-import dev.headstart.core.config.Rate;
-import dev.headstart.core.config.Units;
-import java.time.Duration;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
@@ -37,12 +33,6 @@ public final class BenchmarkMain {
   private BenchmarkMain() {}
 
   public static void main(String[] arguments) {
-    System.exit(
-        new CommandLine(new BenchmarkMain())
-            .registerConverter(Duration.class, Units::parseDuration)
-            .registerConverter(Rate.class, Units::parseRate)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setExecutionExceptionHandler(Main.createCommandLine().getExecutionExceptionHandler())
-            .execute(arguments));
+    System.exit(Main.createCommandLine(new BenchmarkMain()).execute(arguments));
   }
 }

@@ -4,7 +4,6 @@ import dev.headstart.cli.ConfigOptions;
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.LocalProfile;
-import dev.headstart.cli.local.LoopbackPorts;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
@@ -73,10 +72,8 @@ final class FailoverCommand implements Callable<Integer> {
             .with("node.data_directory", directory.toString());
     LocalCluster cluster =
         new LocalCluster(
-            LocalCluster.configureLoopback(
-                configOptions.loadConfig(base),
-                LoopbackPorts.findFirstPort(brokerCount),
-                brokerCount));
+            LocalCluster.configureFreePorts(configOptions.loadConfig(base), brokerCount));
+
     try {
       System.out.println("Logs: " + directory);
       cluster.startStoppedNodes();

@@ -1,10 +1,9 @@
 package dev.headstart.benchmarks;
 
+import dev.headstart.core.io.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /** A directory that is deleted on close. */
 public record ScratchDirectory(Path path) implements AutoCloseable {
@@ -18,10 +17,6 @@ public record ScratchDirectory(Path path) implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (Stream<Path> files = Files.walk(path)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
-    }
+    FileTrees.deleteRecursively(path);
   }
 }

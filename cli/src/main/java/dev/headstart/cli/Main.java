@@ -82,6 +82,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       // Deployment.
       PlanCommand.class,
       CredentialsCommand.class,
+      CommandLine.HelpCommand.class,
     })
 public final class Main {
   private Main() {}
@@ -91,7 +92,12 @@ public final class Main {
   }
 
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    return createCommandLine(new Main());
+  }
+
+  /** Returns a parser for {@code command} with Headstart's value syntax and error messages. */
+  public static CommandLine createCommandLine(Object command) {
+    return new CommandLine(command)
         .registerConverter(Duration.class, createConverter(Units::parseDuration))
         .registerConverter(Rate.class, createConverter(Units::parseRate))
         .registerConverter(ByteSize.class, createConverter(Units::parseByteSize))

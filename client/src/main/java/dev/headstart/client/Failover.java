@@ -7,6 +7,7 @@ import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import org.apache.hc.core5.http.NoHttpResponseException;
 import org.slf4j.Logger;
@@ -97,6 +98,9 @@ final class Failover {
     } else if (failure instanceof NoHttpResponseException
         && endpoint.getUrl().getScheme().equals("http")) {
       return "the connection closed without a response; a cluster with credentials needs an https URL";
+    } else if (failure instanceof SSLException
+        && String.valueOf(failure.getMessage()).contains("unrecognized SSL message")) {
+      return failure.getMessage() + "; a cluster without credentials needs an http URL";
     }
     return String.valueOf(failure.getMessage());
   }

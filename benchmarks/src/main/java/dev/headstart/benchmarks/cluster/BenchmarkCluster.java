@@ -3,10 +3,10 @@ package dev.headstart.benchmarks.cluster;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.headstart.benchmarks.ScratchDirectory;
+import dev.headstart.cli.NodeLifecycle;
 import dev.headstart.cli.credentials.CredentialsGenerator;
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;
-import dev.headstart.cli.local.LoopbackPorts;
 import dev.headstart.cli.local.NodeProcess;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
@@ -57,7 +57,7 @@ public final class BenchmarkCluster implements AutoCloseable {
   public static BenchmarkCluster start(HeadstartConfig base, ClusterOptions options)
       throws IOException, InterruptedException, GeneralSecurityException {
     ResourceStack resources = new ResourceStack();
-    Runtime.getRuntime().addShutdownHook(new Thread(resources::close));
+    NodeLifecycle.closeOnExit(resources);
     Path directory = resources.add(ScratchDirectory.create()).path();
     Path textsFile = options.texts.prepareFile(directory);
     HeadstartConfig config =
@@ -72,10 +72,7 @@ public final class BenchmarkCluster implements AutoCloseable {
     }
     int brokerCount = ClusterConfig.REPLICA_COUNT;
     LocalCluster cluster =
-        resources.add(
-            new LocalCluster(
-                LocalCluster.configureLoopback(
-                    config, LoopbackPorts.findFirstPort(brokerCount), brokerCount)));
+        resources.add(new LocalCluster(LocalCluster.configureFreePorts(config, brokerCount)));
     resources.add(() -> copyLogs(cluster, options.outputDirectory));
     System.out.println("Starting the cluster; seed " + options.seed);
     cluster.startStoppedNodes();

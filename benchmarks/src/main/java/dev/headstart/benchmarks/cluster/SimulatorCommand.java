@@ -7,7 +7,6 @@ import dev.headstart.cli.NodeLifecycle;
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.LocalProfile;
-import dev.headstart.cli.local.LoopbackPorts;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.ResourceStack;
@@ -98,9 +97,8 @@ public final class SimulatorCommand implements Callable<Integer> {
       LocalCluster cluster =
           resources.add(
               new LocalCluster(
-                  LocalCluster.configureLoopback(
+                  LocalCluster.configureFreePorts(
                       config.with("node.data_directory", directory.toString()),
-                      LoopbackPorts.findFirstPort(ClusterConfig.REPLICA_COUNT),
                       ClusterConfig.REPLICA_COUNT)));
       cluster.startStoppedNodes();
       ClusterProbe probe = new ClusterProbe(cluster);

@@ -1,8 +1,8 @@
 package dev.headstart.benchmarks.control;
 
 import dev.headstart.benchmarks.ScratchDirectory;
+import dev.headstart.cli.NodeLifecycle;
 import dev.headstart.cli.local.LocalCluster;
-import dev.headstart.cli.local.LoopbackPorts;
 import dev.headstart.cli.local.NodeProcess;
 import dev.headstart.cli.local.ProcessSignals;
 import dev.headstart.core.config.HeadstartConfig;
@@ -50,10 +50,9 @@ public final class ControllerCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     List<Round> rounds = new ArrayList<>();
     try (ResourceStack resources = new ResourceStack()) {
-      Runtime.getRuntime().addShutdownHook(new Thread(resources::close));
+      NodeLifecycle.closeOnExit(resources);
       HeadstartConfig config =
-          LocalCluster.configureLoopback(
-                  HeadstartConfig.DEFAULTS, LoopbackPorts.findFirstPort(brokerCount), brokerCount)
+          LocalCluster.configureFreePorts(HeadstartConfig.DEFAULTS, brokerCount)
               .with(
                   "node.data_directory", resources.add(ScratchDirectory.create()).path().toString())
               .with(

@@ -8,6 +8,7 @@ import dev.headstart.core.config.Rate;
 import dev.headstart.workload.replay.ReplaySettings;
 import dev.headstart.workload.replay.Replayer;
 import dev.headstart.workload.trace.GroundTruth;
+import dev.headstart.workload.trace.OutputFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -142,7 +143,7 @@ public final class ReplayCommand implements Callable<Integer> {
             trace, GroundTruth.getPathBeside(trace), Objects.requireNonNullElse(textsFile, trace));
     report.prepareOutput(inputs);
     if (partOptions != null) {
-      ReportOption.prepareOutput(partOptions.measurementsFile, inputs);
+      OutputFiles.prepareOutput(partOptions.measurementsFile, inputs);
     }
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
     try {

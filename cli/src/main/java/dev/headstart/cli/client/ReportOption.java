@@ -2,7 +2,6 @@ package dev.headstart.cli.client;
 
 import dev.headstart.workload.replay.ReplayResult;
 import dev.headstart.workload.report.ReportFiles;
-import dev.headstart.workload.trace.OutputFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -21,15 +20,8 @@ final class ReportOption {
   /** Fails before any long work if the report cannot be written, or would overwrite an input. */
   void prepareOutput(List<Path> inputs) throws IOException {
     if (file != null) {
-      prepareOutput(file, inputs);
+      ReportFiles.prepareOutput(file, inputs);
     }
-  }
-
-  static void prepareOutput(Path output, List<Path> inputs) throws IOException {
-    for (Path input : inputs) {
-      OutputFiles.requireDistinct(input, output);
-    }
-    OutputFiles.prepareOutput(output);
   }
 
   /** Writes the report, prints its summary and returns the exit status. */

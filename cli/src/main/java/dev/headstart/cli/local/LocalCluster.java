@@ -65,6 +65,11 @@ public final class LocalCluster implements AutoCloseable {
     return config.with("cluster.brokers", brokers).with("cluster.single_machine", "true");
   }
 
+  /** Returns {@code config} with {@code brokerCount} brokers on unused loopback ports. */
+  public static HeadstartConfig configureFreePorts(HeadstartConfig config, int brokerCount) {
+    return configureLoopback(config, LoopbackPorts.findFirstPort(brokerCount), brokerCount);
+  }
+
   /** Starts and returns the nodes that are not running. A closed cluster starts none. */
   public synchronized List<NodeProcess> startStoppedNodes() throws IOException {
     List<NodeProcess> stoppedNodes =

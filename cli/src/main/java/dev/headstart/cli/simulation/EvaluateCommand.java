@@ -34,6 +34,9 @@ public final class EvaluateCommand implements Callable<Integer> {
   private static final Pattern SEED_RANGE = Pattern.compile("(\\d{1,9})(?:-(\\d{1,9}))?");
   private static final int MAX_SEED_COUNT = 10_000;
 
+  /** A comma that is not inside a list value such as {@code [goal, penalty]}. */
+  private static final Pattern SETTING_SEPARATOR = Pattern.compile(",(?![^\\[]*])");
+
   @Parameters(
       paramLabel = "SCENARIO",
       arity = "1..*",
@@ -135,7 +138,7 @@ public final class EvaluateCommand implements Callable<Integer> {
 
   private static HeadstartConfig applyVariant(HeadstartConfig base, String variant) {
     HeadstartConfig config = base;
-    for (String setting : variant.split(",", -1)) {
+    for (String setting : SETTING_SEPARATOR.split(variant, -1)) {
       String[] keyAndValue = setting.split("=", 2);
       if (keyAndValue.length != 2) {
         throw new InvalidInputException(

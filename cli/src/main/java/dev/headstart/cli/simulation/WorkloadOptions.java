@@ -1,9 +1,10 @@
 package dev.headstart.cli.simulation;
 
 import dev.headstart.simulator.traffic.Workload;
-import dev.headstart.workload.trace.OutputFiles;
+import dev.headstart.workload.report.ReportFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -22,8 +23,7 @@ final class WorkloadOptions {
   /** Checks that {@code reportFile} can be written, and then validates the trace. */
   Workload loadWorkload(@Nullable Path reportFile) throws IOException {
     if (reportFile != null) {
-      OutputFiles.requireDistinct(trace, reportFile);
-      OutputFiles.prepareOutput(reportFile);
+      ReportFiles.prepareOutput(reportFile, List.of(trace));
     }
     return Workload.fromFile(trace, scale);
   }

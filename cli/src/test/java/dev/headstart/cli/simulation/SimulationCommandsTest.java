@@ -71,6 +71,15 @@ class SimulationCommandsTest {
     assertThat(runCommand("evaluate demo --seeds 1 --set autoscaler.policy=feedback")).isOne();
   }
 
+  @Test
+  void variantAcceptsListValuesBesideOtherSettings() {
+    assertThat(
+            runCommand(
+                "evaluate steady --seeds 1 --variant autoscaler.resume=5s,"
+                    + "autoscaler.signals.warning_events=[goal,penalty],prices.warm=0.2"))
+        .isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "generate nothing --output ~/x.jsonl, reference-night",
@@ -79,6 +88,8 @@ class SimulationCommandsTest {
     "simulate ~/missing.jsonl, does not exist",
     "simulate ~/trace.json --report ~/trace.json, it is the input file",
     "simulate ~/trace.json --report ~, it is a directory",
+    "simulate ~/trace.json --report ~/report.html, must be a .json file",
+    "simulate ~/trace.json --report ~/trace.json/report.json, trace.json is not a directory",
     "simulate ~/trace.json --scale 0, scale must be above 0",
     "simulate ~/trace.json --policy vpa, knative",
     "simulate ~/trace.json --policy hpa --param period_s=-1, period_s must be above 0",

@@ -1,5 +1,6 @@
 package dev.headstart.workload.report;
 
+import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.Resources;
 import dev.headstart.workload.trace.OutputFiles;
@@ -7,10 +8,23 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Writes a report as JSON, and as a self-contained HTML page of the same name beside it. */
 public final class ReportFiles {
   private ReportFiles() {}
+
+  /** Checks that both files can be written, and that neither is one of {@code inputs}. */
+  public static void prepareOutput(Path jsonFile, List<Path> inputs) throws IOException {
+    if (jsonFile.toString().matches("(?is).*\\.html?")) {
+      throw new InvalidInputException(
+          "the report must be a .json file, found "
+              + jsonFile
+              + "; its HTML page is written beside it");
+    }
+    OutputFiles.prepareOutput(jsonFile, inputs);
+    OutputFiles.prepareOutput(resolvePageFile(jsonFile), inputs);
+  }
 
   /** Writes both files and returns the path of the HTML page. */
   public static Path writeReport(Report report, Path jsonFile) throws IOException {
@@ -36,8 +50,12 @@ public final class ReportFiles {
                     + readResource("page.js")
                     + script)
             .replace("/*DATA*/", new String(json, StandardCharsets.UTF_8).replace("<", "\\u003c"));
+    return Files.writeString(resolvePageFile(jsonFile), page);
+  }
+
+  private static Path resolvePageFile(Path jsonFile) {
     String stem = String.valueOf(jsonFile.getFileName()).replaceFirst("(?i)\\.json$", "");
-    return Files.writeString(jsonFile.resolveSibling(stem + ".html"), page);
+    return jsonFile.resolveSibling(stem + ".html");
   }
 
   private static String readResource(String name) {
