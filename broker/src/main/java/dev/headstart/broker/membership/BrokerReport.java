@@ -2,8 +2,10 @@ package dev.headstart.broker.membership;
 
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.replica.ReplicaReport;
+import dev.headstart.core.config.BrokerAddress;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param topology null until the broker has joined a cluster
  * @param acceptsLeadership false while the broker shuts down, and after it was found slow
  * @param highestEpoch the highest controller epoch that the broker or its agents have seen
+ * @param acceptedAddresses the one address that the broker accepts for each peer that has polled it
  */
 record BrokerReport(
     int brokerId,
@@ -19,7 +22,16 @@ record BrokerReport(
     @Nullable Topology topology,
     boolean acceptsLeadership,
     long highestEpoch,
-    List<ReplicaReport> replicas) {
+    List<ReplicaReport> replicas,
+    @Nullable List<BrokerAddress> acceptedAddresses) {
+  /** Returns the other address, if any, that this broker accepts for the id of {@code peer}. */
+  Optional<BrokerAddress> findConflictingAddress(BrokerAddress peer) {
+    return Stream.ofNullable(acceptedAddresses)
+        .flatMap(List::stream)
+        .filter(address -> address.id() == peer.id() && !address.equals(peer))
+        .findFirst();
+  }
+
   Optional<ReplicaReport> findReplica(GroupId group) {
     for (ReplicaReport replica : replicas) {
       if (replica.group().equals(group)) {

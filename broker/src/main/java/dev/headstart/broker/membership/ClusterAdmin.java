@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -130,6 +131,7 @@ public final class ClusterAdmin {
             throw new InvalidInputException(
                 "broker " + brokerId + " still holds " + groupNames + "; drain it first");
           }
+          checkNoMoveInvolves(brokerId);
           return saveMember(base, member.address(), MemberState.REMOVED);
         });
   }
@@ -166,7 +168,7 @@ public final class ClusterAdmin {
         () -> {
           List<RecoveryResult.RecoveredGroup> recovered = new ArrayList<>();
           for (RecoveryPlanner.Step step : planSettledRecovery()) {
-            for (int brokerId : step.recovery().survivorIds()) {
+            for (int brokerId : step.brokerIds()) {
               runOnBroker(brokerId, ReplicationMessages.RECOVER_GROUP, step, this::startRecovery);
             }
             recovered.add(
@@ -256,6 +258,24 @@ public final class ClusterAdmin {
                 type,
                 Json.encode(command),
                 REQUEST_TIMEOUT));
+  }
+
+  /** The others close their links to a removed broker, and a group would wait for it forever. */
+  private void checkNoMoveInvolves(int brokerId) throws IOException {
+    Map<Integer, BrokerReport> reports = observer.collectReports();
+    List<GroupId> groups = new ArrayList<>();
+    for (Topology.Placement placement : topology.getRequired().placements()) {
+      // A log that ends before the placement's entry names the voters of a completed move.
+      if (reports.values().stream()
+          .flatMap(report -> report.findReplica(placement.group()).stream())
+          .filter(replica -> replica.getLastEntry().isAtLeast(placement.version()))
+          .anyMatch(replica -> replica.includesBroker(brokerId))) {
+        groups.add(placement.group());
+      }
+    }
+    if (!groups.isEmpty()) {
+      throw new IOException("a move of " + groups + " involves broker " + brokerId);
+    }
   }
 
   private ClusterLayout saveMember(Topology base, BrokerAddress address, MemberState state)

@@ -68,7 +68,8 @@ final class ClusterObserver {
         topology.get().orElse(null),
         !stopping && !wasSlow,
         highestEpoch.getAsLong(),
-        reports);
+        reports,
+        exchange.getAcceptedAddresses());
   }
 
   /** Returns the reports of all reachable brokers, this one included, by broker id. */

@@ -85,13 +85,12 @@ public final class ClusterReplication implements Replication, AutoCloseable {
                     timer,
                     meters,
                     exchange::announceChange),
-                topology,
-                exchange));
+                topology));
     MoveExecutor moves = new MoveExecutor(replicas);
     String machineId = MachineIds.resolveMachineId(config, brokerId);
     TopologyReplicator replicator = new TopologyReplicator(brokerId, machineId, topology, links);
     observer = new ClusterObserver(brokerId, machineId, topology, exchange, replicas, moves);
-    loop = new MembershipLoop(config, brokerId, topology, replicas, observer, moves);
+    loop = new MembershipLoop(config, brokerId, topology, exchange, replicas, observer, moves);
     admin =
         new ClusterAdmin(
             brokerId,

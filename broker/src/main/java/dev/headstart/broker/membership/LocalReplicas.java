@@ -9,8 +9,9 @@ import dev.headstart.broker.replication.ratis.RaftNode;
 import dev.headstart.broker.replication.ratis.SerialExecutor;
 import dev.headstart.broker.replication.replica.Recovery;
 import dev.headstart.broker.replication.replica.Replica;
+import dev.headstart.broker.replication.replica.ReplicaAssignment;
+import dev.headstart.broker.replication.replica.ReplicaAssignment.Action;
 import dev.headstart.broker.replication.replica.ReplicaContext;
-import dev.headstart.broker.replication.replica.ReplicaReport;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.net.MessageHandlers;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,16 +38,14 @@ final class LocalReplicas implements AutoCloseable {
 
   private final ReplicaContext context;
   private final TopologyStore topology;
-  private final ReportExchange exchange;
   private final SerialExecutor snapshotReader = new SerialExecutor("snapshot-reader");
   private final Map<GroupId.Kind, StateMachineFactory> factories = new ConcurrentHashMap<>();
   private final Map<GroupId, Replica> replicas = new ConcurrentHashMap<>();
-  private long lastStopNs = System.nanoTime();
+  private final Map<GroupId, ReplicaAssignment> assignments = new HashMap<>();
 
-  LocalReplicas(ReplicaContext context, TopologyStore topology, ReportExchange exchange) {
+  LocalReplicas(ReplicaContext context, TopologyStore topology) {
     this.context = context;
     this.topology = topology;
-    this.exchange = exchange;
   }
 
   void registerFactory(GroupId.Kind kind, StateMachineFactory factory) {
@@ -81,6 +81,18 @@ final class LocalReplicas implements AutoCloseable {
                       .getSnapshots()
                       .readChunk(chunk.name(), chunk.offsetBytes(), chunk.lengthBytes()));
         });
+    handlers.onJsonRequest(
+        ReplicationMessages.LIST_LOG_SEGMENTS,
+        GroupId.class,
+        (connection, group) ->
+            snapshotReader.submit(() -> getReplica(group).getLogTransfer().listSegmentNames()));
+    handlers.onRequest(
+        ReplicationMessages.FETCH_LOG_CHUNK,
+        (connection, payload) -> {
+          var chunk = Json.decode(payload, ReplicationMessages.ChunkRequest.class);
+          return snapshotReader.submit(
+              () -> getReplica(chunk.group()).getLogTransfer().readChunk(chunk));
+        });
   }
 
   Map<GroupId, Replica> getReplicas() {
@@ -106,23 +118,20 @@ final class LocalReplicas implements AutoCloseable {
         topology.save().map(Topology::placements).orElse(List.of())) {
       GroupId group = placement.group();
       StateMachineFactory factory = factories.get(group.kind());
-      boolean reportsFollowStop = System.nanoTime() - lastStopNs > ReportExchange.MAX_REPORT_AGE_NS;
-      Optional<ReplicaReport> leader = exchange.findRemoteLeader(group).map(Map.Entry::getValue);
-      boolean isAssigned =
-          placement.replicaIds().contains(context.brokerId())
-              || leader.map(this::includesSelf).orElseGet(() -> isInAnyLog(group));
-      if (isAssigned && factory != null) {
+      long term =
+          Math.max(placement.version().term(), findNode(group).map(RaftNode::getTerm).orElse(0L));
+      Action action =
+          assignments
+              .computeIfAbsent(
+                  group, key -> new ReplicaAssignment(context.brokerId(), group, context.groups()))
+              .chooseAction(
+                  placement.replicaIds(), term, replicas.containsKey(group), System.nanoTime());
+      if (action == Action.RUN && factory != null) {
         replicas.computeIfAbsent(group, key -> Replica.start(context, group, factory));
-      } else if (!isAssigned && leader.isPresent() && isDropped(placement, leader.get())) {
-        // A leader may have added the running replica again since its report, and counted on its
-        // log. Only a report that was requested after the replica stopped rules that out.
-        Replica running = replicas.remove(group);
-        if (running != null) {
-          running.close();
-          lastStopNs = System.nanoTime();
-        } else if (reportsFollowStop) {
-          deleteReplica(group);
-        }
+      } else if (action == Action.STOP) {
+        Objects.requireNonNull(replicas.remove(group)).close();
+      } else if (action == Action.DELETE) {
+        deleteReplica(group);
       }
     }
   }
@@ -152,33 +161,19 @@ final class LocalReplicas implements AutoCloseable {
     }
   }
 
+  /** Stops every replica. The next {@link #reconcile} starts them with new rejoin guards. */
+  void stopReplicas() {
+    replicas.values().forEach(Replica::close);
+    replicas.clear();
+  }
+
   @Override
   public void close() {
-    replicas.values().forEach(Replica::close);
+    stopReplicas();
     snapshotReader.close();
   }
 
-  /** A group that stopped in the middle of a move needs its incoming replica in order to rejoin. */
-  private boolean isInAnyLog(GroupId group) {
-    return exchange.getRecentReports().stream()
-        .flatMap(report -> report.findReplica(group).stream())
-        .anyMatch(this::includesSelf);
-  }
-
-  private boolean includesSelf(ReplicaReport peer) {
-    return Objects.equals(peer.incomingId(), context.brokerId())
-        || (peer.log() != null && peer.log().memberIds().contains(context.brokerId()));
-  }
-
-  /** A deposed leader, or a placement that has changed since it was saved, proves nothing. */
-  private boolean isDropped(Topology.Placement placement, ReplicaReport leader) {
-    return leader.getTerm() >= placement.version().term()
-        && leader.getTerm() >= findNode(placement.group()).map(RaftNode::getTerm).orElse(0L)
-        && !exchange.getReplicaIds(placement.group()).contains(context.brokerId());
-  }
-
   private void deleteReplica(GroupId group) throws IOException {
-
     Path directory = context.getDirectory(group);
     // The rename is atomic, so a crash cannot leave half a replica.
     Path deleted = directory.resolveSibling(group + ".deleted");
@@ -190,7 +185,7 @@ final class LocalReplicas implements AutoCloseable {
       LOG.info(
           "Deleted the replica of {}, which is now on brokers {}",
           group,
-          exchange.getReplicaIds(group));
+          context.groups().getReplicaIds(group));
     }
   }
 

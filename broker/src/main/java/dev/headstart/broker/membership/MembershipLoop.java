@@ -8,6 +8,7 @@ import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -25,6 +26,7 @@ final class MembershipLoop {
   private final HeadstartConfig config;
   private final int brokerId;
   private final TopologyStore topology;
+  private final ReportExchange exchange;
   private final LocalReplicas replicas;
   private final ClusterObserver observer;
   private final MoveExecutor moves;
@@ -36,12 +38,14 @@ final class MembershipLoop {
       HeadstartConfig config,
       int brokerId,
       TopologyStore topology,
+      ReportExchange exchange,
       LocalReplicas replicas,
       ClusterObserver observer,
       MoveExecutor moves) {
     this.config = config;
     this.brokerId = brokerId;
     this.topology = topology;
+    this.exchange = exchange;
     this.replicas = replicas;
     this.observer = observer;
     this.moves = moves;
@@ -54,6 +58,7 @@ final class MembershipLoop {
   /** True if this broker is a member, and every replica placed on it is caught up. Thread-safe. */
   boolean isReady() {
     return isMember()
+        && exchange.findDuplicateAddress().isEmpty()
         && topology.get().orElseThrow().placements().stream()
             .filter(placement -> placement.replicaIds().contains(brokerId))
             .allMatch(
@@ -67,6 +72,7 @@ final class MembershipLoop {
       if (topology.get().isEmpty()) {
         formCluster();
       }
+      stopIfDuplicate();
       replicas.reconcile();
       if (moves.isIdle() && replicas.getNodes().stream().anyMatch(RaftNode::isLeader)) {
         var unused =
@@ -85,6 +91,16 @@ final class MembershipLoop {
             e instanceof InvalidInputException ? null : e);
       }
       lastFailure = e.toString();
+    }
+  }
+
+  private void stopIfDuplicate() {
+    Optional<BrokerAddress> other = exchange.findDuplicateAddress();
+    if (other.isPresent()) {
+      replicas.stopReplicas();
+      throw new InvalidInputException(
+          "the cluster knows broker %d at %s:%d; this process runs no replica until that one has stopped"
+              .formatted(brokerId, other.get().host(), other.get().port()));
     }
   }
 

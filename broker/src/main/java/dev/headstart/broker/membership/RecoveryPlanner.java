@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Decides which groups {@code recover --accept-data-loss} restarts, and from which log. Pure. */
 final class RecoveryPlanner {
@@ -25,9 +27,11 @@ final class RecoveryPlanner {
   /**
    * The recovery of one group.
    *
+   * @param brokerIds the brokers that carry it out
    * @param missingIds the replicas whose logs are unknown; if there are none, only the term rises
    */
-  record Step(GroupId group, Recovery recovery, List<Integer> missingIds) {}
+  record Step(
+      GroupId group, Recovery recovery, List<Integer> brokerIds, List<Integer> missingIds) {}
 
   private RecoveryPlanner() {}
 
@@ -53,7 +57,8 @@ final class RecoveryPlanner {
     Map<Integer, LogState> logs = new TreeMap<>();
     List<Integer> missingIds = new ArrayList<>();
     boolean hasLeader = false;
-    for (int id : placement.replicaIds()) {
+    Set<Integer> voterIds = collectVoterIds(placement, reports);
+    for (int id : voterIds) {
       Optional<ReplicaReport> replica =
           Optional.ofNullable(reports.get(id))
               .flatMap(report -> report.findReplica(placement.group()));
@@ -63,11 +68,15 @@ final class RecoveryPlanner {
         missingIds.add(id);
       }
     }
-    if (logs.size() <= placement.replicaIds().size() / 2) {
+    // During a move, a restarted outgoing or incoming replica does not vote, so all must run.
+    boolean isMoving = voterIds.size() > placement.replicaIds().size();
+    int requiredCount =
+        isMoving && !hasLeader ? voterIds.size() : placement.replicaIds().size() / 2 + 1;
+    if (logs.size() < requiredCount) {
       throw new InvalidInputException(
           placement.group()
               + " has replicas on brokers "
-              + placement.replicaIds()
+              + voterIds
               + ", of which only "
               + logs.keySet()
               + " run; start a broker with a lost broker's id and an empty data directory, then recover again");
@@ -85,8 +94,13 @@ final class RecoveryPlanner {
               .map(LogState::lastEntry)
               .max(Comparator.naturalOrder())
               .orElseThrow();
-      return Optional.of(
-          new Step(placement.group(), new Recovery(newTerm, lastEntry, brokerIds), missingIds));
+      List<Integer> survivorIds =
+          logs.entrySet().stream()
+              .filter(log -> log.getValue().lastEntry().equals(lastEntry))
+              .map(Map.Entry::getKey)
+              .toList();
+      Recovery recovery = new Recovery(newTerm, lastEntry, survivorIds, placement.recovery());
+      return Optional.of(new Step(placement.group(), recovery, brokerIds, missingIds));
     }
     if (hasLeader && highestEpoch > term) {
       // Replicas that have passed their guards lose no protection when only their term rises.
@@ -102,9 +116,21 @@ final class RecoveryPlanner {
       return Optional.of(
           new Step(
               placement.group(),
-              new Recovery(newTerm, EntryPosition.NONE, caughtUpIds),
+              new Recovery(newTerm, EntryPosition.NONE, caughtUpIds, null),
+              caughtUpIds,
               List.of()));
     }
     return Optional.empty();
+  }
+
+  /** Returns the brokers for which the rejoin guards wait. */
+  private static Set<Integer> collectVoterIds(
+      Topology.Placement placement, Map<Integer, BrokerReport> reports) {
+    Set<Integer> voterIds = new TreeSet<>(placement.replicaIds());
+    reports.values().stream()
+        .flatMap(report -> report.findReplica(placement.group()).map(ReplicaReport::log).stream())
+        .max(Comparator.comparing(LogState::lastEntry))
+        .ifPresent(newest -> voterIds.addAll(newest.memberIds()));
+    return voterIds;
   }
 }

@@ -1,7 +1,5 @@
 package dev.headstart.broker.membership;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.peer.PeerLink;
 import dev.headstart.broker.replication.peer.PeerLinks;
@@ -35,7 +33,6 @@ import org.slf4j.LoggerFactory;
 final class ReportExchange implements GroupDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(ReportExchange.class);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
-  static final long MAX_REPORT_AGE_NS = SECONDS.toNanos(1);
 
   private record Poll(BrokerAddress sender, @Nullable Topology topology) {}
 
@@ -46,6 +43,9 @@ final class ReportExchange implements GroupDirectory {
     }
   }
 
+  /** Another address that a peer accepted for this broker's id at {@code reportedAtNs}. */
+  private record Conflict(BrokerAddress address, long reportedAtNs) {}
+
   private final BrokerAddress self;
   private final List<BrokerAddress> configuredBrokers;
   private final TopologyStore topology;
@@ -55,6 +55,8 @@ final class ReportExchange implements GroupDirectory {
   private final Set<Integer> pollsInFlight = ConcurrentHashMap.newKeySet();
   private final Set<Integer> pollsRequested = ConcurrentHashMap.newKeySet();
   private final Set<Integer> rejectedIds = ConcurrentHashMap.newKeySet();
+  private final AddressAnnouncements announcements = new AddressAnnouncements();
+  private volatile Optional<Conflict> conflict = Optional.empty();
 
   /** A broker's own announcement overrides the configuration, which overrides the topology. */
   private final Map<Integer, BrokerAddress> addressOverrides = new ConcurrentHashMap<>();
@@ -79,7 +81,8 @@ final class ReportExchange implements GroupDirectory {
         Poll.class,
         (connection, poll) -> {
           if (poll.sender().id() != self.id()
-              && mergeTopology(poll.sender().id(), poll.topology())) {
+              && mergeTopology(poll.sender().id(), poll.topology())
+              && announcements.recordPoll(poll.sender())) {
             addressOverrides.put(poll.sender().id(), poll.sender());
           }
           return ownReport.get();
@@ -102,6 +105,17 @@ final class ReportExchange implements GroupDirectory {
                             addressOverrides.getOrDefault(member.address().id(), member.address()))
                     .toList())
         .orElse(configuredBrokers);
+  }
+
+  List<BrokerAddress> getAcceptedAddresses() {
+    return announcements.getAcceptedAddresses();
+  }
+
+  /** Returns the address of another process that a peer currently accepts as this broker. */
+  Optional<BrokerAddress> findDuplicateAddress() {
+    return conflict
+        .filter(latest -> System.nanoTime() - latest.reportedAtNs() <= MAX_REPORT_AGE_NS)
+        .map(Conflict::address);
   }
 
   void pollBrokers() {
@@ -205,6 +219,12 @@ final class ReportExchange implements GroupDirectory {
 
   private void recordAnswer(int brokerId, BrokerReport report, long requestedAtNs) {
     if (report.brokerId() == brokerId && mergeTopology(brokerId, report.topology())) {
+      Optional<BrokerAddress> duplicate = report.findConflictingAddress(self);
+      if (duplicate.isPresent()) {
+        // Without this answer, no rejoin guard of this process can pass.
+        conflict = Optional.of(new Conflict(duplicate.get(), System.nanoTime()));
+        return;
+      }
       Answer previous = answers.get(brokerId);
       long reachableSinceNs =
           previous != null && previous.isRecent() ? previous.reachableSinceNs() : requestedAtNs;

@@ -43,6 +43,15 @@ abstract class ClusterTestBase {
     }
   }
 
+  static Path copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+    return target;
+  }
+
   /** Returns the files of the broker's shard replica whose names start with {@code prefix}. */
   List<Path> findShardFiles(int brokerId, String prefix) throws IOException {
     try (Stream<Path> paths = Files.walk(cluster.getShardDirectory(brokerId))) {

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** What an acknowledged add, drain or removal guarantees. */
@@ -32,7 +31,7 @@ class MemberChangeTest extends ClusterTestBase {
   void removalNeedsTheDisksOfTwoRemainingBrokers() throws Exception {
     cluster.startAll(3);
     cluster.startBroker(3);
-    retryCommand(() -> getAdmin(0).addBroker(cluster.getAddress(3)));
+    cluster.retryCommand(() -> getAdmin(0).addBroker(cluster.getAddress(3)));
     cluster.awaitReady();
     Path blocker = blockTopologyWrites(1);
     blockTopologyWrites(2);
@@ -40,7 +39,7 @@ class MemberChangeTest extends ClusterTestBase {
 
     Files.delete(blocker.resolve("entry"));
     Files.deleteIfExists(blocker);
-    retryCommand(() -> getAdmin(3).removeBroker(3));
+    cluster.retryCommand(() -> getAdmin(3).removeBroker(3));
     assertThat(readSavedState(0, 3)).isEqualTo(MemberState.REMOVED);
     assertThat(readSavedState(1, 3)).isEqualTo(MemberState.REMOVED);
     assertThatThrownBy(() -> getAdmin(0).removeBroker(9).join())
@@ -54,14 +53,14 @@ class MemberChangeTest extends ClusterTestBase {
       cluster.startAll(3);
       network.setBlocked((senderId, receiverId) -> senderId == 2 || receiverId == 2);
       cluster.stopBroker(2);
-      retryCommand(() -> getAdmin(0).drainBroker(1));
-      retryCommand(() -> getAdmin(0).addBroker(cluster.getAddress(1)));
+      cluster.retryCommand(() -> getAdmin(0).drainBroker(1));
+      cluster.retryCommand(() -> getAdmin(0).addBroker(cluster.getAddress(1)));
       cluster.startBroker(2);
 
       boolean isAcknowledged = isSuccessful(getAdmin(2).drainBroker(1));
       network.setBlocked((senderId, receiverId) -> false);
       if (!isAcknowledged) {
-        retryCommand(() -> getAdmin(2).drainBroker(1));
+        cluster.retryCommand(() -> getAdmin(2).drainBroker(1));
       }
       cluster.awaitReady();
       assertThat(readSavedState(2, 1)).isEqualTo(MemberState.DRAINING);
@@ -73,10 +72,6 @@ class MemberChangeTest extends ClusterTestBase {
 
   private ClusterAdmin getAdmin(int brokerId) {
     return cluster.getBroker(brokerId).getAdmin();
-  }
-
-  private void retryCommand(Supplier<CompletableFuture<?>> command) {
-    cluster.waitUntil("the command is acknowledged", () -> isSuccessful(command.get()));
   }
 
   private static void assertRetryable(CompletableFuture<?> result) {

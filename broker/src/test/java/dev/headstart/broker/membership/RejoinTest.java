@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.StateFiles;
 import dev.headstart.core.membership.RecoveryResult;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +24,7 @@ class RejoinTest extends ClusterTestBase {
     cluster.startAll(3);
     cluster.appendValues(10);
     cluster.stopBroker(1);
-    Path oldCopy = copyDirectory(cluster.getDataDirectory(1));
+    Path oldCopy = copyDirectory(cluster.getDataDirectory(1), directory.resolve("copy"));
     cluster.startBroker(1);
     cluster.awaitReady();
     cluster.stopBroker(2);
@@ -115,6 +115,76 @@ class RejoinTest extends ClusterTestBase {
         .isDirectoryNotContaining("glob:**.abandoned-*");
   }
 
+  @Test
+  void secondRecoveryKeepsTheEffectOfTheFirst() throws Exception {
+    recoverWithoutLastEntries();
+    cluster.stopBroker(1);
+    cluster.startBroker(1);
+    cluster.awaitProblem(1, "waiting for the replicas on brokers [0]");
+    assertNoLeaderEmerges();
+    recoverThrough(2);
+    cluster.appendValues(20);
+
+    assertAbandonsOnStart(0);
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  @Test
+  void lostDiskIsAbandonedAlthoughAnEmptyOneTookPartInTheRecovery() throws Exception {
+    Path lostDirectory = recoverWithoutLastEntries();
+    assertAbandonsOnStart(0);
+    cluster.awaitReady();
+    cluster.stopBroker(1);
+    StateFiles.deleteRecursively(cluster.getDataDirectory(1));
+    Files.move(lostDirectory, cluster.getDataDirectory(1));
+
+    assertAbandonsOnStart(1);
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  /** Two voters with one id could form two disjoint majorities. */
+  @Test
+  void secondProcessWithABrokersIdWaitsUntilTheFirstStops() throws Exception {
+    cluster.startAll(3);
+    ClusterReplication duplicate = cluster.startDuplicate(7, 2);
+    for (int attempt = 0; attempt < 100; attempt++) {
+      assertThat(cluster.getShardDirectory(7).resolve("caught-up")).doesNotExist();
+      assertThat(duplicate.isReady()).isFalse();
+      Thread.sleep(50);
+    }
+    cluster.assertConsistent(0, 1, 2);
+
+    cluster.stopBroker(2);
+    cluster.awaitReady();
+    cluster.assertConsistent(0, 1, 7);
+  }
+
+  /** Loses ten entries with the disks of brokers 0 and 1, and returns the latter's directory. */
+  private Path recoverWithoutLastEntries() throws IOException {
+    cluster.startAll(3);
+    cluster.assertConsistent(0, 1, 2);
+    cluster.stopBroker(2);
+    cluster.appendValues(9);
+    cluster.assertConsistent(0, 1);
+    cluster.close();
+    Path lostDirectory = Files.move(cluster.getDataDirectory(1), directory.resolve("lost"));
+    cluster.startBroker(1);
+    cluster.startBroker(2);
+    recoverThrough(2);
+    cluster.awaitReady();
+    cluster.keepAcknowledged(1);
+    cluster.assertConsistent(1, 2);
+    return lostDirectory;
+  }
+
+  private void assertAbandonsOnStart(int brokerId) throws IOException {
+    cluster.startBroker(brokerId);
+    File replicas = cluster.getShardDirectory(brokerId).getParent().toFile();
+    cluster.waitUntil(
+        "broker " + brokerId + " abandons its replica",
+        () -> replicas.list((parent, name) -> name.startsWith("shard-0.abandoned-")).length > 0);
+  }
+
   private List<RecoveryResult.RecoveredGroup> recoverThrough(int brokerId) {
     List<RecoveryResult.RecoveredGroup> groups = new ArrayList<>();
     cluster.waitUntil(
@@ -127,15 +197,5 @@ class RejoinTest extends ClusterTestBase {
                 .handle((result, failure) -> failure == null && groups.addAll(result.groups()))
                 .join());
     return groups;
-  }
-
-  private Path copyDirectory(Path source) throws IOException {
-    Path target = directory.resolve("copy");
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
-      }
-    }
-    return target;
   }
 }

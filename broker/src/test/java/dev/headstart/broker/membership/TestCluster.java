@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
 
 /** The replication layers of several brokers in one process, with real sockets and files. */
@@ -89,7 +90,17 @@ final class TestCluster implements AutoCloseable {
   }
 
   ClusterReplication startBroker(int id) throws IOException {
-    BrokerAddress address = getAddress(id);
+    return startAtAddress(id, getAddress(id));
+  }
+
+  /** Starts a second process for {@code brokerId}, which the other methods know as {@code id}. */
+  ClusterReplication startDuplicate(int id, int brokerId) throws IOException {
+    int port = getAddress(id).port();
+    addresses.remove(id);
+    return startAtAddress(id, new BrokerAddress(brokerId, "127.0.0.1", port));
+  }
+
+  private ClusterReplication startAtAddress(int id, BrokerAddress address) throws IOException {
     HeadstartConfig config =
         HeadstartConfig.DEFAULTS
             .with("node.data_directory", getDataDirectory(id).toString())
@@ -179,6 +190,10 @@ final class TestCluster implements AutoCloseable {
                 && describeGroup(id, SHARD).replicas().stream()
                     .anyMatch(
                         replica -> replica.brokerId() == id && expected.equals(replica.problem())));
+  }
+
+  void retryCommand(Supplier<CompletableFuture<?>> command) {
+    waitUntil("the command is acknowledged", () -> isSuccessful(command.get()));
   }
 
   void awaitReady() {

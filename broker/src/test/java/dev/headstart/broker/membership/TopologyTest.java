@@ -1,5 +1,6 @@
 package dev.headstart.broker.membership;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,6 +70,13 @@ class TopologyTest {
     assertThat(store.get()).contains(own);
   }
 
+  @Test
+  void readsARecoveryThatWasStoredWithoutItsPredecessor() {
+    String json = "{\"term\":9,\"last_entry\":{\"term\":1,\"index\":5},\"survivor_ids\":[2]}";
+    assertThat(Json.decode(json.getBytes(UTF_8), Recovery.class))
+        .isEqualTo(new Recovery(9, new EntryPosition(1, 5), List.of(2), null));
+  }
+
   /** A placement's members follow from its version, as they follow from one committed entry. */
   private static Topology createCopy(Random random) {
     Topology topology =
@@ -90,7 +98,8 @@ class TopologyTest {
                   new Recovery(
                       random.nextInt(3),
                       new EntryPosition(1, random.nextInt(2)),
-                      List.of(random.nextInt(2))));
+                      List.of(random.nextInt(2)),
+                      null));
     }
     return topology;
   }

@@ -37,6 +37,7 @@ public final class RejoinGuard {
   private @Nullable Floor floor;
   private long reachedTerm;
   private boolean abstains;
+  private boolean outsideGroup;
   private boolean rejoined;
   private String waitReason = "waiting for the other replicas";
 
@@ -57,6 +58,15 @@ public final class RejoinGuard {
         (a, b) ->
             new Floor(
                 Math.min(a.term(), b.term()), Collections.min(List.of(a.entry(), b.entry()))));
+  }
+
+  /**
+   * Discards the reports of brokers that are in neither collection. An incoming replica does not
+   * restart if only its own log names it, and nobody could reach the floor that it had reported.
+   */
+  public synchronized void discardStoppedReports(Set<Integer> runningIds, List<Integer> placedIds) {
+    latestReports.keySet().removeIf(id -> !runningIds.contains(id) && !placedIds.contains(id));
+    lowestReports.keySet().retainAll(latestReports.keySet());
   }
 
   /**
@@ -90,6 +100,20 @@ public final class RejoinGuard {
     rejoined = true;
   }
 
+  /**
+   * True if the latest floor was computed for a replica that is not a voter. The caller then clears
+   * its blank flag, so that an incoming replica does not count as a lost disk. The floor stays in
+   * force.
+   */
+  public synchronized boolean isOutsideGroup() {
+    return outsideGroup && floor != null;
+  }
+
+  /** False while the guard blocks every Raft message. */
+  public synchronized boolean hasFloor() {
+    return floor != null;
+  }
+
   public synchronized boolean hasRejoined() {
     return rejoined;
   }
@@ -119,6 +143,7 @@ public final class RejoinGuard {
     Set<Integer> otherIds = new TreeSet<>(placedIds);
     otherIds.addAll(newest.memberIds());
     boolean isMember = otherIds.remove(selfId);
+    outsideGroup = !isMember;
 
     List<Integer> missingIds = new ArrayList<>();
     int blankCount = isMember && own.blank() ? 1 : 0;
@@ -134,17 +159,13 @@ public final class RejoinGuard {
       term = Math.max(term, reported.term());
       entry = Collections.max(List.of(entry, reported.entry()));
     }
-    // A replica that is only being added has promised nothing, which a majority with intact disks
-    // can confirm.
+    // A replica outside the group may be a former member. Its removal has committed, so a majority
+    // with intact disks covers its promises, and a lost member does not block its own replacement.
     if (isMember
         ? !missingIds.isEmpty()
         : missingIds.size() + blankCount > (otherIds.size() - 1) / 2) {
       waitReason = "waiting for the replicas on brokers " + missingIds;
       return null;
-    }
-    if (!isMember) {
-      // It must not count as a lost disk once it is a member.
-      return new Floor(0, EntryPosition.NONE);
     }
     if (blankCount > 1 && !newest.lastEntry().equals(EntryPosition.NONE)) {
       waitReason = blankCount + " replicas have lost their disks";

@@ -14,6 +14,9 @@ public final class ReplicationMessages {
       MessageType.fromBroker(110, "require snapshot");
   public static final MessageType FETCH_MANIFEST = MessageType.fromBroker(111, "fetch manifest");
   public static final MessageType FETCH_CHUNK = MessageType.fromBroker(112, "fetch file chunk");
+  public static final MessageType LIST_LOG_SEGMENTS =
+      MessageType.fromBroker(113, "list log segments");
+  public static final MessageType FETCH_LOG_CHUNK = MessageType.fromBroker(114, "fetch log chunk");
   public static final MessageType EXCHANGE_REPORTS =
       MessageType.fromBroker(120, "exchange reports");
   public static final MessageType REPORT_CHANGED = MessageType.fromBroker(121, "report changed");
@@ -27,7 +30,7 @@ public final class ReplicationMessages {
    */
   public record SnapshotRequirement(GroupId group, long minIndex) {}
 
-  /** Asks for bytes of a snapshot's file. */
+  /** Asks for bytes of a snapshot's file or of a log segment. */
   public record ChunkRequest(GroupId group, String name, long offsetBytes, int lengthBytes) {}
 
   private ReplicationMessages() {}

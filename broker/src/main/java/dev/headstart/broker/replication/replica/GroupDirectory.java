@@ -1,11 +1,16 @@
 package dev.headstart.broker.replication.replica;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.headstart.broker.replication.GroupId;
 import java.util.List;
 import java.util.Map;
 
 /** What a replica knows about the rest of its group. Thread-safe; no method blocks. */
 public interface GroupDirectory {
+  /** A broker whose latest report is older counts as unreachable. */
+  long MAX_REPORT_AGE_NS = SECONDS.toNanos(1);
+
   /** Returns the latest committed members that this broker has heard of. */
   List<Integer> getReplicaIds(GroupId group);
 

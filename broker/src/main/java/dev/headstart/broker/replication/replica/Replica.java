@@ -1,7 +1,6 @@
 package dev.headstart.broker.replication.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.StateMachineFactory;
@@ -13,15 +12,12 @@ import dev.headstart.broker.replication.snapshot.SnapshotManifest;
 import dev.headstart.broker.replication.snapshot.SnapshotStore;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -38,15 +34,15 @@ public final class Replica implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final long STEP_INTERVAL_MS = 50;
   private static final long RETRY_DELAY_MS = 1000;
-  private static final long REPAIR_TIMEOUT_SECONDS = 30;
 
   private final ReplicaContext context;
   private final GroupId group;
   private final StateMachineFactory factory;
   private final ReplicaStorage storage;
+  private final LogCopySchedule logCopies;
+  private final FileRepairs repairs;
   private final Thread thread;
   private final CountDownLatch closing = new CountDownLatch(1);
-  private final Map<String, CompletableFuture<Void>> repairRequests = new ConcurrentHashMap<>();
   private final AtomicLong requiredSnapshotIndex = new AtomicLong(-1);
   private final AtomicReference<Recovery> requestedRecovery = new AtomicReference<>();
   private volatile RejoinGuard guard;
@@ -54,7 +50,6 @@ public final class Replica implements AutoCloseable {
   private volatile String stoppedReason = "starting";
   private @Nullable SnapshotSchedule schedule;
   private long guardedSinceNs = System.nanoTime();
-  private long repairsPausedUntilNs = System.nanoTime();
   private boolean verifyFilesAtStart;
 
   private Replica(ReplicaContext context, GroupId group, StateMachineFactory factory) {
@@ -62,6 +57,8 @@ public final class Replica implements AutoCloseable {
     this.group = group;
     this.factory = factory;
     this.storage = new ReplicaStorage(context, group, () -> closing.getCount() == 0);
+    this.logCopies = new LogCopySchedule(context, group);
+    this.repairs = new FileRepairs(storage);
     this.guard = new RejoinGuard(context.brokerId());
     this.thread = new DefaultThreadFactory(group + "-replica", true).newThread(this::runSteps);
   }
@@ -78,6 +75,10 @@ public final class Replica implements AutoCloseable {
 
   public SnapshotStore getSnapshots() {
     return storage.getSnapshots();
+  }
+
+  public LogTransfer getLogTransfer() {
+    return storage.getLogTransfer();
   }
 
   /** Makes the replica install a snapshot unless it has applied {@code minIndex}. */
@@ -158,16 +159,16 @@ public final class Replica implements AutoCloseable {
       return true;
     }
     long minIndex = requiredSnapshotIndex.getAndSet(-1);
-    if (repairRequests.values().removeIf(CompletableFuture::isDone)) {
-      repairsPausedUntilNs = System.nanoTime() + SECONDS.toNanos(2);
-    }
-    Set<String> damagedNames =
-        System.nanoTime() - repairsPausedUntilNs < 0 ? Set.of() : repairRequestedFiles();
+    Set<String> damagedNames = repairs.repairRequestedFiles();
     if (!damagedNames.isEmpty() || minIndex > running.getAppliedPosition().index()) {
       // No local snapshot is saved meanwhile, or it could stay ahead of every source.
       return installSnapshot(minIndex, damagedNames);
     }
     Objects.requireNonNull(schedule).saveSnapshotIfDue();
+    Optional<LogCopySchedule.Source> source = logCopies.pollSource(running);
+    if (source.isPresent() && guard.hasFloor()) {
+      copyLog(source.get());
+    }
     return true;
   }
 
@@ -216,7 +217,7 @@ public final class Replica implements AutoCloseable {
         storage.getLogFiles(),
         getSnapshots(),
         context.timer(),
-        this::requestRepair,
+        repairs::requestRepair,
         context.leadershipListener());
   }
 
@@ -242,37 +243,16 @@ public final class Replica implements AutoCloseable {
               guard.recordReport(brokerId, report.log());
             }
           });
-      if (guard.updateFloor(
-          own, context.groups().getReplicaIds(group), running.getAppliedPosition())) {
+      List<Integer> placedIds = context.groups().getReplicaIds(group);
+      guard.discardStoppedReports(reports.keySet(), placedIds);
+      if (guard.updateFloor(own, placedIds, running.getAppliedPosition())) {
         storage.markCaughtUp();
         guard.markRejoined();
+      } else if (guard.isOutsideGroup()) {
+        storage.markCaughtUp();
       }
     }
     return true;
-  }
-
-  /** A request expires, because snapshots and retention wait while it is pending. */
-  private CompletableFuture<Void> requestRepair(String name) {
-    return repairRequests
-        .computeIfAbsent(
-            name, key -> new CompletableFuture<Void>().orTimeout(REPAIR_TIMEOUT_SECONDS, SECONDS))
-        .copy();
-  }
-
-  /** Returns the reported files that only another replica's whole snapshot can replace. */
-  private Set<String> repairRequestedFiles() throws IOException {
-    Set<String> damagedNames = new HashSet<>();
-    for (String name : repairRequests.keySet()) {
-      var file = getSnapshots().getLatest().flatMap(manifest -> manifest.findFile(name));
-      if (file.isPresent()
-          && !getSnapshots().isIntact(file.get())
-          && storage.repairInPlace(file.get())) {
-        completeRepair(name);
-      } else {
-        damagedNames.add(name);
-      }
-    }
-    return damagedNames;
   }
 
   /** The node keeps voting during the transfer. The next start installs the staged files. */
@@ -281,13 +261,35 @@ public final class Replica implements AutoCloseable {
     if (staged.isPresent()) {
       stopNode("installing a snapshot");
       getSnapshots().commitStaged(staged.get());
-      damagedNames.forEach(this::completeRepair);
+      damagedNames.forEach(repairs::completeRepair);
     }
     return staged.isPresent();
   }
 
-  private void completeRepair(String name) {
-    Optional.ofNullable(repairRequests.remove(name)).ifPresent(request -> request.complete(null));
+  /** The next start installs the copy. A failure leaves the log as it was. */
+  private void copyLog(LogCopySchedule.Source source) throws IOException {
+    if (source.snapshotIndex() > getSnapshots().getPosition().index()) {
+      // The source may have purged the entries between the two snapshots.
+      installSnapshot(source.snapshotIndex(), Set.of());
+      return;
+    }
+    try {
+      getLogTransfer().downloadLog(source.brokerId());
+      stopNode("copying the log of broker " + source.brokerId());
+      // A leader may have sent entries during the download. This node receives no message.
+      try (RaftNode reopened = openLog()) {
+        if (reopened.readLogState(false).lastEntry().isAtLeast(source.lastEntry())) {
+          return;
+        }
+      }
+      getLogTransfer().commitDownload(getSnapshots().getPosition(), source.lastEntry());
+      LOG.warn("Copied the log of {} from broker {} to complete a move", group, source.brokerId());
+    } catch (IOException e) {
+      LOG.warn(
+          "Cannot copy the log of {} from broker {}: {}", group, source.brokerId(), e.getMessage());
+    } finally {
+      getLogTransfer().deleteDownload();
+    }
   }
 
   private void applyRecovery(Recovery recovery) throws IOException {

@@ -1,7 +1,9 @@
 package dev.headstart.broker.replication.replica;
 
+import dev.headstart.broker.replication.EntryPosition;
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.guard.LogState;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,16 @@ public record ReplicaReport(
     @Nullable String problem) {
   public boolean isCaughtUp() {
     return problem == null;
+  }
+
+  /** True if the replica's log names {@code brokerId} as a voter, or it is adding that broker. */
+  public boolean includesBroker(int brokerId) {
+    return Objects.equals(incomingId, brokerId)
+        || (log != null && log.memberIds().contains(brokerId));
+  }
+
+  public EntryPosition getLastEntry() {
+    return log == null ? EntryPosition.NONE : log.lastEntry();
   }
 
   public long getTerm() {

@@ -44,6 +44,7 @@ final class ReplicaStorage {
   private final RaftLogFiles logFiles;
   private final SnapshotStore snapshots;
   private final SnapshotFetcher fetcher;
+  private final LogTransfer logTransfer;
   private volatile boolean blank = true;
 
   ReplicaStorage(ReplicaContext context, GroupId group, BooleanSupplier cancelled) {
@@ -53,6 +54,7 @@ final class ReplicaStorage {
     caughtUpMarker = directory.resolve("caught-up");
     logFiles = new RaftLogFiles(directory, group);
     snapshots = new SnapshotStore(directory);
+    logTransfer = new LogTransfer(context, group, cancelled);
     Counter fetchedBytes = context.getCounter("fetched.bytes", group);
     fetcher =
         new SnapshotFetcher(
@@ -61,6 +63,10 @@ final class ReplicaStorage {
 
   RaftLogFiles getLogFiles() {
     return logFiles;
+  }
+
+  LogTransfer getLogTransfer() {
+    return logTransfer;
   }
 
   SnapshotStore getSnapshots() {
@@ -82,6 +88,7 @@ final class ReplicaStorage {
   /** Completes a committed snapshot installation and loads the manifest. No node may be open. */
   void load() throws IOException {
     DurableFiles.createDirectories(snapshots.getStateDirectory());
+    logTransfer.installStaged();
     try {
       Optional<SnapshotManifest> staged = snapshots.readStaged();
       if (staged.isPresent()) {

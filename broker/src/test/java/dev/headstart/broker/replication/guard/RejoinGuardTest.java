@@ -7,6 +7,7 @@ import dev.headstart.broker.replication.EntryPosition;
 import dev.headstart.broker.replication.guard.SimulatedReplica.Check;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -59,11 +60,46 @@ class RejoinGuardTest {
     LogState member = new LogState(4, new EntryPosition(4, 90), MEMBER_IDS, false);
     guard.recordReport(0, member);
     assertThat(guard.updateFloor(BLANK, MEMBER_IDS, EntryPosition.NONE)).isFalse();
+    assertThat(guard.hasFloor()).isFalse();
 
     guard.recordReport(2, BLANK);
     assertThat(guard.updateFloor(BLANK, MEMBER_IDS, EntryPosition.NONE)).isFalse();
+    assertThat(guard.hasFloor()).isFalse();
 
     guard.recordReport(1, member);
-    assertThat(guard.updateFloor(BLANK, MEMBER_IDS, EntryPosition.NONE)).isTrue();
+    guard.updateFloor(BLANK, MEMBER_IDS, EntryPosition.NONE);
+    assertThat(guard.isOutsideGroup()).isTrue();
+    assertThat(guard.acceptsLeader(4)).isTrue();
+  }
+
+  /** Broker 2 missed the move from broker 3 to broker 0, and still counts broker 3 as a voter. */
+  @Test
+  void wipedFormerMemberSupportsNoStaleLeaderOrCandidate() {
+    RejoinGuard guard = new RejoinGuard(3);
+    LogState member = new LogState(4, new EntryPosition(4, 90), MEMBER_IDS, false);
+    guard.recordReport(0, member);
+    guard.recordReport(1, member);
+    if (guard.updateFloor(BLANK, MEMBER_IDS, EntryPosition.NONE)) {
+      guard.markRejoined();
+    }
+
+    assertThat(guard.acceptsLeader(4)).isTrue();
+    assertThat(guard.acceptsLeader(3)).isFalse();
+    assertThat(guard.acceptsCandidate(5, new EntryPosition(3, 50))).isFalse();
+  }
+
+  @Test
+  void floorOmitsAnIncomingReplicaThatHasStopped() {
+    RejoinGuard guard = new RejoinGuard(0);
+    LogState member = new LogState(4, new EntryPosition(4, 90), MEMBER_IDS, false);
+    guard.recordReport(1, member);
+    guard.recordReport(2, member);
+    guard.recordReport(3, new LogState(4, new EntryPosition(4, 91), List.of(0, 1, 2, 3), false));
+    guard.updateFloor(member, MEMBER_IDS, EntryPosition.NONE);
+    assertThat(guard.acceptsCandidate(5, member.lastEntry())).isFalse();
+
+    guard.discardStoppedReports(Set.of(1, 2), MEMBER_IDS);
+    guard.updateFloor(member, MEMBER_IDS, EntryPosition.NONE);
+    assertThat(guard.acceptsCandidate(5, member.lastEntry())).isTrue();
   }
 }
