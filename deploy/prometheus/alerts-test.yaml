@@ -15,6 +15,18 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: No controller is acting, so the fleet does not scale.
+  - name: a shard without a leader fires, but an election does not
+    interval: 5s
+    input_series:
+      - {series: 'headstart_cluster_leaderless_shards{instance="a"}', values: 0 1 0 0 1x6}
+    alert_rule_test:
+      - {eval_time: 5s, alertname: HeadstartShardWithoutLeader, exp_alerts: []}
+      - eval_time: 40s
+        alertname: HeadstartShardWithoutLeader
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: A broker knows no leader for a shard, so batches for that shard get 503.
   - name: a refusal fires with its reason
     interval: 5s
     input_series:

@@ -15,6 +15,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A broker cannot reach another broker.
+      - alert: HeadstartShardWithoutLeader
+        expr: max(headstart_cluster_leaderless_shards) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: A broker knows no leader for a shard, so batches for that shard get 503.
       - alert: HeadstartNoController
         expr: max(headstart_cluster_controller_acting) == 0
         for: 15s

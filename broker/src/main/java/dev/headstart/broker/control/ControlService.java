@@ -51,6 +51,7 @@ public final class ControlService implements AutoCloseable {
   private final StatusHistory history = new StatusHistory();
   private final PeerConnections peers;
   private final EpochFence fence;
+  private final CeilingOverride ceilingOverride;
   private final AdmissionGate admission;
   private final SamplingGate gate;
   private final BrokerReporter reporter;
@@ -82,10 +83,17 @@ public final class ControlService implements AutoCloseable {
             config.admission(),
             config.autoscaler().workerRate().perSecond(),
             nowMs);
+    ceilingOverride =
+        new CeilingOverride(
+            config.node().dataDirectory().resolve("ceiling-override"),
+            config.admission().ceiling().perSecond(),
+            diskTimer::executeTask);
+    double initialCeiling = ceilingOverride.getCeiling();
+    admission.setCeiling(initialCeiling);
     gate = new SamplingGate(sampler, admission);
     reporter = new BrokerReporter(brokerId, sampler, admission, nowMs);
     warnings = new StatusWarnings(config, agents);
-    status = new StatusSource(config, replication, shards::getStatistics, warnings);
+    status = new StatusSource(config, initialCeiling, replication, shards::getStatistics, warnings);
     status.recordPid(brokerId, ProcessHandle.current().pid());
   }
 
@@ -187,6 +195,7 @@ public final class ControlService implements AutoCloseable {
     if (fence.acceptEpoch(update.controller().epoch())) {
       long nowMs = IntervalTimer.getNowMs();
       admission.setCeiling(update.ceiling());
+      ceilingOverride.recordCeiling(update.ceiling());
       admission.acceptOutlook(update.outlook(), nowMs);
       status.acceptUpdate(update, nowMs);
       if (update.fleet().reserveComplete() || update.phase() != Phase.QUIET) {

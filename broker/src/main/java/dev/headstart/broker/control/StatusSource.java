@@ -30,6 +30,7 @@ final class StatusSource {
   private record ReceivedUpdate(ControllerUpdate update, long receivedMs) {}
 
   private final HeadstartConfig config;
+  private final double initialCeiling;
   private final Replication replication;
   private final Supplier<List<ShardStatistics>> shardStatistics;
   private final StatusWarnings warnings;
@@ -38,10 +39,12 @@ final class StatusSource {
 
   StatusSource(
       HeadstartConfig config,
+      double initialCeiling,
       Replication replication,
       Supplier<List<ShardStatistics>> shardStatistics,
       StatusWarnings warnings) {
     this.config = config;
+    this.initialCeiling = initialCeiling;
     this.replication = replication;
     this.shardStatistics = shardStatistics;
     this.warnings = warnings;
@@ -66,6 +69,7 @@ final class StatusSource {
     long nowMs = IntervalTimer.getNowMs();
     String policy = StatusCalculator.formatName(config.autoscaler().policy());
     List<ClusterStatus.Broker> brokers = describeBrokers();
+    List<ClusterStatus.Shard> shards = describeShards();
     if (received == null) {
       return new ClusterStatus(
           System.currentTimeMillis(),
@@ -75,17 +79,17 @@ final class StatusSource {
           new ClusterStatus.Workers(0, 0, 0),
           policy,
           "unknown",
-          config.admission().ceiling().perSecond(),
+          initialCeiling,
           LoadStatus.EMPTY,
           FleetStatus.EMPTY,
           CostStatus.ZERO,
           List.of(),
           List.of(),
           List.of(),
-          describeShards(),
+          shards,
           ClusterStatus.Parameters.fromConfig(config),
           config.cluster().singleMachine(),
-          warnings.findWarnings(null, brokers, nowMs));
+          warnings.findWarnings(null, brokers, shards, nowMs));
     }
     ControllerUpdate update = received.update();
     long ageMs = nowMs - received.receivedMs();
@@ -105,10 +109,10 @@ final class StatusSource {
         update.matches(),
         update.events(),
         update.signals(),
-        describeShards(),
+        shards,
         ClusterStatus.Parameters.fromConfig(config),
         config.cluster().singleMachine(),
-        warnings.findWarnings(acting ? update : null, brokers, nowMs));
+        warnings.findWarnings(acting ? update : null, brokers, shards, nowMs));
   }
 
   List<ClusterStatus.Broker> describeBrokers() {

@@ -22,6 +22,8 @@ final class StatusWarnings {
   /** Start-up and failover cause short-lived warnings, which are not logged. */
   private static final int SECONDS_BEFORE_LOGGING = 10;
 
+  private static final String SHORTFALL_PREFIX = "The cluster cannot reach its ceiling of ";
+
   private final HeadstartConfig config;
   private final AgentConnections agents;
   private Map<String, Integer> ageSecondsByKind = Map.of();
@@ -46,10 +48,14 @@ final class StatusWarnings {
 
   /** Thread-safe. {@code update} is null while no controller is acting. */
   List<String> findWarnings(
-      @Nullable ControllerUpdate update, List<ClusterStatus.Broker> brokers, long nowMs) {
+      @Nullable ControllerUpdate update,
+      List<ClusterStatus.Broker> brokers,
+      List<ClusterStatus.Shard> shards,
+      long nowMs) {
     List<String> warnings = new ArrayList<>();
     if (update == null) {
-      warnings.add("No controller is acting: scoring continues, but the fleet does not scale.");
+      warnings.add(
+          "No controller is acting: the fleet does not scale, and the figures are not current.");
     } else {
       FleetStatus fleet = update.fleet();
       if (fleet.agents() == 0) {
@@ -79,6 +85,12 @@ final class StatusWarnings {
     brokers.stream()
         .filter(broker -> !broker.healthy())
         .forEach(broker -> warnings.add("Broker " + broker.id() + " is unreachable."));
+    shards.stream()
+        .filter(shard -> shard.leader() == null)
+        .forEach(
+            shard ->
+                warnings.add(
+                    "Shard " + shard.id() + " has no leader, so it accepts and scores nothing."));
     return warnings;
   }
 
@@ -86,8 +98,8 @@ final class StatusWarnings {
   void logLastingWarnings(List<String> warnings) {
     Map<String, Integer> ages = new HashMap<>();
     for (String warning : warnings) {
-      // Measured values in a warning vary while its condition lasts.
-      String kind = warning.replaceAll("[0-9,]+", "");
+      // Measured values in a shortfall vary while it lasts.
+      String kind = warning.startsWith(SHORTFALL_PREFIX) ? SHORTFALL_PREFIX : warning;
       int ageSeconds = ageSecondsByKind.getOrDefault(kind, 0) + 1;
       ages.put(kind, ageSeconds);
       if (ageSeconds == SECONDS_BEFORE_LOGGING) {
@@ -100,7 +112,7 @@ final class StatusWarnings {
   private String describeShortfall(double ceiling, int slotCount, double workerRate) {
     int maxWorkers = config.autoscaler().maxWorkers();
     int workerCount = Math.min(slotCount, maxWorkers);
-    return "The cluster cannot reach its ceiling of "
+    return SHORTFALL_PREFIX
         + new Rate(ceiling)
         + ": "
         + workerCount

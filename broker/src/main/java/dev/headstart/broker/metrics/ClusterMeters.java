@@ -169,6 +169,11 @@ final class ClusterMeters {
         "unreachable.brokers",
         "Brokers that this broker cannot reach",
         status -> (double) status.brokers().stream().filter(broker -> !broker.healthy()).count());
+    addLocalGauge(
+        "leaderless.shards",
+        "Shards for which this broker knows no leader",
+        status ->
+            (double) status.shards().stream().filter(shard -> shard.leader() == null).count());
     addControllerGauge(
         "epoch", "The controller's epoch", controller -> (double) controller.epoch());
     addControllerGauge(
@@ -205,14 +210,18 @@ final class ClusterMeters {
     addGauge(
         "controller." + name,
         description,
-        status ->
-            status.controller() == null ? Double.NaN : value.applyAsDouble(status.controller()),
+        status -> value.applyAsDouble(Objects.requireNonNull(status.controller())),
         tags);
   }
 
+  /** The gauge is NaN without a controller: a stale value would suppress or prolong an alert. */
   private void addGauge(
       String name, String description, ToDoubleFunction<ClusterStatus> value, String... tags) {
-    addLocalGauge(name, description, status -> readIfKnown(status, value), tags);
+    addLocalGauge(
+        name,
+        description,
+        status -> status.controller() == null ? Double.NaN : value.applyAsDouble(status),
+        tags);
   }
 
   private void addLocalGauge(
@@ -227,17 +236,14 @@ final class ClusterMeters {
     FunctionCounter.builder(
             PREFIX + name,
             current,
-            reference ->
-                readIfKnown(
-                    Objects.requireNonNull(reference.get()),
-                    status -> (double) count.applyAsLong(status.fleet())))
+            reference -> readCounter(Objects.requireNonNull(reference.get()), count))
         .description(description)
         .register(registry);
   }
 
-  /** Before the first update from a controller a figure is unknown, which is NaN in Prometheus. */
-  private static double readIfKnown(ClusterStatus status, ToDoubleFunction<ClusterStatus> value) {
-    return status.ageMs() == null ? Double.NaN : value.applyAsDouble(status);
+  /** Returns the last known count, or NaN before the first update from a controller. */
+  private static double readCounter(ClusterStatus status, ToLongFunction<FleetStatus> count) {
+    return status.ageMs() == null ? Double.NaN : (double) count.applyAsLong(status.fleet());
   }
 
   private static double convertToSeconds(@Nullable Number milliseconds) {
