@@ -29,6 +29,8 @@ public final class ShardLeader implements AutoCloseable {
   private final KeyReservations reservations;
   private final EntryBatcher batcher;
   private final FeedWriter feedWriter;
+  private final RetryCoalescer registrations;
+  private final RetryCoalescer appends;
 
   /**
    * Starts leading. Must be called on the apply thread.
@@ -49,6 +51,8 @@ public final class ShardLeader implements AutoCloseable {
     long lastClockMs = state.getClockMs();
     clockMs = () -> lastClockMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastApplyNs);
     reservations = new KeyReservations(state.getKeys(), config);
+    registrations = new RetryCoalescer(state.getRegisteredBatches()::isRecentBatch);
+    appends = new RetryCoalescer(state.getAppendedBatches()::isRecentBatch);
     batcher =
         new EntryBatcher(
             group.getId(),
@@ -62,6 +66,11 @@ public final class ShardLeader implements AutoCloseable {
 
   /** Returns the command's result after its commit. After a failure the outcome is unknown. */
   public CompletableFuture<Registration> submit(ShardCommand command) {
+    if (command instanceof ShardCommand.Register register) {
+      return registrations.proposeOnce(register.batch(), () -> batcher.submit(command));
+    } else if (command instanceof ShardCommand.Append append) {
+      return appends.proposeOnce(append.batch(), () -> batcher.submit(command));
+    }
     return batcher.submit(command);
   }
 

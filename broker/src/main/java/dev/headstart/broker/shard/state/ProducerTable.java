@@ -16,8 +16,13 @@ import java.util.Optional;
  * enough to recognize every retry. The apply thread writes; any thread reads.
  */
 public final class ProducerTable {
+  /** A row is recent for this fraction of the retention. */
+  private static final int RECENT_DIVISOR = 64;
+
   /** In order of {@code clockMs}, oldest first. */
   private final Map<String, Row> rows = new LinkedHashMap<>();
+
+  private long recentSinceMs = Long.MAX_VALUE;
 
   /** A batch with the log clock of its latest attempt. */
   record Row(BatchId batch, long clockMs) {
@@ -33,6 +38,15 @@ public final class ProducerTable {
 
   public synchronized Optional<BatchId> findLatestBatch(String producer) {
     return Optional.ofNullable(rows.get(producer)).map(Row::batch);
+  }
+
+  /**
+   * Returns whether {@code batch} is its producer's latest, and was recorded so recently that a
+   * retry need not pass through the log to postpone the row's expiry.
+   */
+  public synchronized boolean isRecentBatch(BatchId batch) {
+    Row latest = rows.get(batch.producer());
+    return latest != null && latest.batch().equals(batch) && latest.clockMs() >= recentSinceMs;
   }
 
   public synchronized int getProducerCount() {
@@ -58,10 +72,11 @@ public final class ProducerTable {
     rows.put(row.batch().producer(), row);
   }
 
-  /** Removes the producers whose latest attempt has a log clock of at most {@code clockMs}. */
-  synchronized void expireRows(long clockMs) {
+  /** Removes the producers whose latest attempt is at least {@code retentionMs} old. */
+  synchronized void expireRows(long clockMs, long retentionMs) {
+    recentSinceMs = clockMs - retentionMs / RECENT_DIVISOR;
     Iterator<Row> iterator = rows.values().iterator();
-    while (iterator.hasNext() && iterator.next().clockMs() <= clockMs) {
+    while (iterator.hasNext() && iterator.next().clockMs() <= clockMs - retentionMs) {
       iterator.remove();
     }
   }

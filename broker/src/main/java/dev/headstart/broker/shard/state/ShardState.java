@@ -99,6 +99,10 @@ public final class ShardState {
     return registeredBatches;
   }
 
+  public ProducerTable getAppendedBatches() {
+    return appendedBatches;
+  }
+
   public KeyTable getKeys() {
     return keys;
   }
@@ -167,9 +171,9 @@ public final class ShardState {
     scores.dropThroughClock(clockMs - retentionMs);
     long earliestOffset = scores.getFirstOffset();
     messages.dropBeforeOffset(earliestOffset);
-    long idleSinceMs = clockMs - Math.max(retentionMs, settings.minStateRetentionMs());
-    registeredBatches.expireRows(idleSinceMs);
-    appendedBatches.expireRows(idleSinceMs);
-    keys.expireRows(idleSinceMs, earliestOffset);
+    long stateRetentionMs = Math.max(retentionMs, settings.minStateRetentionMs());
+    registeredBatches.expireRows(clockMs, stateRetentionMs);
+    appendedBatches.expireRows(clockMs, stateRetentionMs);
+    keys.expireRows(clockMs - stateRetentionMs, earliestOffset);
   }
 }

@@ -49,6 +49,19 @@ class ShardStateTest {
   }
 
   @Test
+  void batchIsRecentOnlyWhileItsRowIsFarFromExpiry() throws IOException {
+    ProducerTable producers = replica.getState().getRegisteredBatches();
+    BatchId batch = new BatchId("a", 5, 1);
+    register(0, "a", 5, 1);
+    assertThat(producers.isRecentBatch(batch)).isTrue();
+    assertThat(producers.isRecentBatch(new BatchId("a", 5, 2))).isFalse();
+    apply(MIN_STATE_RETENTION_MS / 10);
+    assertThat(producers.isRecentBatch(batch)).isFalse();
+    register(MIN_STATE_RETENTION_MS / 10, "a", 5, 1);
+    assertThat(producers.isRecentBatch(batch)).isTrue();
+  }
+
+  @Test
   void producerLimitRefusesOnlyNewProducersUntilOneExpires() throws IOException {
     maxProducers = 2;
     register(0, "a", 1, 1);

@@ -1,0 +1,43 @@
+package dev.headstart.broker.shard.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.Registration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Keeps the retries of one kind of batch command out of the log. Producers retry when commits are
+ * slow, so replicating each retry would make commits slower still (journal/overloaded-brokers.md).
+ *
+ * <p>Correctness does not depend on this class: a retry that reaches the log is recognized when it
+ * is applied. Thread-safe.
+ */
+final class RetryCoalescer {
+  private final Predicate<BatchId> isCommitted;
+  private final Map<BatchId, CompletableFuture<Registration>> uncommitted =
+      new ConcurrentHashMap<>();
+
+  RetryCoalescer(Predicate<BatchId> isCommitted) {
+    this.isCommitted = isCommitted;
+  }
+
+  /** Calls {@code proposer}, unless an earlier attempt is committed or may still commit. */
+  CompletableFuture<Registration> proposeOnce(
+      BatchId batch, Supplier<CompletableFuture<Registration>> proposer) {
+    CompletableFuture<Registration> earlier = uncommitted.get(batch);
+    if (earlier != null) {
+      return earlier;
+    }
+    if (isCommitted.test(batch)) {
+      return completedFuture(new Registration(Registration.Outcome.RETRY, batch.sequence()));
+    }
+    CompletableFuture<Registration> result = proposer.get();
+    uncommitted.put(batch, result);
+    return result.whenComplete((registration, failure) -> uncommitted.remove(batch));
+  }
+}
