@@ -47,6 +47,9 @@ final class PipelinedAppender extends LogAppenderBase {
   private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(50);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
+  /** Limits empty appends. On a busy log, the next entry carries the commit index at no cost. */
+  private static final long MIN_ANNOUNCEMENT_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
   /**
    * A request that covers the log indexes from {@code firstIndex} up to, excluding, {@code
    * endIndex}.
@@ -66,6 +69,7 @@ final class PipelinedAppender extends LogAppenderBase {
   private @Nullable Call heartbeat;
   private long heartbeatDueAtNs = System.nanoTime();
   private long retryAtNs = System.nanoTime();
+  private long announcementDueAtNs = System.nanoTime();
   private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
   private boolean probing;
 
@@ -97,9 +101,7 @@ final class PipelinedAppender extends LogAppenderBase {
         handleReplies();
         sendHeartbeatIfDue();
         if (!sendAppendIfDue()) {
-          long sleepNs =
-              heartbeat == null ? heartbeatDueAtNs - System.nanoTime() : heartbeatIntervalNs;
-          if (wakeUps.tryAcquire(sleepNs, NANOSECONDS)) {
+          if (wakeUps.tryAcquire(getSleepNs(), NANOSECONDS)) {
             wakeUps.drainPermits();
           }
         }
@@ -135,6 +137,18 @@ final class PipelinedAppender extends LogAppenderBase {
     return CallId.getComparator();
   }
 
+  private long getSleepNs() {
+    long nowNs = System.nanoTime();
+    long sleepNs = heartbeat == null ? heartbeatDueAtNs - nowNs : heartbeatIntervalNs;
+    long announcementDelayNs = announcementDueAtNs - nowNs;
+    return announcementDelayNs > 0 ? Math.min(sleepNs, announcementDelayNs) : sleepNs;
+  }
+
+  private boolean isAnnouncementDue() {
+    return sentCommitIndex < getRaftLog().getLastCommittedIndex()
+        && System.nanoTime() - announcementDueAtNs >= 0;
+  }
+
   private void sendHeartbeatIfDue() {
     if (heartbeat == null
         && (heartbeatRequested.getAndSet(false) || System.nanoTime() - heartbeatDueAtNs >= 0)) {
@@ -155,8 +169,7 @@ final class PipelinedAppender extends LogAppenderBase {
     boolean isDue =
         hasEntries
             ? appends.size() < MAX_APPENDS_IN_FLIGHT
-            : appends.isEmpty()
-                && (probing || sentCommitIndex < getRaftLog().getLastCommittedIndex());
+            : appends.isEmpty() && (probing || isAnnouncementDue());
     if (!isDue || System.nanoTime() - retryAtNs < 0) {
       return false;
     }
@@ -176,6 +189,9 @@ final class PipelinedAppender extends LogAppenderBase {
             nextIndex,
             request));
     getFollower().updateNextIndex(nextIndex + entries.size());
+    if (!hasEntries && !probing) {
+      announcementDueAtNs = System.nanoTime() + MIN_ANNOUNCEMENT_INTERVAL_NS;
+    }
     return true;
   }
 

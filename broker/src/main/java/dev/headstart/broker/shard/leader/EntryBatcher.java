@@ -29,11 +29,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An entry is appended as soon as there is work, {@code entry_interval} has passed since the
  * last one, and fewer than {@link #MAX_ENTRIES_IN_FLIGHT} are uncommitted. So a single command
- * waits for nothing, and entries grow when the disk is slow. An idle shard gets one empty entry a
- * second, which advances the log clock. Thread-safe; no method blocks.
+ * waits for nothing, and entries grow when the disk is slow. While commits take longer than {@code
+ * entry_interval}, the interval follows them, which saves CPU on brokers that lack it. An idle
+ * shard gets one empty entry a second, which advances the log clock. Thread-safe; no method blocks.
  */
 final class EntryBatcher implements AutoCloseable {
   static final int MAX_ENTRIES_IN_FLIGHT = 4;
+  private static final int MAX_INTERVAL_MULTIPLIER = 3;
+  private static final int COMMIT_LATENCY_SAMPLE_COUNT = 16;
   private static final int TARGET_ENTRY_BYTES = 2 << 20;
   private static final long MAX_QUEUED_BYTES = 64L << 20;
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
@@ -55,6 +58,7 @@ final class EntryBatcher implements AutoCloseable {
   private final PendingScores scores = new PendingScores();
   private long queuedBytes;
   private int entriesInFlight;
+  private long meanCommitLatencyNs;
   private volatile boolean isClosed;
 
   EntryBatcher(
@@ -137,7 +141,17 @@ final class EntryBatcher implements AutoCloseable {
     if (entriesInFlight >= MAX_ENTRIES_IN_FLIGHT) {
       return IDLE_INTERVAL_NS;
     }
-    return (hasWork() ? config.entryInterval().toNanos() : IDLE_INTERVAL_NS) - sinceLastEntryNs;
+    return (hasWork() ? getEntryIntervalNs() : IDLE_INTERVAL_NS) - sinceLastEntryNs;
+  }
+
+  synchronized long getEntryIntervalNs() {
+    long minIntervalNs = config.entryInterval().toNanos();
+    return Math.max(
+        minIntervalNs, Math.min(meanCommitLatencyNs, MAX_INTERVAL_MULTIPLIER * minIntervalNs));
+  }
+
+  synchronized void recordCommitLatency(long latencyNs) {
+    meanCommitLatencyNs += (latencyNs - meanCommitLatencyNs) / COMMIT_LATENCY_SAMPLE_COUNT;
   }
 
   private synchronized List<Submission> takeSubmissions() {
@@ -164,9 +178,14 @@ final class EntryBatcher implements AutoCloseable {
             clockMs.getAsLong(),
             LogEntry.Settings.from(config),
             submissions.stream().map(Submission::command).toList());
+    long startNs = System.nanoTime();
     appendToLog
         .apply(entry)
-        .whenComplete((results, failure) -> completeEntry(submissions, results, failure));
+        .whenComplete(
+            (results, failure) -> {
+              recordCommitLatency(System.nanoTime() - startNs);
+              completeEntry(submissions, results, failure);
+            });
   }
 
   private void completeEntry(
