@@ -4,6 +4,7 @@ import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.TextBatch;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,11 +15,17 @@ import java.util.Set;
  * <p>An attempt is overdue after 150 ms plus twice the mean turnaround, and after 1 s at most. A
  * fixed timeout would reissue every task once queues or CPU contention lengthen the turnaround,
  * which adds load when capacity is shortest.
+ *
+ * <p>Output is ordered, so a straggler stalls its shard for that whole timeout. While workers are
+ * idle, a small share of the tasks is therefore reissued earlier.
  */
 final class AttemptTracker {
   private static final long BASE_TIMEOUT_MS = 150;
   private static final long MAX_TIMEOUT_MS = 1000;
   private static final double TURNAROUND_WEIGHT = 0.02;
+  private static final long STRAGGLER_MARGIN_MS = 20;
+  private static final double STRAGGLER_DEVIATIONS = 3;
+  private static final double MAX_STRAGGLER_SHARE = 0.03;
 
   /** The attempts that are outstanding and not overdue, oldest first. */
   private final Set<Attempt> timedAttempts = new LinkedHashSet<>();
@@ -27,6 +34,8 @@ final class AttemptTracker {
   private final RetryQueue retries;
   private final PoisonTracker poison;
   private double meanTurnaroundMs = TaskProtocol.TASK_DURATION_MS;
+  private double turnaroundDeviationMs = TaskProtocol.TASK_DURATION_MS;
+  private double stragglerBudget;
   private long lastAttemptId;
   private long reissuedTasks;
 
@@ -52,6 +61,11 @@ final class AttemptTracker {
     }
     Attempt attempt = new Attempt(++lastAttemptId, task, worker, nowMs);
     timedAttempts.add(attempt);
+    // The tasks of a new session are short and often slow, so each of them may be reissued.
+    stragglerBudget =
+        Math.min(
+            stragglerBudget + (worker.scoredMessages == 0 ? 1 : MAX_STRAGGLER_SHARE),
+            TaskProtocol.MAX_CREDITS * workers.getWorkerCount());
     task.segment().attempts.add(attempt);
     worker.attempts.add(attempt);
     workers.updateAvailability(worker);
@@ -65,7 +79,9 @@ final class AttemptTracker {
     attempt.worker.recordResult(result, nowMs);
     workers.updateAvailability(attempt.worker);
     long turnaroundMs = Math.min(nowMs - attempt.sentMs, MAX_TIMEOUT_MS);
-    meanTurnaroundMs += TURNAROUND_WEIGHT * (turnaroundMs - meanTurnaroundMs);
+    double errorMs = turnaroundMs - meanTurnaroundMs;
+    meanTurnaroundMs += TURNAROUND_WEIGHT * errorMs;
+    turnaroundDeviationMs += TURNAROUND_WEIGHT * (Math.abs(errorMs) - turnaroundDeviationMs);
 
     Segment segment = attempt.task.segment();
     int[] indexes = attempt.task.indexes();
@@ -119,6 +135,34 @@ final class AttemptTracker {
       reissueOnce(attempt);
       workers.updateAvailability(attempt.worker);
     }
+  }
+
+  /**
+   * Reissues slow first attempts, at most one per idle worker, and returns whether there were any.
+   * Call it only while no message is queued.
+   */
+  boolean reissueStragglers(long nowMs) {
+    double timeoutMs =
+        Math.max(meanTurnaroundMs, TaskProtocol.TASK_DURATION_MS)
+            + STRAGGLER_MARGIN_MS
+            + STRAGGLER_DEVIATIONS * turnaroundDeviationMs;
+    int maxCount = Math.min(workers.getIdleWorkerCount(), (int) stragglerBudget);
+    int count = 0;
+    for (Iterator<Attempt> iterator = timedAttempts.iterator();
+        count < maxCount && iterator.hasNext(); ) {
+      Attempt attempt = iterator.next();
+      if (nowMs - attempt.sentMs < timeoutMs) {
+        break;
+      }
+      if (attempt.task.kind() == Task.Kind.BATCH) {
+        iterator.remove();
+        reissueOnce(attempt);
+        workers.updateAvailability(attempt.worker);
+        count++;
+      }
+    }
+    stragglerBudget -= count;
+    return count > 0;
   }
 
   private void reissueOnce(Attempt attempt) {

@@ -127,6 +127,9 @@ public final class TaskScheduler {
     poison.resolveSuspects(nowMs);
     assignRetries(nowMs);
     assignNewTasks(nowMs);
+    if (findOldestFeed() == null && attempts.reissueStragglers(nowMs)) {
+      assignRetries(nowMs);
+    }
     feeds.forEach(FeedQueue::deliverScores);
   }
 
@@ -139,7 +142,7 @@ public final class TaskScheduler {
     List<Task> deferredProbes = new ArrayList<>();
     WorkerSession available;
     Task task;
-    while ((available = workers.findAvailable(Set.of())) != null
+    while ((available = workers.findAvailableForReissue()) != null
         && (task = retries.pollTask()) != null) {
       WorkerSession worker =
           task.kind() == Task.Kind.PROBE ? poison.findProbeWorker(task) : available;

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The connected workers: which one gets the next task, and which ones are unhealthy. */
@@ -71,10 +72,24 @@ final class WorkerRegistry {
     }
   }
 
+  int getIdleWorkerCount() {
+    return idleWorkers.size();
+  }
+
   @Nullable WorkerSession findAvailable(Set<String> excludedIds) {
+    return findFirstAvailable(worker -> !excludedIds.contains(worker.workerId));
+  }
+
+  /** Prefers a worker that has returned a result, because a session's first task is often slow. */
+  @Nullable WorkerSession findAvailableForReissue() {
+    WorkerSession established = findFirstAvailable(worker -> worker.scoredMessages > 0);
+    return established != null ? established : findAvailable(Set.of());
+  }
+
+  private @Nullable WorkerSession findFirstAvailable(Predicate<WorkerSession> filter) {
     for (Set<WorkerSession> tier : tiers) {
       for (WorkerSession worker : tier) {
-        if (!excludedIds.contains(worker.workerId)) {
+        if (filter.test(worker)) {
           return worker;
         }
       }

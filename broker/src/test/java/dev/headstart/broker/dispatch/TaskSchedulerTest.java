@@ -141,6 +141,21 @@ class TaskSchedulerTest {
   }
 
   @Test
+  void doesNotWaitForResumedWorkersThatAreSlowToStart() {
+    SimulatedFleet fleet = new SimulatedFleet(50, 1000);
+    fleet.runLoad(35_000, 1000);
+    for (int index = 0; index < 30; index++) {
+      fleet.addWorker(1000).frozen = true;
+      fleet.runLoad(35_000, 15);
+    }
+    fleet.runLoad(35_000, 500);
+    fleet.workers.forEach(worker -> worker.frozen = false);
+    fleet.finishAllMessages();
+
+    assertThat(fleet.maxLatencyMs).isLessThan(200);
+  }
+
+  @Test
   void deliversNothingForARemovedFeed() {
     SimulatedFleet fleet = new SimulatedFleet(1, 1000);
     fleet.offerMessages(500);
