@@ -22,6 +22,7 @@ public final class OutputRoutes {
   private final ShardService shards;
   private final int maxConsumers;
   private final Semaphore consumerPermits;
+  private final Semaphore largeReadPermits = new Semaphore(ReadBudget.LARGE_READS_PER_BROKER);
 
   private OutputRoutes(ShardService shards, int maxConsumers) {
     this.shards = shards;
@@ -61,7 +62,14 @@ public final class OutputRoutes {
           "this broker has reached limits.max_consumers of " + maxConsumers);
     }
     ScoreStream stream =
-        new ScoreStream(shards, start, end, query.filter(), format, consumerPermits::release);
+        new ScoreStream(
+            shards,
+            start,
+            end,
+            query.filter(),
+            format,
+            new ReadBudget(largeReadPermits),
+            consumerPermits::release);
     ApiResponse response =
         ApiResponse.ofStream(format.getContentType(), stream)
             .withHeader("Headstart-Offsets", start.toString())

@@ -11,11 +11,20 @@ import java.lang.ref.WeakReference;
 final class ReadResult {
   final int shard;
   final ScoredRecords records;
+  final int requestedBytes;
+
+  /**
+   * Whether the stream is behind and had to wait for this read, so that reading limits its rate.
+   */
+  final boolean limitsStream;
+
   private WeakReference<ScoredCursor> pausedCursor = new WeakReference<>(null);
 
-  ReadResult(int shard, ScoredRecords records) {
+  ReadResult(int shard, ScoredRecords records, int requestedBytes, boolean limitsStream) {
     this.shard = shard;
     this.records = records;
+    this.requestedBytes = requestedBytes;
+    this.limitsStream = limitsStream;
   }
 
   /** Returns a cursor before {@code nextOffset}, which is where the previous turn stopped. */

@@ -32,7 +32,6 @@ import org.slf4j.LoggerFactory;
 final class ScoreStream implements BodyStream {
   private static final Logger LOG = LoggerFactory.getLogger(ScoreStream.class);
 
-  private static final int MAX_READ_BYTES = 128 << 10;
   private static final Duration MAX_READ_WAIT = Duration.ofMillis(200);
   private static final long MIN_KEEP_ALIVE_INTERVAL_NS = MAX_READ_WAIT.toNanos() / 2;
   static final Duration READ_OVERDUE_AFTER = Duration.ofMillis(500);
@@ -44,6 +43,7 @@ final class ScoreStream implements BodyStream {
   private final OffsetList endOffsets;
   private final RecordFilter filter;
   private final StreamFormat format;
+  private final ReadBudget budget;
   private final Runnable closeListener;
   private final Queue<ReadResult> results = new ArrayDeque<>();
   private final Map<Integer, Long> readStartNsByShard = new HashMap<>();
@@ -57,12 +57,14 @@ final class ScoreStream implements BodyStream {
       OffsetList endOffsets,
       RecordFilter filter,
       StreamFormat format,
+      ReadBudget budget,
       Runnable closeListener) {
     this.shards = shards;
     this.nextOffsets = startOffsets;
     this.endOffsets = endOffsets;
     this.filter = filter;
     this.format = format;
+    this.budget = budget;
     this.closeListener = closeListener;
   }
 
@@ -73,7 +75,9 @@ final class ScoreStream implements BodyStream {
       output.writer().writePreamble(nextOffsets);
       flushWriter(output.writer());
       Arrays.stream(nextOffsets.getShards())
-          .forEach(shard -> startRead(shard, nextOffsets.getOffset(shard), sink));
+          .forEach(
+              shard ->
+                  startRead(shard, nextOffsets.getOffset(shard), /* preferLarge= */ false, sink));
       writeResults();
     } catch (IOException | RuntimeException e) {
       abortStream(sink, e);
@@ -92,23 +96,29 @@ final class ScoreStream implements BodyStream {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
+      budget.releaseAllReads();
       closeListener.run();
     }
   }
 
-  private void startRead(int shard, long offset, BodySink sink) {
+  private void startRead(int shard, long offset, boolean preferLarge, BodySink sink) {
     if (offset >= endOffsets.getOffset(shard)) {
       return;
     }
     readStartNsByShard.put(shard, System.nanoTime());
+    int readBytes = budget.reserveRead(preferLarge);
     var unused =
         shards
-            .read(shard, offset, MAX_READ_BYTES, MAX_READ_WAIT)
+            .read(shard, offset, readBytes, MAX_READ_WAIT)
             .whenCompleteAsync(
                 (records, failure) -> {
                   readStartNsByShard.remove(shard);
                   if (failure == null) {
-                    results.add(new ReadResult(shard, records));
+                    boolean limitsStream =
+                        records.getStoredBytes() >= ReadBudget.SMALL_READ_BYTES
+                            && sink.isWritable()
+                            && !hasUnwrittenResult();
+                    results.add(new ReadResult(shard, records, readBytes, limitsStream));
                     writeResults();
                   } else if (output != null) {
                     abortStream(sink, failure);
@@ -135,6 +145,9 @@ final class ScoreStream implements BodyStream {
         long endOffset =
             Math.min(result.records.getNextOffset(), endOffsets.getOffset(result.shard));
         resultInProgress = nextOffsets.getOffset(result.shard) < endOffset ? result : null;
+        if (resultInProgress == null) {
+          budget.releaseRead(result.requestedBytes);
+        }
       }
       if (output != null && !hasUnwrittenResult() && readStartNsByShard.isEmpty()) {
         closeWriter();
@@ -154,7 +167,7 @@ final class ScoreStream implements BodyStream {
    */
   private ReadResult takeResult(BodySink sink) {
     ReadResult result = results.remove();
-    startRead(result.shard, result.records.getNextOffset(), sink);
+    startRead(result.shard, result.records.getNextOffset(), result.limitsStream, sink);
     return result;
   }
 

@@ -8,6 +8,9 @@ public interface ScoredRecords {
   /** Returns the offset after the last record, from which to read next. */
   long getNextOffset();
 
+  /** Returns the size of the compressed messages. */
+  long getStoredBytes();
+
   default boolean isEmpty() {
     return getNextOffset() == getFirstOffset();
   }

@@ -30,6 +30,7 @@ public final class InMemoryShards implements ShardService {
 
   public final AtomicLongArray endOffsets = new AtomicLongArray(2);
   public final AtomicLong highestReadOffset = new AtomicLong();
+  public final AtomicLong largestReadBytes = new AtomicLong();
   public volatile long earliestOffset;
   public volatile boolean localReplicaStale;
   public volatile boolean diskFull;
@@ -95,6 +96,7 @@ public final class InMemoryShards implements ShardService {
   public CompletableFuture<ScoredRecords> read(
       int shard, long offset, int maxBytes, Duration maxWait) {
     highestReadOffset.accumulateAndGet(offset, Math::max);
+    largestReadBytes.accumulateAndGet(maxBytes, Math::max);
     long delayMs = offset < endOffsets.get(shard) ? 0 : maxWait.toMillis() / 10;
     return (shard == 1 ? shardOneAvailable : completedFuture(null))
         .thenApplyAsync(

@@ -19,6 +19,11 @@ public record SyntheticRecords(long first, long end, String text) implements Sco
   }
 
   @Override
+  public long getStoredBytes() {
+    return 32 * (end - first);
+  }
+
+  @Override
   public ScoredCursor openCursor() {
     MessageBlockWriter block = new MessageBlockWriter();
     for (long offset = first; offset < end; offset++) {

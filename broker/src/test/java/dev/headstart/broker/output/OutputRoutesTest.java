@@ -224,6 +224,24 @@ class OutputRoutesTest {
   }
 
   @Test
+  void enlargesReadsOnlyForAStreamThatIsBehindAndReturnsTheirPermits() throws Exception {
+    try (BufferedReader lines = openLines("/v1/scores")) {
+      assertThat(lines.lines().limit(4)).contains(SCORED, "");
+    }
+    assertThat(shards.largestReadBytes).hasValue(ReadBudget.SMALL_READ_BYTES);
+
+    shards.endOffsets.set(0, 1_000_000_000);
+    for (int index = 0; index <= ReadBudget.LARGE_READS_PER_BROKER; index++) {
+      server.waitForGauge("headstart.output.consumers", 0);
+      shards.largestReadBytes.set(0);
+      try (BufferedReader lines = openLines("/v1/scores?shard=0")) {
+        assertThat(lines.readLine()).isEqualTo(SCORED);
+      }
+      assertThat(shards.largestReadBytes).hasValue(ReadBudget.LARGE_READ_BYTES);
+    }
+  }
+
+  @Test
   void opensNoStreamForHeadOrHttp10() throws Exception {
     try (RawConnection connection = server.openConnection()) {
       connection.sendText("HEAD /v1/scores?from=latest HTTP/1.1\r\n\r\n");

@@ -84,6 +84,11 @@ public record StoredRecords(
   }
 
   @Override
+  public long getStoredBytes() {
+    return messages.stream().mapToLong(record -> record.getBytes().length).sum();
+  }
+
+  @Override
   public ScoredCursor openCursor() {
     return new StoredRecordCursor(this);
   }
