@@ -30,7 +30,10 @@ public final class BrokerReporter {
   }
 
   public BrokerReport createReport(
-      List<ShardStatistics> shards, List<WorkerStatistics> workers, long nowMs) {
+      List<ShardStatistics> shards,
+      List<WorkerStatistics> workers,
+      boolean producersDelayed,
+      long nowMs) {
     long localBacklog =
         shards.stream()
             .filter(shard -> shard.leaderId() == brokerId)
@@ -56,7 +59,12 @@ public final class BrokerReporter {
                       WorkerStatistics::workerId, worker -> worker, (first, second) -> second));
     }
     return new BrokerReport(
-        brokerId, pid, admissionReport, sampler.drain(admissionReport.durationMs()), dispatch);
+        brokerId,
+        pid,
+        admissionReport,
+        producersDelayed,
+        sampler.drain(admissionReport.durationMs()),
+        dispatch);
   }
 
   /** The dispatcher's counters restart at 0 when a worker reconnects. */

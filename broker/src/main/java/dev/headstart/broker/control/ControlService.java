@@ -208,12 +208,20 @@ public final class ControlService implements AutoCloseable {
     long nowMs = IntervalTimer.getNowMs();
     peers.updatePeers(replication.getBrokers(), nowMs);
     List<WorkerStatistics> workers = dispatcher.getStatistics().workers();
-    BrokerReport report = reporter.createReport(shards.getStatistics(), workers, nowMs);
+    BrokerReport report =
+        reporter.createReport(
+            shards.getStatistics(), workers, gate.pollProducersDelayed(nowMs), nowMs);
     workerConnected = !workers.stream().allMatch(WorkerStatistics::needsReplacement);
     byte[] complete = Json.encode(report);
     byte[] admissionOnly =
         Json.encode(
-            new BrokerReport(report.brokerId(), report.pid(), report.admission(), null, null));
+            new BrokerReport(
+                report.brokerId(),
+                report.pid(),
+                report.admission(),
+                report.producersDelayed(),
+                null,
+                null));
     List<Integer> replicaIds = replication.getReplicaIds(GroupId.CONTROL);
     peers.broadcastMessage(
         ControlMessages.BROKER_REPORT,

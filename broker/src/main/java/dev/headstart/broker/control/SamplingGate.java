@@ -5,6 +5,7 @@ import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.ingress.IngressGate;
 import dev.headstart.broker.ingress.OfferedBatch;
 import dev.headstart.broker.ingress.Refusal;
+import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.Utf8Slice;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Connects ingress to the detectors' sampler and to the admission gate. Thread-safe. */
@@ -56,6 +58,7 @@ final class SamplingGate implements IngressGate {
 
   private final TrafficSampler sampler;
   private final AdmissionGate admission;
+  private final AcknowledgementMonitor acknowledgements = new AcknowledgementMonitor();
 
   SamplingGate(TrafficSampler sampler, AdmissionGate admission) {
     this.sampler = sampler;
@@ -91,6 +94,23 @@ final class SamplingGate implements IngressGate {
             refusal ->
                 new Refusal(
                     Refusal.Reason.valueOf(refusal.reason().name()), refusal.retryAfterMs()));
+  }
+
+  @Override
+  public void observeSave(CompletableFuture<?> save) {
+    long saveId = acknowledgements.beginSave(IntervalTimer.getNowMs());
+    var unused =
+        save.whenComplete(
+            (result, failure) ->
+                acknowledgements.endSave(
+                    saveId,
+                    failure != null && failure.getCause() instanceof ShardUnavailableException,
+                    IntervalTimer.getNowMs()));
+  }
+
+  /** Returns whether this broker has delayed a producer since the previous call. */
+  boolean pollProducersDelayed(long nowMs) {
+    return acknowledgements.pollDelayed(nowMs);
   }
 
   private void sampleMessage(MessageCursor cursor, List<MatchSelector> selectors) {

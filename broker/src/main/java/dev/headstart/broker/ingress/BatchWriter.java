@@ -87,16 +87,19 @@ final class BatchWriter {
   }
 
   private CompletableFuture<Void> registerAndAppend(BatchId id, List<ShardBlock> blocks) {
-    return shards
-        .register(id)
-        .thenCompose(
-            registration -> {
-              requireAccepted(id, registration);
-              return CompletableFuture.allOf(
-                  blocks.stream()
-                      .map(block -> shards.append(id, block))
-                      .toArray(CompletableFuture<?>[]::new));
-            });
+    CompletableFuture<Void> save =
+        shards
+            .register(id)
+            .thenCompose(
+                registration -> {
+                  requireAccepted(id, registration);
+                  return CompletableFuture.allOf(
+                      blocks.stream()
+                          .map(block -> shards.append(id, block))
+                          .toArray(CompletableFuture<?>[]::new));
+                });
+    gate.observeSave(save);
+    return save;
   }
 
   private ApiException countRefusal(Refusal refusal, int messageCount) {

@@ -11,6 +11,7 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.LimitsConfig;
 import java.net.http.HttpResponse;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +30,7 @@ class IngressRoutesTest implements IngressGate {
   private final TestServer server = new TestServer(HeadstartConfig.DEFAULTS);
   private final InMemoryShards shards = new InMemoryShards();
   private final AtomicInteger sampledCount = new AtomicInteger();
+  private final AtomicInteger observedSaveCount = new AtomicInteger();
   private volatile Optional<Refusal> refusal = Optional.empty();
 
   @Override
@@ -39,6 +41,11 @@ class IngressRoutesTest implements IngressGate {
   @Override
   public Optional<Refusal> admitBatch(OfferedBatch batch) {
     return refusal;
+  }
+
+  @Override
+  public void observeSave(CompletableFuture<?> save) {
+    observedSaveCount.incrementAndGet();
   }
 
   @BeforeEach
@@ -73,6 +80,7 @@ class IngressRoutesTest implements IngressGate {
         .isEqualTo(ACCEPTED);
     assertThat(shards.countSavedMessages()).isEqualTo(20);
     assertThat(sampledCount).hasValue(20);
+    assertThat(observedSaveCount).hasValue(2);
   }
 
   @Test

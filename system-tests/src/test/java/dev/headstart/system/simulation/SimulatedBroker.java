@@ -150,7 +150,11 @@ final class SimulatedBroker implements ControllerOutput {
                         0))
             .toList();
     BrokerReport report =
-        reporter.createReport(statistics, scheduler.getStatistics().workers(), clock.getNowMs());
+        reporter.createReport(
+            statistics,
+            scheduler.getStatistics().workers(),
+            /* producersDelayed= */ false,
+            clock.getNowMs());
     for (SimulatedBroker peer : cluster.brokers) {
       cluster.network.sendMessage(
           process,

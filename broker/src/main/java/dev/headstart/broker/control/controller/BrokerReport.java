@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one broker sends to every broker once per digest interval.
  *
+ * @param producersDelayed whether an acknowledgement was slow or failed during the interval
  * @param digest omitted for a receiver that holds no replica of the control group
  * @param dispatch omitted like {@code digest}, and present only about once per second
  */
@@ -16,6 +17,7 @@ public record BrokerReport(
     int brokerId,
     long pid,
     AdmissionReport admission,
+    boolean producersDelayed,
     @Nullable TrafficDigest digest,
     @Nullable Dispatch dispatch) {
   /**

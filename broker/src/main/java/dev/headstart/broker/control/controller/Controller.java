@@ -122,7 +122,7 @@ public final class Controller {
 
   public void acceptBrokerReport(BrokerReport report, long nowMs) {
     newReports.add(report);
-    load.acceptReport(report.admission(), nowMs);
+    load.acceptReport(report, nowMs);
     if (report.dispatch() != null) {
       workerHealth.acceptReport(report.brokerId(), report.dispatch(), nowMs);
     }
@@ -151,7 +151,8 @@ public final class Controller {
                     || agent.epoch() == acting.epoch,
             nowMs);
     cost.addInterval(fleet.counts(), Math.min(elapsedMs, MAX_DECISION_GAP_MS));
-    Decision decision = autoscaler.decide(createObservation(fleet, shards, wallClockMs), nowMs);
+    Decision decision =
+        autoscaler.decide(createObservation(fleet, shards, wallClockMs, nowMs), nowMs);
     List<String> unhealthyIds = workerHealth.selectReplacements(fleet.workers(), nowMs);
     recordFailures(fleet.exitedIds(), nowMs);
     recordFailures(unhealthyIds, nowMs);
@@ -196,7 +197,7 @@ public final class Controller {
   }
 
   private Observation createObservation(
-      FleetView fleet, List<ShardStatistics> shards, long wallClockMs) {
+      FleetView fleet, List<ShardStatistics> shards, long wallClockMs, long nowMs) {
     List<MatchEvent> events = List.of();
     if (hasUnhandledEvents()) {
       events =
@@ -217,7 +218,7 @@ public final class Controller {
                 .filter(Objects::nonNull)
                 .flatMap(dispatch -> dispatch.workers().stream())
                 .toList(),
-            LoadMeter.readBacklog(shards, shardCount),
+            load.readBacklog(shards, shardCount, nowMs),
             newReports.stream()
                 .mapToDouble(report -> report.admission().capacityRefusedCount())
                 .sum(),

@@ -16,25 +16,35 @@ import java.util.function.ToDoubleFunction;
 final class LoadMeter {
   private static final long WINDOW_MS = 1100;
 
+  /** Covers the window over which the autoscaler averages the offered rate. */
+  private static final long PRODUCER_DELAY_HOLD_MS = 6000;
+
   private record Interval(AdmissionReport report, long receivedMs) {}
 
   private record ScoredSample(long timeMs, long scoredCount) {}
 
   private final Deque<Interval> intervals = new ArrayDeque<>();
   private final Map<Integer, Deque<ScoredSample>> samplesByShard = new HashMap<>();
+  private long producersDelayedUntilMs = Long.MIN_VALUE;
 
-  /** Returns the backlog, which is unknown until each of {@code shardCount} shards has reported. */
-  static BacklogReading readBacklog(List<ShardStatistics> shards, int shardCount) {
+  /**
+   * Returns the backlog. It is unknown until each of {@code shardCount} shards has reported, and
+   * while messages wait at producers whose acknowledgements are delayed.
+   */
+  BacklogReading readBacklog(List<ShardStatistics> shards, int shardCount, long nowMs) {
     return new BacklogReading(
         (double) shards.stream().mapToLong(ShardStatistics::getBacklog).sum(),
         shards.stream().mapToLong(ShardStatistics::oldestUnscoredAgeMs).max().orElse(0),
-        shards.size() < shardCount
+        shards.size() < shardCount || nowMs < producersDelayedUntilMs
             ? BacklogReading.UNKNOWN.readingAgeMs()
             : shards.stream().mapToLong(ShardStatistics::ageMs).max().orElse(0));
   }
 
-  void acceptReport(AdmissionReport report, long nowMs) {
-    intervals.addLast(new Interval(report, nowMs));
+  void acceptReport(BrokerReport report, long nowMs) {
+    intervals.addLast(new Interval(report.admission(), nowMs));
+    if (report.producersDelayed()) {
+      producersDelayedUntilMs = nowMs + PRODUCER_DELAY_HOLD_MS;
+    }
   }
 
   LoadStatus measureLoad(DecisionInputs inputs, List<ShardStatistics> shards, long nowMs) {

@@ -38,6 +38,8 @@ final class ControllerHarness implements ControllerOutput {
   Controller controller = new Controller(0, CONFIG, this, 0);
   ControllerUpdate update;
   boolean committing = true;
+  boolean producersDelayed;
+  double offeredPerInterval = 250;
   long wallClockOffsetMs;
   long nowMs;
   private long epoch;
@@ -71,8 +73,11 @@ final class ControllerHarness implements ControllerOutput {
           new BrokerReport(
               0,
               1,
-              new AdmissionReport("0", 250, Map.of("m1", 250.0), 250, 0, 0, 0),
-              new TrafficDigest("0", 250, List.of(new MatchDigest("m1", 250, List.of()))),
+              new AdmissionReport(
+                  "0", 250, Map.of("m1", offeredPerInterval), offeredPerInterval, 0, 0, 0),
+              producersDelayed,
+              new TrafficDigest(
+                  "0", 250, List.of(new MatchDigest("m1", offeredPerInterval, List.of()))),
               null),
           nowMs);
       controller.makeDecision(

@@ -25,6 +25,23 @@ class ControllerTest {
   private final ControllerHarness harness = new ControllerHarness();
 
   @Test
+  void keepsTheFleetWhileDelayedAcknowledgementsHideTheLoad() {
+    harness.offeredPerInterval = 2250;
+    buildReserve();
+    harness.advanceTime(300_000);
+    int hotCount = harness.update.workers().hot();
+
+    harness.offeredPerInterval = 250;
+    harness.producersDelayed = true;
+    harness.advanceTime(60_000);
+    assertThat(harness.update.workers().hot()).isGreaterThanOrEqualTo(hotCount);
+
+    harness.producersDelayed = false;
+    harness.advanceTime(20_000);
+    assertThat(harness.update.workers().hot()).isLessThan(hotCount);
+  }
+
+  @Test
   void standbyHasNoEffects() {
     harness.advanceTime(10_000);
 

@@ -1,0 +1,42 @@
+package dev.headstart.broker.control;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Detects that this broker delays its producers. A producer has one batch in flight, so the offered
+ * rate then falls although the demand does not. Thread-safe.
+ */
+final class AcknowledgementMonitor {
+  static final long MAX_NORMAL_DELAY_MS = 400;
+
+  /** Oldest first. {@code limits.max_connections} and the operation timeout bound its size. */
+  private final Map<Long, Long> startMsBySaveId = new LinkedHashMap<>();
+
+  private long lastSaveId;
+  private boolean hasDelayedResult;
+
+  /** Returns the id for {@link #endSave}. */
+  synchronized long beginSave(long nowMs) {
+    startMsBySaveId.put(++lastSaveId, nowMs);
+    return lastSaveId;
+  }
+
+  /** {@code unavailable} means that the outcome is unknown, so the producer must retry. */
+  synchronized void endSave(long saveId, boolean unavailable, long nowMs) {
+    hasDelayedResult |= unavailable || isOldestSaveOverdue(nowMs);
+    startMsBySaveId.remove(saveId);
+  }
+
+  /** Returns whether a producer was delayed at any time since the previous call. */
+  synchronized boolean pollDelayed(long nowMs) {
+    boolean delayed = hasDelayedResult || isOldestSaveOverdue(nowMs);
+    hasDelayedResult = false;
+    return delayed;
+  }
+
+  private boolean isOldestSaveOverdue(long nowMs) {
+    return !startMsBySaveId.isEmpty()
+        && nowMs - startMsBySaveId.values().iterator().next() > MAX_NORMAL_DELAY_MS;
+  }
+}
