@@ -63,6 +63,7 @@ final class FailoverCommand implements Callable<Integer> {
     Path directory =
         Files.createTempDirectory(Files.createDirectories(Path.of("target")), "failover-")
             .toAbsolutePath();
+    Path textsFile = texts.prepareFile(directory);
     HeadstartConfig base =
         LocalProfile.createCappedFleetConfig(WORKER_COUNT, 500_000)
             .with("worker.scorer", "paced")
@@ -78,8 +79,7 @@ final class FailoverCommand implements Callable<Integer> {
       System.out.println("Logs: " + directory);
       cluster.startStoppedNodes();
       new ClusterProbe(cluster).awaitReady(Duration.ofMinutes(3), status -> {});
-      return measureFaults(
-          new BrokerFaultRig(cluster, rate.perSecond(), texts.prepareFile(directory)));
+      return measureFaults(new BrokerFaultRig(cluster, rate.perSecond(), textsFile));
     } finally {
       cluster.closeAndDeleteData();
     }

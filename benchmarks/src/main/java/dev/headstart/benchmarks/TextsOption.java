@@ -26,6 +26,7 @@ public final class TextsOption {
   /** Returns the user's file, or else a trace that it generates in {@code directory}. */
   public Path prepareFile(Path directory) throws IOException {
     if (file != null) {
+      TraceReader.open(file).close(); // Fails before any cluster starts.
       return file.toAbsolutePath();
     }
     Path generated = directory.resolve("texts.jsonl");

@@ -54,7 +54,7 @@ public final class DispatchCommand implements Callable<Integer> {
   @Option(
       names = "--fault",
       description =
-          "Applied after the warm-up: kill or freeze 10%% of the workers, or one message that makes the scorer slow, throw, nan, hang or exit.")
+          "Applied after the warm-up: kill or freeze 10%% of the workers (at least one), or one message that makes the scorer slow, throw, nan, hang or exit.")
   Fault fault = Fault.NONE;
 
   @Override
@@ -109,7 +109,7 @@ public final class DispatchCommand implements Callable<Integer> {
     UsageSample start = UsageSample.collect(testbed, workers);
     System.out.printf(
         Locale.ROOT, "warm-up cores: workers %.2f%n", start.computeWorkerCores(resumed));
-    injectFault(workers.subList(0, workerCount / 10), load);
+    injectFault(workers.subList(0, Math.max(1, workerCount / 10)), load);
     Thread.sleep(duration.toMillis());
     UsageSample end = UsageSample.collect(testbed, workers);
     System.out.printf(
