@@ -33,6 +33,9 @@ final class PlanCommand implements Callable<Integer> {
   /** A Raft log holds three complete intervals, the current one and part of an older segment. */
   private static final int LOG_SNAPSHOT_INTERVALS = 5;
 
+  /** The fields that the output adds to a message's line. */
+  private static final int OUTPUT_FIELD_BYTES = 100;
+
   private static final int HOURS_PER_MONTH = 730;
 
   @Spec @Nullable CommandSpec spec;
@@ -56,6 +59,12 @@ final class PlanCommand implements Callable<Integer> {
       paramLabel = "SIZE",
       description = "The size of a compressed message and its score (default: ${DEFAULT-VALUE}).")
   ByteSize messageSize = new ByteSize(64);
+
+  @Option(
+      names = "--line-size",
+      paramLabel = "SIZE",
+      description = "The size of a message as a line of JSON (default: ${DEFAULT-VALUE}).")
+  ByteSize lineSize = new ByteSize(140);
 
   @Option(
       names = "--core-hour-price",
@@ -88,6 +97,7 @@ final class PlanCommand implements Callable<Integer> {
             config.autoscaler(), config.admission(), config.prices(), baseline.perSecond());
     printFleet(config, fleet, baseline);
     printDisks(config, meanRateOption == null ? baseline : meanRateOption);
+    printNetwork(ceiling);
     if (fleet.reachesCeiling()) {
       return ExitCode.OK;
     }
@@ -196,6 +206,23 @@ final class PlanCommand implements Callable<Integer> {
             config.cluster().brokers().size(),
             totalGibibytes * diskMonthPrice / HOURS_PER_MONTH,
             diskMonthPrice);
+  }
+
+  /** The leader of a hot shard sends nearly every message to two replicas and to a worker. */
+  private void printNetwork(Rate ceiling) {
+    getOutput()
+        .printf(
+            Locale.ROOT,
+            """
+
+        Network from the busiest broker at the ceiling:
+          %s/s to replicas and workers
+          %s/s more for each consumer that reads without compression
+        """,
+            new ByteSize(
+                Math.round(ceiling.perSecond() * (2 * messageSize.bytes() + lineSize.bytes()))),
+            new ByteSize(
+                Math.round(ceiling.perSecond() * (lineSize.bytes() + OUTPUT_FIELD_BYTES))));
   }
 
   private PrintWriter getOutput() {

@@ -40,6 +40,15 @@ class DeploymentCommandsTest {
   }
 
   @Test
+  void sizesNetworkForReplicasWorkersAndConsumers() {
+    assertThat(
+            runCommand("plan --set admission.ceiling=1024/s --message-size 562B --line-size 924B"))
+        .isZero();
+    assertThat(output.toString())
+        .contains(" 2 MiB/s to replicas and workers", " 1 MiB/s more for each consumer");
+  }
+
+  @Test
   void exitsWithOneIfCeilingIsUnreachable() {
     assertThat(runCommand("plan --set autoscaler.max_workers=500")).isOne();
     assertThat(output.toString())
