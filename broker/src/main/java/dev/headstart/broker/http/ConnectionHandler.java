@@ -36,14 +36,19 @@ import org.slf4j.LoggerFactory;
 final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
 
+  /** Responses up to this size bypass the budget, so it refuses no acknowledgement or status. */
+  private static final int UNMETERED_RESPONSE_BYTES = 64 << 10;
+
   /**
    * What is common to connections.
    *
+   * @param responseBudget bounds the complete responses that clients have not yet read
    * @param keepAlive false to close the connection after its first response
    * @param statusListener receives the status of each response
    */
   record Settings(
       Function<HttpRequest, Exchange> exchangeFactory,
+      InFlightBudget responseBudget,
       Duration requestTimeout,
       Duration idleTimeout,
       boolean keepAlive,
@@ -187,6 +192,23 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void sendResponse(ApiResponse response) {
+    InFlightBudget budget = settings.responseBudget();
+    // A response above the limit takes the whole budget, or it could never be sent.
+    long reservedBytes = Math.min(response.getBody().length, budget.getLimitBytes());
+    if (response.getBody().length <= UNMETERED_RESPONSE_BYTES) {
+      writeResponse(response, () -> {});
+    } else if (budget.tryReserveBytes(reservedBytes)) {
+      scheduleTimeout(settings.idleTimeout());
+      writeResponse(response, () -> budget.releaseBytes(reservedBytes));
+    } else {
+      sendResponse(
+          ApiResponse.ofUnavailable(
+              "the unread responses of this broker reach limits.max_in_flight_size"));
+    }
+  }
+
+  /** {@code writeListener} runs when the write has succeeded or failed. */
+  private void writeResponse(ApiResponse response, Runnable writeListener) {
     settings.statusListener().accept(response.getStatus());
     writer =
         new ResponseWriter(
@@ -194,6 +216,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             requireNonNull(request),
             keepAlive,
             () -> {
+              writeListener.run();
               responseWritten = true;
               finishRequestIfDone();
             });

@@ -38,6 +38,8 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   ConnectionInitializer(HeadstartConfig config, HttpRouter router, MeterRegistry meters) {
     LimitsConfig limits = config.limits();
     InFlightBudget budget = new InFlightBudget(limits.maxInFlightSize().bytes());
+    // Separate, so that clients that stop reading cannot cause the refusal of a batch.
+    InFlightBudget responseBudget = new InFlightBudget(limits.maxInFlightSize().bytes());
     ExchangeFactory exchanges =
         new ExchangeFactory(
             router,
@@ -54,6 +56,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
     normalSettings =
         new Settings(
             exchanges::createExchange,
+            responseBudget,
             limits.requestTimeout(),
             limits.idleTimeout(),
             true,
@@ -64,12 +67,14 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
               throw ApiException.ofUnavailable(
                   "this broker has reached limits.max_connections of " + maxConnections);
             },
+            responseBudget,
             EXCESS_CONNECTION_TIMEOUT,
             EXCESS_CONNECTION_TIMEOUT,
             false,
             statusCounter);
     Gauge.builder("headstart.http.connections", connectionCount::get).register(meters);
     Gauge.builder("headstart.http.in.flight.bytes", budget::getReservedBytes).register(meters);
+    Gauge.builder("headstart.http.unsent.bytes", responseBudget::getReservedBytes).register(meters);
   }
 
   @Override

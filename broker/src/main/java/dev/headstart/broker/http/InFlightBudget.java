@@ -2,7 +2,7 @@ package dev.headstart.broker.http;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the bytes of request bodies that a broker holds. Thread-safe. */
+/** Bounds the bytes of request or response bodies that a broker holds. Thread-safe. */
 final class InFlightBudget {
   private final long limitBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
@@ -20,6 +20,10 @@ final class InFlightBudget {
 
   void releaseBytes(long byteCount) {
     reservedBytes.addAndGet(-byteCount);
+  }
+
+  long getLimitBytes() {
+    return limitBytes;
   }
 
   long getReservedBytes() {

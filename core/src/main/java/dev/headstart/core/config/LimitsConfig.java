@@ -10,11 +10,12 @@ import java.time.Duration;
  * @param maxBodySize largest request body, before and after decompression
  * @param maxLineSize longest line of a batch
  * @param maxIdentifierSize longest producer, match, player or id, in UTF-8
- * @param maxInFlightSize total size of the request bodies that are being received or saved
+ * @param maxInFlightSize total size of the request bodies that are being received or saved, and
+ *     separately of unread responses
  * @param maxConnections most open HTTP connections
  * @param maxConsumers most open {@code GET /v1/scores} responses
  * @param requestTimeout time in which a request body must arrive after its headers
- * @param idleTimeout time after which a connection with no request is closed
+ * @param idleTimeout time after which a connection with no request or an unread response is closed
  */
 public record LimitsConfig(
     ByteSize maxBodySize,

@@ -1,0 +1,57 @@
+package dev.headstart.broker.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.config.HeadstartConfig;
+import java.net.http.HttpResponse;
+import org.junit.jupiter.api.Test;
+
+/** A client that requests a response larger than the socket buffers, and does not read it. */
+class UnreadResponseTest {
+  private static final String UNSENT_BYTES = "headstart.http.unsent.bytes";
+  private static final int LARGE_BYTES = 24 << 20;
+  private static final String REQUEST = "GET /bytes/" + LARGE_BYTES + " HTTP/1.1\r\n\r\n";
+
+  @Test
+  void refusesOtherLargeResponsesUntilTheClientDisconnects() throws Exception {
+    try (TestServer server = startServer("limits.max_in_flight_size", "16MiB")) {
+      try (RawConnection connection = server.openConnection()) {
+        connection.sendText(REQUEST);
+        assertThat(connection.readUntil("\r\n")).contains("200");
+
+        HttpResponse<String> refused = server.sendGet("/bytes/100000");
+        assertThat(refused.statusCode()).isEqualTo(503);
+        assertThat(refused.body()).contains("limits.max_in_flight_size");
+        assertThat(server.sendGet("/bytes/65536").statusCode()).isEqualTo(200);
+        server.waitForGauge("headstart.http.in.flight.bytes", 0);
+      }
+      server.waitForGauge(UNSENT_BYTES, 0);
+      assertThat(server.sendGet("/bytes/100000").statusCode()).isEqualTo(200);
+      server.waitForGauge(UNSENT_BYTES, 0);
+    }
+  }
+
+  @Test
+  void closesTheConnectionAfterTheIdleTimeout() throws Exception {
+    try (TestServer server = startServer("limits.idle_timeout", "3s");
+        RawConnection connection = server.openConnection()) {
+      connection.sendText(REQUEST);
+      assertThat(connection.readUntil("\r\n")).contains("200");
+
+      server.waitForGauge("headstart.http.connections", 0);
+      server.waitForGauge(UNSENT_BYTES, 0);
+    }
+  }
+
+  private static TestServer startServer(String key, String value) {
+    TestServer server = new TestServer(HeadstartConfig.DEFAULTS.with(key, value));
+    server.router.addSyncRoute(
+        "GET",
+        "/bytes/{count}",
+        AccessRole.CONSUME,
+        request ->
+            ApiResponse.ofBytes(
+                200, "text/plain", new byte[Integer.parseInt(request.getPathParameter("count"))]));
+    return server;
+  }
+}
