@@ -52,9 +52,5 @@ On virtual machines with workers that really wait, transfers stalled 119, 380 an
 0.4 s. A new leader scores every uncommitted message again, behind the old leader's tasks in the workers' queues, which is the
 likely cause. Handing finished scores to the successor would shorten that, and is not built.
 
-## A removal that was lost
-
-`MembershipCommandsTest` failed once in five runs: after `brokers replace 0` had reported success and broker 0 was killed, the others
-still listed it. A membership change is saved on the broker that receives it and spreads afterwards, and the client may send the
-removal to the departing broker itself. That cause is read from the code, not from a trace. A broker now answers 503 to its own
-removal, so the client asks one that stays. Waiting for a second broker's copy would cover every change, and was not built.
+[membership-acknowledgement.md](membership-acknowledgement.md) covers the durability of membership changes, and
+[interrupted-moves.md](interrupted-moves.md) the faults during a move.

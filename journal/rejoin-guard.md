@@ -29,7 +29,7 @@ and takes each peer's lowest report; any report requested after the start is suf
 
 `GuardSimulation` runs the real guard around a minimal Raft, with delayed, lost and duplicated messages, one-way
 partitions, power losses and rollbacks. Its invariants are `OneLeaderPerTerm`, `LeaderHoldsEveryCommittedEntry`,
-`CommittedEntriesNeverChange` and `RecoversWithoutOperator`. It does not model membership changes.
+`CommittedEntriesNeverChange` and `RecoversWithoutOperator`. Moves have [their own simulation](interrupted-moves.md).
 
 - The first version had passed every multi-broker test and an argument on paper. Seed 75 broke `OneLeaderPerTerm`. A
   replica counted as rejoined once its log reached the floor, although its stored term could still be lower, so a

@@ -30,8 +30,9 @@ abstract class ClusterTestBase {
   }
 
   @AfterEach
-  void closeCluster() {
+  void closeCluster() throws IOException {
     cluster.close();
+    cluster.releasePorts();
   }
 
   /** Watches for many election timeouts. A slow machine can only make this check weaker. */

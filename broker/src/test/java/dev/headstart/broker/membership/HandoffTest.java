@@ -2,7 +2,9 @@ package dev.headstart.broker.membership;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.headstart.broker.replication.StateFiles;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,18 @@ class HandoffTest extends ClusterTestBase {
     appendUntil(
         "the move has ended",
         () -> cluster.describeGroup(cluster.awaitLeader(), SHARD).incomingId() == null);
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  /** The leader takes up to 20 snapshots while the wiped replica restores one. */
+  @Test
+  void slowlyRestoringReplicaCatchesUpWhileEntriesArrive() throws Exception {
+    cluster.startAll(3);
+    cluster.stopBroker(2);
+    StateFiles.deleteRecursively(cluster.getDataDirectory(2));
+    cluster.appendValues(100);
+    cluster.setRestoreDelay(Duration.ofSeconds(2));
+    appendUntil("broker 2 is ready", cluster.startBroker(2)::isReady);
     cluster.assertConsistent(0, 1, 2);
   }
 

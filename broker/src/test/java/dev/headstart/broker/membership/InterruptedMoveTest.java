@@ -1,6 +1,7 @@
 package dev.headstart.broker.membership;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.headstart.broker.replication.StateFiles;
 import dev.headstart.broker.replication.ratis.LogEditor;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** All brokers lose power while the shard's replica moves from broker 2 to broker 3. */
@@ -50,8 +53,7 @@ class InterruptedMoveTest extends ClusterTestBase {
       cluster.startBroker(id);
     }
     cluster.awaitProblem(0, "waiting for the replicas on brokers [3]");
-    assertThatThrownBy(() -> cluster.getBroker(0).getAdmin().recoverGroups().join())
-        .hasMessageContaining("shard-0 has replicas on brokers [0, 1, 2, 3]");
+    awaitRefusal(ClusterAdmin::recoverGroups, "shard-0 has replicas on brokers [0, 1, 2, 3]");
 
     cluster.startBroker(3);
     assertMoveCompletes();
@@ -66,8 +68,18 @@ class InterruptedMoveTest extends ClusterTestBase {
       cluster.startBroker(id);
     }
     cluster.awaitProblem(0, "waiting for the replicas on brokers [3]");
-    assertThatThrownBy(() -> cluster.getBroker(0).getAdmin().removeBroker(3).join())
-        .hasMessageContaining("a move of [shard-0] involves broker 3");
+    awaitRefusal(admin -> admin.removeBroker(3), "a move of [shard-0] involves broker 3");
+  }
+
+  /** Every attempt must fail. While a peer's report is late, the reason can be another one. */
+  private void awaitRefusal(Function<ClusterAdmin, CompletableFuture<?>> command, String expected) {
+    cluster.waitUntil(
+        "the command fails with: " + expected,
+        () -> {
+          Throwable failure = catchThrowable(command.apply(cluster.getBroker(0).getAdmin())::join);
+          assertThat(failure).isNotNull();
+          return failure.getMessage().contains(expected);
+        });
   }
 
   private void interruptMove(int... holderIds) throws IOException {

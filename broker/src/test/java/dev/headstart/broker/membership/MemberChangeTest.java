@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.membership.Topology.MemberState;
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.BrokerAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,25 @@ class MemberChangeTest extends ClusterTestBase {
           "broker 0 knows of the drain",
           () -> getAdmin(0).describeLayout().join().findBroker(1).orElseThrow().draining());
     }
+  }
+
+  @Test
+  void concurrentChangesThroughDifferentBrokersAllRemain() throws Exception {
+    cluster.startAll(3);
+    CompletableFuture<?>[] additions = new CompletableFuture<?>[3];
+    for (int id = 0; id < 3; id++) {
+      ClusterAdmin admin = getAdmin(id);
+      BrokerAddress address = cluster.getAddress(3 + id);
+      additions[id] =
+          CompletableFuture.runAsync(
+              () -> cluster.retryCommand(() -> admin.addBroker(address)),
+              task -> new Thread(task).start());
+    }
+    CompletableFuture.allOf(additions).join();
+    cluster.stopBroker(0);
+
+    cluster.waitUntil(
+        "broker 1 knows six brokers", () -> cluster.getBroker(1).getBrokers().size() == 6);
   }
 
   private ClusterAdmin getAdmin(int brokerId) {

@@ -13,6 +13,7 @@ import dev.headstart.core.membership.ClusterLayout;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
@@ -41,7 +42,9 @@ final class TestCluster implements AutoCloseable {
   static final GroupId SHARD = GroupId.ofShard(0);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int ENTRY_BYTES = 4096;
+  private static final int PORT_BLOCK_SIZE = 60;
 
+  private final ServerSocket portReservation = reservePortBlock();
   private final Path directory;
   private final Map<Integer, BrokerAddress> addresses = new TreeMap<>();
   private final Map<Integer, ClusterReplication> brokers = new ConcurrentHashMap<>();
@@ -66,12 +69,19 @@ final class TestCluster implements AutoCloseable {
   private ToIntBiFunction<Integer, BrokerAddress> raftPorts =
       (senderId, receiver) -> receiver.getRaftPort();
 
+  private volatile Duration restoreDelay = Duration.ZERO;
+
   TestCluster(Path directory) {
     this.directory = directory;
   }
 
   void setRaftPorts(ToIntBiFunction<Integer, BrokerAddress> raftPorts) {
     this.raftPorts = raftPorts;
+  }
+
+  /** Makes each later start of a shard replica take {@code restoreDelay} longer. */
+  void setRestoreDelay(Duration restoreDelay) {
+    this.restoreDelay = restoreDelay;
   }
 
   void setOption(String key, String value) {
@@ -116,6 +126,9 @@ final class TestCluster implements AutoCloseable {
     broker.register(
         GroupId.Kind.SHARD,
         (group, stateDirectory, snapshot) -> {
+          new CompletableFuture<>()
+              .completeOnTimeout(true, restoreDelay.toMillis(), MILLISECONDS)
+              .join();
           RecordingStateMachine shard = new RecordingStateMachine(group, stateDirectory, snapshot);
           if (group.getId().equals(SHARD)) {
             shards.put(id, shard);
@@ -140,20 +153,13 @@ final class TestCluster implements AutoCloseable {
     return shards.get(id);
   }
 
-  /**
-   * Picks ports below the ephemeral range, where no outgoing connection takes them during a
-   * restart.
-   */
   BrokerAddress getAddress(int id) {
-    while (!addresses.containsKey(id)) {
-      BrokerAddress address =
-          new BrokerAddress(
-              id, "127.0.0.1", ThreadLocalRandom.current().nextInt(2000, 3000) * 10 + id);
-      if (isFree(address.getRaftPort())) {
-        addresses.put(id, address);
-      }
-    }
-    return addresses.get(id);
+    int firstPort = portReservation.getLocalPort() - (PORT_BLOCK_SIZE - 1);
+    return addresses.computeIfAbsent(id, key -> new BrokerAddress(id, "127.0.0.1", firstPort + id));
+  }
+
+  void releasePorts() throws IOException {
+    portReservation.close();
   }
 
   Path getDataDirectory(int id) {
@@ -297,11 +303,20 @@ final class TestCluster implements AutoCloseable {
     return future.handle((result, failure) -> failure == null).join();
   }
 
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException e) {
-      return false;
+  /**
+   * Binds the last port of a block, as the local launcher does, so that no other cluster takes a
+   * stopped broker's port. The blocks lie below the ephemeral range.
+   */
+  private static ServerSocket reservePortBlock() {
+    for (int attempt = 1; ; attempt++) {
+      int lastPort = 20_000 + ThreadLocalRandom.current().nextInt(1, 200) * PORT_BLOCK_SIZE - 1;
+      try {
+        return new ServerSocket(lastPort, 1, InetAddress.getLoopbackAddress());
+      } catch (IOException e) {
+        if (attempt == 1000) {
+          throw new UncheckedIOException(e);
+        }
+      }
     }
   }
 }

@@ -190,7 +190,7 @@ public final class Replica implements AutoCloseable {
       opened.close();
       throw e;
     }
-    schedule = new SnapshotSchedule(context.config(), opened, getSnapshots());
+    schedule = new SnapshotSchedule(context.config(), context.groups(), opened, getSnapshots());
     node = opened;
     return opened;
   }

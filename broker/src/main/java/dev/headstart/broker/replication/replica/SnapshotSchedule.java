@@ -1,5 +1,7 @@
 package dev.headstart.broker.replication.replica;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.headstart.broker.replication.ratis.RaftNode;
 import dev.headstart.broker.replication.snapshot.CapturedState;
 import dev.headstart.broker.replication.snapshot.SnapshotStore;
@@ -20,16 +22,24 @@ final class SnapshotSchedule {
   /** The log reaches back this many snapshots, so a briefly absent follower needs no transfer. */
   private static final int RETAINED_SNAPSHOT_COUNT = 3;
 
+  /** Bounds the extra log that is kept for a replica that never catches up. */
+  private static final long MAX_CATCH_UP_RETENTION_NS = SECONDS.toNanos(10);
+
+  private record SavedSnapshot(long index, long savedAtNs) {}
+
   private final ReplicationConfig config;
+  private final GroupDirectory groups;
   private final RaftNode node;
   private final SnapshotStore store;
-  private final Deque<Long> snapshotIndexes = new ArrayDeque<>();
+  private final Deque<SavedSnapshot> savedSnapshots = new ArrayDeque<>();
   private long capturedAtNs = System.nanoTime();
   private long capturedAppliedBytes;
   private @Nullable CompletableFuture<CapturedState> capture;
 
-  SnapshotSchedule(ReplicationConfig config, RaftNode node, SnapshotStore store) {
+  SnapshotSchedule(
+      ReplicationConfig config, GroupDirectory groups, RaftNode node, SnapshotStore store) {
     this.config = config;
+    this.groups = groups;
     this.node = node;
     this.store = store;
   }
@@ -51,10 +61,25 @@ final class SnapshotSchedule {
     } finally {
       capture = null;
     }
-    snapshotIndexes.add(store.getPosition().index());
-    if (snapshotIndexes.size() > RETAINED_SNAPSHOT_COUNT) {
-      node.purgeLog(snapshotIndexes.remove());
+    savedSnapshots.add(new SavedSnapshot(store.getPosition().index(), System.nanoTime()));
+    while (savedSnapshots.size() > RETAINED_SNAPSHOT_COUNT
+        && !isNeededByPeer(savedSnapshots.element())) {
+      node.purgeLog(savedSnapshots.remove().index());
     }
+  }
+
+  /**
+   * A replica that installs a snapshot needs the entries after it. If they are purged meanwhile, it
+   * fetches the next snapshot, and never catches up while the load lasts.
+   */
+  private boolean isNeededByPeer(SavedSnapshot snapshot) {
+    long nowNs = System.nanoTime();
+    return nowNs - snapshot.savedAtNs() < MAX_CATCH_UP_RETENTION_NS
+        && groups
+            .getPeerReports(node.getId(), nowNs - GroupDirectory.MAX_REPORT_AGE_NS)
+            .values()
+            .stream()
+            .anyMatch(peer -> !peer.isCaughtUp() && peer.snapshotIndex() < snapshot.index());
   }
 
   private boolean isDue() {
