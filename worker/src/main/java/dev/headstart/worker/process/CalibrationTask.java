@@ -1,5 +1,14 @@
 package dev.headstart.worker.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.headstart.core.task.TaskProgress;
+import dev.headstart.core.task.TaskRequest;
+import dev.headstart.core.task.TaskResult;
+import dev.headstart.core.task.TextBatch;
+import dev.headstart.core.task.WorkerLoad;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -21,21 +30,39 @@ final class CalibrationTask {
           "come on, five more minutes");
 
   private static final long MAX_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final int MAX_ROUNDS = 8;
+  private static final int MAX_ROUNDS = 9;
 
   private CalibrationTask() {}
 
-  /** Returns the messages per second of the fastest round, since the first ones run cold code. */
+  /**
+   * Returns the messages per second of the median round. The fastest round would overstate the rate
+   * of a scorer that compensates for an earlier delay, and the first tasks would be far too long.
+   */
   static double measureRate(GuardedScorer scorer) {
-    long fastestNs = Long.MAX_VALUE;
-    long totalNs = 0;
-    for (int round = 0; round < 2 || (round < MAX_ROUNDS && totalNs < MAX_DURATION_NS); round++) {
+    warmUpTaskPath(scorer);
+    List<Long> durationsNs = new ArrayList<>();
+    for (long totalNs = 0; durationsNs.size() < MAX_ROUNDS && totalNs < MAX_DURATION_NS; ) {
       long startNs = System.nanoTime();
       scorer.scoreTexts(TEXTS);
       long elapsedNs = System.nanoTime() - startNs;
-      fastestNs = Math.min(fastestNs, elapsedNs);
+      durationsNs.add(elapsedNs);
       totalNs += elapsedNs;
     }
-    return RateEstimator.computeRate(TEXTS.size(), fastestNs);
+    Collections.sort(durationsNs);
+    return RateEstimator.computeRate(TEXTS.size(), durationsNs.get(durationsNs.size() / 2));
+  }
+
+  /** Loads the classes that a task needs. A reserve worker would otherwise do so in a burst. */
+  private static void warmUpTaskPath(GuardedScorer scorer) {
+    TextBatch.Builder texts = new TextBatch.Builder();
+    for (String text : TEXTS) {
+      byte[] utf8 = text.getBytes(UTF_8);
+      texts.append(utf8, 0, utf8.length);
+    }
+    TaskRequest task = TaskRequest.decode(new TaskRequest(0, false, 0, texts.build()).encode());
+    float[] scores = scorer.scoreTexts(task.texts().decodeTexts());
+    TaskProgress.decode(new TaskProgress(0, 0).encode());
+    TaskResult.decode(
+        new TaskResult(0, WorkerLoad.measure(List.of(task), 1), 0, 0, scores).encode());
   }
 }

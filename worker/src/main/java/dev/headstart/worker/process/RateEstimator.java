@@ -8,16 +8,21 @@ package dev.headstart.worker.process;
 final class RateEstimator {
   private static final double TIME_CONSTANT_NS = 0.5e9;
 
-  /** Lets the estimate recover from a pause, after which tasks hold a single message. */
-  private static final double MIN_WEIGHT = 0.02;
+  /**
+   * Lets the estimate recover from a pause, after which tasks hold a single message. It applies
+   * only up to the initial rate, because a very short task can have an arbitrarily high one.
+   */
+  private static final double RECOVERY_WEIGHT = 0.02;
 
   /** The initial rate comes from other texts, so it counts as only this much busy time. */
   private static final double INITIAL_BUSY_NS = 5e6;
 
+  private final double initialRatePerSecond;
   private volatile double ratePerSecond;
   private double totalBusyNs = INITIAL_BUSY_NS;
 
   RateEstimator(double initialRatePerSecond) {
+    this.initialRatePerSecond = initialRatePerSecond;
     ratePerSecond = initialRatePerSecond;
   }
 
@@ -28,10 +33,12 @@ final class RateEstimator {
   void recordTask(int messageCount, long busyNs) {
     if (messageCount > 0) {
       totalBusyNs += busyNs;
-      double minWeight = Math.max(MIN_WEIGHT, busyNs / totalBusyNs);
-      double weight = Math.max(minWeight, 1 - Math.exp(-busyNs / TIME_CONSTANT_NS));
+      double weight = Math.max(busyNs / totalBusyNs, 1 - Math.exp(-busyNs / TIME_CONSTANT_NS));
       double previous = ratePerSecond;
-      ratePerSecond = previous + weight * (computeRate(messageCount, busyNs) - previous);
+      double sample = computeRate(messageCount, busyNs);
+      double change = weight * (sample - previous);
+      double recovery = RECOVERY_WEIGHT * (Math.min(sample, initialRatePerSecond) - previous);
+      ratePerSecond = previous + (recovery > 0 ? Math.max(change, recovery) : change);
     }
   }
 

@@ -31,6 +31,14 @@ class RateEstimatorTest {
   }
 
   @Test
+  void isNotInflatedByATaskThatTakesAlmostNoTime() {
+    IntStream.range(0, 100).forEach(task -> rate.recordTask(50, 50_000_000));
+    rate.recordTask(20, 50_000);
+
+    assertThat(rate.getRatePerSecond()).isBetween(1000.0, 1100.0);
+  }
+
+  @Test
   void barelyMovesAnEstablishedRateAfterOneShortTask() {
     IntStream.range(0, 100).forEach(task -> rate.recordTask(50, 50_000_000));
     rate.recordTask(10, 40_000_000);
