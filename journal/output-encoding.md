@@ -30,6 +30,26 @@ likely, so each stream got its own thread (8108bc7); `limits.max_consumers` boun
 had streams fall behind after partitions and rolling restarts before that commit and not after it, but other changes
 landed between those runs too.
 
+### Many streams that catch up together
+
+A thread for each stream lets 256 encoders compete with the broker's heartbeats. In the test, 255 consumers started at random
+offsets of incompressible 64 KiB lines, while one producer and one uncompressed live consumer used the same broker. Five brokers
+shared four cores of a shared machine. Each option ran once, with two gzip rounds and one zstd round. Figures are the longest
+acknowledgement and the longest time to the live consumer, in seconds.
+
+| Option | gzip | zstd | gzip again | Streams refused or aborted |
+|---|---|---|---|---|
+| No limit | over 8; aborted twice | 3.2; 3.6 | 2.5; 2.8 | 162 |
+| Each task takes one of four fair permits | 1.2; 17.4 | 0.6; 5.4 | 0.7; 14.9 | 0 |
+| Each deflate call takes one of four | 1.3; 1.4 | 5.0; 5.2 | not measured | 0 |
+| Each deflate call takes one of two | 2.2; 2.2 | 2.9; 3.0 | not measured | 0 |
+| **A task takes one of four for each 2 ms after its first** | 2.0; 2.0 | 1.5; 1.5 | 1.0; 1.0 | 0 |
+
+A permit for each task protects the broker, but queues the live consumer's short tasks behind 255 long ones. Limiting gzip alone
+assumed that zstd is too cheap to matter, which was wrong. With time slices the gzip rounds took 57 and 36 s instead of 21 s, partly
+because no stream was dropped. There is one permit for each processor, so nothing waits while busy streams are fewer. A slice ends
+only at a write, so a `match` filter that scans without output is not limited.
+
 ## Reading
 
 The first version dropped the rest of a read when the connection filled up, and read it again later, so that a stalled

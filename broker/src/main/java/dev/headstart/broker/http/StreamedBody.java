@@ -3,14 +3,9 @@ package dev.headstart.broker.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.OutputStream;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
 
 /**
  * Runs one {@link BodyStream} on a thread of its own. Encoding can take most of a core, so on an
@@ -21,17 +16,10 @@ import java.util.concurrent.TimeUnit;
  * answers one of the stream's own reads or writes.
  */
 final class StreamedBody implements BodySink {
-  private static final ThreadFactory THREADS = new DefaultThreadFactory("http-stream", true);
+  private static final Semaphore CPU_PERMITS =
+      new Semaphore(Runtime.getRuntime().availableProcessors(), /* fair= */ true);
 
-  private final ExecutorService executor =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          THREADS,
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final StreamExecutor executor = new StreamExecutor(CPU_PERMITS);
   private final Channel channel;
   private final BodyStream stream;
   private final Runnable lastChunkWriter;
@@ -81,6 +69,7 @@ final class StreamedBody implements BodySink {
                   new DefaultHttpContent(
                       channel.alloc().ioBuffer(length).writeBytes(bytes, offset, length)))
               .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+          executor.renewTimeSlice();
         }
       }
     };

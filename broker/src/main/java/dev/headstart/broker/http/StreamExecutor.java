@@ -1,0 +1,58 @@
+package dev.headstart.broker.http;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread of one streamed response. A task starts at once, but needs a permit for each time
+ * slice after its first. So hundreds of streams that are catching up starve neither the broker's
+ * other threads nor a stream that is current (journal/output-encoding.md).
+ *
+ * <p>A task must not block. Tasks that are submitted after the shutdown are discarded.
+ */
+final class StreamExecutor extends ThreadPoolExecutor {
+  static final long TIME_SLICE_NS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final ThreadFactory THREADS = new DefaultThreadFactory("http-stream", true);
+
+  private final Semaphore cpuPermits;
+  private long sliceStartNs;
+  private boolean holdsPermit;
+
+  /** {@code cpuPermits} is shared by all streams, and must be fair. */
+  StreamExecutor(Semaphore cpuPermits) {
+    super(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), THREADS, new DiscardPolicy());
+    this.cpuPermits = cpuPermits;
+  }
+
+  /** Queues for a permit if the time slice has ended. Only the running task may call it. */
+  void renewTimeSlice() {
+    if (System.nanoTime() - sliceStartNs >= TIME_SLICE_NS) {
+      releasePermit();
+      cpuPermits.acquireUninterruptibly();
+      holdsPermit = true;
+      sliceStartNs = System.nanoTime();
+    }
+  }
+
+  @Override
+  protected void beforeExecute(Thread thread, Runnable task) {
+    sliceStartNs = System.nanoTime();
+  }
+
+  @Override
+  protected void afterExecute(Runnable task, @Nullable Throwable failure) {
+    releasePermit();
+  }
+
+  private void releasePermit() {
+    if (holdsPermit) {
+      holdsPermit = false;
+      cpuPermits.release();
+    }
+  }
+}
