@@ -8,7 +8,7 @@ monitoring, clients and the HTTP limits make others, mostly tested without load 
 ## Method
 
 One shared machine, with all processes on four cores. Real brokers and agents, `paced` workers, and throwaway Python clients.
-Producers sent about 400 messages/s in the secured run, retried by the documented rules, and recorded every answer. At the
+Producers sent up to 500 messages/s in the secured run, retried by the documented rules, and recorded every answer. At the
 end, each broker's whole output was compared with the acknowledged messages. Prometheus 2.42 scraped the secured cluster and
 evaluated the example rules. Figures are from single runs, except that the secured scenario ran before and after the fixes.
 
@@ -25,7 +25,7 @@ evaluated the example rules. Figures are from single runs, except that the secur
 | Nodes start in any order | Agents first | Held |
 | An agent that returns after 30 s ends its released workers | The 35 s freeze | Live processes equalled the status |
 | An agent that cannot write its fence rejects commands | A directory at the temporary file's path | Workers kept their states; it obeyed 3 s after the repair |
-| `record` continues through failures | One recording over each secured run, with 45 s of no majority | Exactly the acknowledged count, and 5 of 5 events |
+| `record` continues through failures | One recording over each secured run, with over 38 s of no majority | Exactly the acknowledged count, and 5 of 5 events |
 | Metrics, alerts, warnings and logs show the fault | The secured run | The broker, controller, refusal and stall rules fired. Defects 3 and 5 |
 | The command provisioner leaks no instance | The agent killed during `resume`, `terminate`, `launch` and `suspend`, each call finishing 6 s after its restart; 15 s of throttling; SIGTERM | Instances equalled the status at most 13 s after each call finished; none remained after SIGTERM |
 | A machine that never boots is terminated | Default timeout, under load | After 115.0 s, and replaced |
