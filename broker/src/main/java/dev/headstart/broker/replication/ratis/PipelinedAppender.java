@@ -47,9 +47,6 @@ final class PipelinedAppender extends LogAppenderBase {
   private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(50);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
-  /** Limits empty appends. On a busy log, the next entry carries the commit index at no cost. */
-  private static final long MIN_ANNOUNCEMENT_INTERVAL_NS = MILLISECONDS.toNanos(100);
-
   /**
    * A request that covers the log indexes from {@code firstIndex} up to, excluding, {@code
    * endIndex}.
@@ -69,7 +66,6 @@ final class PipelinedAppender extends LogAppenderBase {
   private @Nullable Call heartbeat;
   private long heartbeatDueAtNs = System.nanoTime();
   private long retryAtNs = System.nanoTime();
-  private long announcementDueAtNs = System.nanoTime();
   private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
   private boolean probing;
 
@@ -101,7 +97,9 @@ final class PipelinedAppender extends LogAppenderBase {
         handleReplies();
         sendHeartbeatIfDue();
         if (!sendAppendIfDue()) {
-          if (wakeUps.tryAcquire(getSleepNs(), NANOSECONDS)) {
+          long sleepNs =
+              heartbeat == null ? heartbeatDueAtNs - System.nanoTime() : heartbeatIntervalNs;
+          if (wakeUps.tryAcquire(sleepNs, NANOSECONDS)) {
             wakeUps.drainPermits();
           }
         }
@@ -137,18 +135,6 @@ final class PipelinedAppender extends LogAppenderBase {
     return CallId.getComparator();
   }
 
-  private long getSleepNs() {
-    long nowNs = System.nanoTime();
-    long sleepNs = heartbeat == null ? heartbeatDueAtNs - nowNs : heartbeatIntervalNs;
-    long announcementDelayNs = announcementDueAtNs - nowNs;
-    return announcementDelayNs > 0 ? Math.min(sleepNs, announcementDelayNs) : sleepNs;
-  }
-
-  private boolean isAnnouncementDue() {
-    return sentCommitIndex < getRaftLog().getLastCommittedIndex()
-        && System.nanoTime() - announcementDueAtNs >= 0;
-  }
-
   private void sendHeartbeatIfDue() {
     if (heartbeat == null
         && (heartbeatRequested.getAndSet(false) || System.nanoTime() - heartbeatDueAtNs >= 0)) {
@@ -169,7 +155,8 @@ final class PipelinedAppender extends LogAppenderBase {
     boolean isDue =
         hasEntries
             ? appends.size() < MAX_APPENDS_IN_FLIGHT
-            : appends.isEmpty() && (probing || isAnnouncementDue());
+            : appends.isEmpty()
+                && (probing || sentCommitIndex < getRaftLog().getLastCommittedIndex());
     if (!isDue || System.nanoTime() - retryAtNs < 0) {
       return false;
     }
@@ -189,9 +176,6 @@ final class PipelinedAppender extends LogAppenderBase {
             nextIndex,
             request));
     getFollower().updateNextIndex(nextIndex + entries.size());
-    if (!hasEntries && !probing) {
-      announcementDueAtNs = System.nanoTime() + MIN_ANNOUNCEMENT_INTERVAL_NS;
-    }
     return true;
   }
 
