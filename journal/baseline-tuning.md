@@ -44,3 +44,17 @@ cap 0.95). The same check of `feedback` did not finish within its 25-minute time
 Descending only from the better starting point, and trying only neighbouring values, cut a baseline's tuning from
 about 120 s to about 50 s. On seed 1 it lost nothing: `knative` came out identical. On seed 1005 it tuned `hpa` to
 3,276,943 where the full search finds 2.78 million. It would have flattered `signal`, so the slow search stays.
+
+## Retuning after the controller changed
+
+`feedback` shares the controller, which later began to follow slow rises, and the other rivals had been tuned on only 15
+of the 20 held-out seeds. Either could have flattered `signal`, so all seven rivals were tuned again on seeds 1001 to
+1020. The headline did not move: 43.2% of `static` and 75.0% of the cheapest rival. `feedback` is the cheapest on all
+five added seeds.
+
+Two sensitivity rows had been measured before `hedge_after_burst` became the default, and did move (seed 1001):
+
+| Setting | Of `static` | Of tuned `feedback` |
+|---|---|---|
+| Rates spread over 1.7x | 35.9% to 40.9% | 71.8% to 81.8% |
+| 20 s ramps only | 38.0% to 43.2% | 100.8% to 114.5% |
