@@ -76,3 +76,15 @@ Each was reproduced by a failing test before its fix.
 | A second process with a running broker's id passed the guard, and peers alternated between the two addresses. Two voters with one id can form disjoint majorities. | Peers accept one address per id, and a refused process stops its replicas. A durable incarnation number would also settle which one wins after a peer restarts; not built. |
 | `recover` ignored a lost incoming replica, for which every guard waited. | It names that broker. |
 | An incoming broker could be removed, after which nobody polled it. | The removal answers 503 until the move has ended. |
+| A recovery between a log copy's commit and the next start raised the term in the directory that the start then replaced. | The copy is installed at once. |
+| `plan` omitted the 10 s of log. At the defaults, three snapshot intervals already span 10.5 s of 600,000 messages/s, so only a higher byte rate or a smaller `snapshot_log_size` was undersized. | It adds the excess. |
+
+## Changed assertions
+
+A model that did not write these changes checked each of them.
+
+| Change | Verdict |
+|---|---|
+| `RejoinGuardTest.replacementNeedsOnlyAMajorityOfTheMembers` no longer expects an empty replica outside the group to have rejoined. | The old assertion was wrong: a wiped former member gives the guard the same inputs, and rejoining drops the floor. With the old rule restored, seeds 16421 and 25405 violate `OneLeaderPerTerm`, and 56342 `CommittedEntriesNeverChange`. The replacement still requires that two intact reports suffice, but had left the result of `updateFloor` unchecked. It now requires false below the floor and true at it, and fails under the old rule. |
+| `InterruptedMoveTest` repeats a command until its refusal has the expected reason. | As strict about the outcome: any attempt that succeeds fails the test. Only the reason may be late. |
+| `GuardSimulation` moved to the shared model. | Its seeds, step limits, fault rates and invariants are unchanged, and it still detects each removed check. |

@@ -60,6 +60,11 @@ lagging broker each fetch is a round trip to the leader.
 Since 0a06b75 a read is kept until it is written, and the next starts before encoding does. Only the decompressed cursor
 is given up, through a weak reference. The gain of this change by itself was not measured.
 
+The 1 MiB reads of a stream that is behind share 32 permits. At first a read kept its permit until it was written, so 32 stalled
+consumers left every other stream with 128 KiB reads for as long as they stayed connected; a test reproduced it. A stream that holds
+a permit and has written nothing for 1 s now drops its results and reads them again in small reads. Dropping them whenever the
+connection is full would repeat the first version's mistake.
+
 ## Keep-alives
 
 A timer would keep a consumer attached to a broker that is cut off. So a keep-alive is sent only in answer to a read

@@ -8,6 +8,7 @@ import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.ByteSize;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
+import dev.headstart.core.config.ReplicationConfig;
 import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.Objects;
@@ -30,8 +31,8 @@ final class PlanCommand implements Callable<Integer> {
   /** Whole segments expire, and each spans up to an eighth of the retention. */
   private static final double RETENTION_OVERSHOOT = 1.125;
 
-  /** A Raft log holds three complete intervals, the current one and part of an older segment. */
-  private static final int LOG_SNAPSHOT_INTERVALS = 5;
+  /** A Raft log also holds the current snapshot interval and part of an older one. */
+  private static final int PARTIAL_SNAPSHOT_INTERVALS = 2;
 
   /** The fields that the output adds to a message's line. */
   private static final int OUTPUT_FIELD_BYTES = 100;
@@ -172,10 +173,7 @@ final class PlanCommand implements Callable<Integer> {
     long segmentBytes =
         Math.round(
             meanRate.perSecond() * retentionSeconds * RETENTION_OVERSHOOT * messageSize.bytes());
-    long logBytes =
-        config.replication().snapshotLogSize().bytes()
-            * LOG_SNAPSHOT_INTERVALS
-            * config.cluster().shards();
+    long logBytes = computeLogBytes(config);
     ByteSize minFreeDisk = config.storage().minFreeDisk();
     long diskBytes = segmentBytes + logBytes + minFreeDisk.bytes();
     getOutput()
@@ -206,6 +204,17 @@ final class PlanCommand implements Callable<Integer> {
             config.cluster().brokers().size(),
             totalGibibytes * diskMonthPrice / HOURS_PER_MONTH,
             diskMonthPrice);
+  }
+
+  /** A hot shard keeps more than its retained intervals while a replica catches up. */
+  private long computeLogBytes(HeadstartConfig config) {
+    long intervalBytes = config.replication().snapshotLogSize().bytes();
+    long retainedBytes = intervalBytes * ReplicationConfig.RETAINED_SNAPSHOT_COUNT;
+    long catchUpBytes =
+        Math.round(config.admission().ceiling().perSecond() * messageSize.bytes())
+            * ReplicationConfig.MAX_CATCH_UP_RETENTION.toSeconds();
+    return (retainedBytes + intervalBytes * PARTIAL_SNAPSHOT_INTERVALS) * config.cluster().shards()
+        + Math.max(0, catchUpBytes - retainedBytes);
   }
 
   /** The leader of a hot shard sends nearly every message to two replicas and to a worker. */

@@ -25,10 +25,20 @@ class DeploymentCommandsTest {
   }
 
   @Test
+  void sizesTheLogThatIsKeptForAReplicaThatCatchesUp() {
+    assertThat(
+            runCommand(
+                "plan --message-size 1KiB --set admission.ceiling=1024/s --set cluster.shards=2 --set replication.snapshot_log_size=1MiB"))
+        .isZero();
+    // The hot shard keeps 10 s at 1 MiB/s and two more intervals; the other keeps five intervals.
+    assertThat(output.toString()).contains("17 MiB for the Raft logs");
+  }
+
+  @Test
   void sizesDiskForWholeSegmentsLogsAndFreeSpace() {
     assertThat(
             runCommand(
-                "plan --mean-rate 1024/s --message-size 1KiB --set storage.retention=8192s --set cluster.shards=2 --set replication.snapshot_log_size=1GiB --disk-month-price 730"))
+                "plan --mean-rate 1024/s --message-size 1KiB --set admission.ceiling=15360/s --set storage.retention=8192s --set cluster.shards=2 --set replication.snapshot_log_size=1GiB --disk-month-price 730"))
         .isZero();
     // 8 GiB are within the retention, and an eighth more is in the oldest segments.
     assertThat(output.toString())

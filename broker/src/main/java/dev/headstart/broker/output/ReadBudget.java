@@ -38,7 +38,11 @@ final class ReadBudget {
     }
   }
 
-  /** Must be the last call. */
+  boolean holdsPermit() {
+    return heldPermitCount > 0;
+  }
+
+  /** No earlier read may be passed to {@link #releaseRead} afterwards. */
   void releaseAllReads() {
     sharedPermits.release(heldPermitCount);
     heldPermitCount = 0;

@@ -9,10 +9,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class ScoreStream implements BodyStream {
   private static final Duration MAX_READ_WAIT = Duration.ofMillis(200);
   private static final long MIN_KEEP_ALIVE_INTERVAL_NS = MAX_READ_WAIT.toNanos() / 2;
   static final Duration READ_OVERDUE_AFTER = Duration.ofMillis(500);
+  private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
   private record Output(BodySink sink, ScoreWriter writer) {}
 
@@ -50,6 +52,7 @@ final class ScoreStream implements BodyStream {
   private @Nullable Output output;
   private @Nullable ReadResult resultInProgress;
   private long lastFlushNs;
+  private boolean isStallCheckScheduled;
 
   ScoreStream(
       ShardService shards,
@@ -74,10 +77,7 @@ final class ScoreStream implements BodyStream {
       output = new Output(sink, new ScoreWriter(sink.getOutputStream(), format));
       output.writer().writePreamble(nextOffsets);
       flushWriter(output.writer());
-      Arrays.stream(nextOffsets.getShards())
-          .forEach(
-              shard ->
-                  startRead(shard, nextOffsets.getOffset(shard), /* preferLarge= */ false, sink));
+      startSmallReads(sink);
       writeResults();
     } catch (IOException | RuntimeException e) {
       abortStream(sink, e);
@@ -101,12 +101,19 @@ final class ScoreStream implements BodyStream {
     }
   }
 
+  private void startSmallReads(BodySink sink) {
+    for (int shard : nextOffsets.getShards()) {
+      startRead(shard, nextOffsets.getOffset(shard), /* preferLarge= */ false, sink);
+    }
+  }
+
   private void startRead(int shard, long offset, boolean preferLarge, BodySink sink) {
     if (offset >= endOffsets.getOffset(shard)) {
       return;
     }
     readStartNsByShard.put(shard, System.nanoTime());
     int readBytes = budget.reserveRead(preferLarge);
+    scheduleStallCheck(sink);
     var unused =
         shards
             .read(shard, offset, readBytes, MAX_READ_WAIT)
@@ -125,6 +132,29 @@ final class ScoreStream implements BodyStream {
                   }
                 },
                 sink.getExecutor());
+  }
+
+  private void scheduleStallCheck(BodySink sink) {
+    if (budget.holdsPermit() && !isStallCheckScheduled) {
+      isStallCheckScheduled = true;
+      CompletableFuture.delayedExecutor(STALL_TIMEOUT_NS, TimeUnit.NANOSECONDS, sink.getExecutor())
+          .execute(() -> releasePermitsIfStalled(sink));
+    }
+  }
+
+  /** Replaces the results of a consumer that has stopped reading with small ones. */
+  private void releasePermitsIfStalled(BodySink sink) {
+    isStallCheckScheduled = false;
+    if (budget.holdsPermit()
+        && !sink.isWritable()
+        && readStartNsByShard.isEmpty()
+        && System.nanoTime() - lastFlushNs >= STALL_TIMEOUT_NS) {
+      results.clear();
+      resultInProgress = null;
+      budget.releaseAllReads();
+      startSmallReads(sink);
+    }
+    scheduleStallCheck(sink);
   }
 
   private void writeResults() {

@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -238,6 +240,42 @@ class OutputRoutesTest {
         assertThat(lines.readLine()).isEqualTo(SCORED);
       }
       assertThat(shards.largestReadBytes).hasValue(ReadBudget.LARGE_READ_BYTES);
+    }
+  }
+
+  @Test
+  void stalledConsumersReturnTheirReadPermitsAndSkipNothing() throws Exception {
+    shards.endOffsets.set(0, 1_000_000_000);
+    List<InputStream> stalledBodies = new ArrayList<>();
+    HeadstartConfig config = HeadstartConfig.DEFAULTS;
+    try (TestServer shared = new TestServer(config)) {
+      OutputRoutes.registerRoutes(shared.router, config.limits(), shards, shared.meters);
+      for (int index = 0; index < ReadBudget.LARGE_READS_PER_BROKER; index++) {
+        stalledBodies.add(shared.openStream("/v1/scores?shard=0").body());
+      }
+      while (shards.largestReadBytes.getAndSet(0) > 0) {
+        Thread.sleep(3000);
+      }
+
+      try (InputStream body = shared.openStream("/v1/scores?shard=0").body()) {
+        while (shards.largestReadBytes.get() < ReadBudget.LARGE_READ_BYTES) {
+          assertThat(shards.highestReadOffset)
+              .as("offset without a large read")
+              .hasValueLessThan(10_000_000);
+          body.skipNBytes(1 << 20);
+        }
+      }
+
+      BufferedReader lines = new BufferedReader(new InputStreamReader(stalledBodies.get(0), UTF_8));
+      Iterator<String> records = lines.lines().filter(line -> !line.isEmpty()).iterator();
+      long endOffset = shards.highestReadOffset.get() + 50_000;
+      for (long offset = 2; offset < endOffset; offset++) {
+        assertThat(records.next()).contains("\"offset\":" + offset + ",");
+      }
+    } finally {
+      for (InputStream body : stalledBodies) {
+        body.close();
+      }
     }
   }
 

@@ -21,6 +21,12 @@ public record ReplicationConfig(
     ByteSize snapshotLogSize,
     Duration replaceAfter,
     Duration rebalanceAfter) {
+  /** The log reaches back this many snapshots, so a briefly absent follower needs no transfer. */
+  public static final int RETAINED_SNAPSHOT_COUNT = 3;
+
+  /** Bounds the extra log that is kept for a replica that never catches up. */
+  public static final Duration MAX_CATCH_UP_RETENTION = Duration.ofSeconds(10);
+
   public static final ReplicationConfig DEFAULTS =
       new ReplicationConfig(
           Duration.ofMillis(150),

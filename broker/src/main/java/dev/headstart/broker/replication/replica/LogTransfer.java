@@ -83,8 +83,8 @@ public final class LogTransfer {
   }
 
   /**
-   * Verifies, syncs and commits the download for {@link #installStaged}. The replica keeps its own
-   * term and vote, unless the new log ends in a higher term. No node may be open.
+   * Verifies, syncs, commits and installs the download. The replica keeps its own term and vote,
+   * unless the new log ends in a higher term. No node may be open.
    *
    * @throws IOException unless the download is intact from {@code snapshot} to {@code lastEntry}
    */
@@ -101,6 +101,7 @@ public final class LogTransfer {
     }
     Files.move(downloadDirectory.resolve(STORAGE_NAME), stagedStorage);
     DurableFiles.syncDirectory(replicaDirectory);
+    installStaged();
   }
 
   /** Completes a committed replacement. Repeatable after a crash. No node may be open. */

@@ -266,7 +266,7 @@ public final class Replica implements AutoCloseable {
     return staged.isPresent();
   }
 
-  /** The next start installs the copy. A failure leaves the log as it was. */
+  /** A failure leaves either the old log or the complete copy. */
   private void copyLog(LogCopySchedule.Source source) throws IOException {
     if (source.snapshotIndex() > getSnapshots().getPosition().index()) {
       // The source may have purged the entries between the two snapshots.

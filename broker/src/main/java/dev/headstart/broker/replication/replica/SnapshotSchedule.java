@@ -1,7 +1,5 @@
 package dev.headstart.broker.replication.replica;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.headstart.broker.replication.ratis.RaftNode;
 import dev.headstart.broker.replication.snapshot.CapturedState;
 import dev.headstart.broker.replication.snapshot.SnapshotStore;
@@ -18,12 +16,6 @@ import org.slf4j.LoggerFactory;
 /** Decides when one node snapshots, and how much log it keeps. Runs on the replica's thread. */
 final class SnapshotSchedule {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSchedule.class);
-
-  /** The log reaches back this many snapshots, so a briefly absent follower needs no transfer. */
-  private static final int RETAINED_SNAPSHOT_COUNT = 3;
-
-  /** Bounds the extra log that is kept for a replica that never catches up. */
-  private static final long MAX_CATCH_UP_RETENTION_NS = SECONDS.toNanos(10);
 
   private record SavedSnapshot(long index, long savedAtNs) {}
 
@@ -62,7 +54,7 @@ final class SnapshotSchedule {
       capture = null;
     }
     savedSnapshots.add(new SavedSnapshot(store.getPosition().index(), System.nanoTime()));
-    while (savedSnapshots.size() > RETAINED_SNAPSHOT_COUNT
+    while (savedSnapshots.size() > ReplicationConfig.RETAINED_SNAPSHOT_COUNT
         && !isNeededByPeer(savedSnapshots.element())) {
       node.purgeLog(savedSnapshots.remove().index());
     }
@@ -74,7 +66,7 @@ final class SnapshotSchedule {
    */
   private boolean isNeededByPeer(SavedSnapshot snapshot) {
     long nowNs = System.nanoTime();
-    return nowNs - snapshot.savedAtNs() < MAX_CATCH_UP_RETENTION_NS
+    return nowNs - snapshot.savedAtNs() < ReplicationConfig.MAX_CATCH_UP_RETENTION.toNanos()
         && groups
             .getPeerReports(node.getId(), nowNs - GroupDirectory.MAX_REPORT_AGE_NS)
             .values()

@@ -67,9 +67,10 @@ class RejoinGuardTest {
     assertThat(guard.hasFloor()).isFalse();
 
     guard.recordReport(1, member);
-    guard.updateFloor(BLANK, MEMBER_IDS, EntryPosition.NONE);
+    assertThat(guard.updateFloor(BLANK, MEMBER_IDS, EntryPosition.NONE)).isFalse();
     assertThat(guard.isOutsideGroup()).isTrue();
     assertThat(guard.acceptsLeader(4)).isTrue();
+    assertThat(guard.updateFloor(member, MEMBER_IDS, member.lastEntry())).isTrue();
   }
 
   /** Broker 2 missed the move from broker 3 to broker 0, and still counts broker 3 as a voter. */

@@ -7,6 +7,7 @@ import dev.headstart.broker.replication.EntryPosition;
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.peer.ReplicationMessages.ChunkRequest;
 import dev.headstart.broker.replication.ratis.LogEditor;
+import dev.headstart.broker.replication.ratis.RaftLogFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ class LogTransferTest {
   private static final EntryPosition DOWNLOAD_END = new EntryPosition(0, 4);
 
   private LogTransfer transfer;
+  private Path replica;
   private Path segment;
   private Path downloadedSegment;
 
@@ -26,7 +28,7 @@ class LogTransferTest {
   void createLogs(@TempDir Path directory) throws IOException {
     var context = new ReplicaContext(0, null, directory, null, null, null, null, null);
     transfer = new LogTransfer(context, GROUP, () -> false);
-    Path replica = context.getDirectory(GROUP);
+    replica = context.getDirectory(GROUP);
     segment = LogEditor.createLog(replica, GROUP, 2);
     downloadedSegment = LogEditor.createLog(replica.resolve("raft.download"), GROUP, 5);
   }
@@ -41,6 +43,25 @@ class LogTransferTest {
     transfer.installStaged();
     assertThat(segment).hasBinaryContent(expected);
     assertThat(termFile).hasContent(vote);
+  }
+
+  /** A recovery raises the term while no node is open, so it can run before the next start. */
+  @Test
+  void keepsATermThatIsRaisedBeforeTheNextStart() throws IOException {
+    transfer.commitDownload(EntryPosition.NONE, DOWNLOAD_END);
+    new RaftLogFiles(replica, GROUP).raiseTerm(9);
+    transfer.installStaged();
+    assertThat(segment.resolveSibling("raft-meta")).content().contains("term=9");
+  }
+
+  @Test
+  void completesAReplacementThatACrashInterrupted() throws IOException {
+    byte[] expected = Files.readAllBytes(downloadedSegment);
+    Files.move(replica.resolve("raft.download/raft"), replica.resolve("raft.staged"));
+    Files.delete(segment);
+
+    transfer.installStaged();
+    assertThat(segment).hasBinaryContent(expected);
   }
 
   @Test
