@@ -77,7 +77,7 @@ public final class ProcessProvisioner implements WorkerDriver {
                     .loaded
                     .completeOnTimeout(null, LOAD_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .join();
-              } catch (IOException e) {
+              } catch (IOException | RuntimeException e) {
                 started.completeExceptionally(e);
               }
             });
