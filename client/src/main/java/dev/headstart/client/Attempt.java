@@ -66,8 +66,13 @@ final class Attempt implements Closeable {
       httpRequest.setHeader("Authorization", "Bearer " + token);
     }
     if (config.compression()) {
-      httpRequest.setHeader("Accept-Encoding", "zstd");
+      requestCompression();
     }
+  }
+
+  /** Asks for a Zstandard response. Must precede {@link #sendRequest}. */
+  void requestCompression() {
+    httpRequest.setHeader("Accept-Encoding", "zstd");
   }
 
   /** Sends the request and returns the response's status. */

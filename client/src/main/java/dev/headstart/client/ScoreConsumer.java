@@ -21,6 +21,11 @@ public final class ScoreConsumer implements AutoCloseable {
 
   private record OpenStream(Attempt attempt, ScoreDecoder decoder) {}
 
+  /**
+   * One slow stream suggests a slow broker. A second suggests a slow link, which no move avoids.
+   */
+  private static final int SLOW_STREAMS_BEFORE_COMPRESSION = 2;
+
   private final HttpTransport transport;
   private final Subscription subscription;
   private final EndOffsetPoller poller;
@@ -28,6 +33,7 @@ public final class ScoreConsumer implements AutoCloseable {
   private final Map<Integer, Long> nextOffsets = new TreeMap<>();
   private final Map<Integer, Long> endOffsets = new TreeMap<>();
   private Affinity affinity;
+  private long slowStreamCount;
   private volatile @Nullable OpenStream stream;
   private volatile boolean finished;
 
@@ -144,6 +150,9 @@ public final class ScoreConsumer implements AutoCloseable {
     Attempt attempt =
         transport.createAttempt(
             endpoint, Request.ofGet(Role.CONSUME, target), failover.scaleTimeout(timeout));
+    if (slowStreamCount >= SLOW_STREAMS_BEFORE_COMPRESSION) {
+      attempt.requestCompression();
+    }
     Response error;
     try {
       if (transport.startAttempt(attempt) == 200) {
@@ -187,6 +196,10 @@ public final class ScoreConsumer implements AutoCloseable {
     poller.extendPolling(nowNs);
     if (!lagDetector.checkArrival(lastMessage.shard(), lastMessage.offset(), nowNs)) {
       return;
+    }
+    if (++slowStreamCount == SLOW_STREAMS_BEFORE_COMPRESSION && !transport.config.compression()) {
+      LOG.info("Shard {} lags again; requesting compressed scores", lastMessage.shard());
+      closeStream();
     }
     Affinity demoted = affinity.demoteUrl(endpoint.getUrl(), transport.endpoints.listMemberUrls());
     Endpoint next = transport.endpoints.selectEndpoint(demoted);

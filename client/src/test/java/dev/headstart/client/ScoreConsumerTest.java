@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,29 @@ class ScoreConsumerTest {
         client.openConsumer(subscription, List.of(slow.getUrl())).close();
         assertThat(slow.requests).hasSize(2);
       }
+    }
+  }
+
+  @Test
+  void requestsCompressionWhenASecondStreamIsSlow() throws IOException {
+    List<String> encodings = new CopyOnWriteArrayList<>();
+    StubBroker.Reply slowStream =
+        exchange -> {
+          encodings.add(
+              Objects.toString(
+                  exchange.getRequestHeaders().getFirst("Accept-Encoding"), "identity"));
+          streamRecords(20).writeTo(exchange);
+        };
+    try (StubBroker first = new StubBroker(slowStream);
+        StubBroker second = new StubBroker(slowStream);
+        HeadstartClient client = HeadstartClient.connect(createConfig(first, second));
+        ScoreConsumer consumer = client.openConsumer(Subscription.startShardAt(0, 0))) {
+      AtomicLong endOffset = new AtomicLong();
+      first.endOffsets = () -> "0:" + endOffset.getAndAdd(50);
+      while (encodings.size() < 3) {
+        consumer.pollMessages();
+      }
+      assertThat(encodings).containsExactly("identity", "identity", "zstd");
     }
   }
 
