@@ -25,6 +25,9 @@ public enum ClassOverride {
   ACK_BEFORE_REPLICATION("dev.headstart.broker.ingress.BatchWriter", "saveBatch", EarlyAck.class),
   /** A planted bug: a shard treats a retry as a new batch. */
   NO_DEDUPLICATION("dev.headstart.broker.shard.state.ProducerTable", "register", RetryAsNew.class),
+  /** Sends every retry through the log, as a leader does with one that arrives late. */
+  LOGGED_RETRIES(
+      "dev.headstart.broker.shard.state.ProducerTable", "isRecentBatch", NoRecentBatch.class),
   /** A planted bug: an agent accepts every command. */
   NO_FENCING(AgentCore.class.getName(), "advanceFence", NoRejection.class),
   /** A network fault: after an epoch's first command, the previous command arrives again. */
@@ -70,6 +73,13 @@ public enum ClassOverride {
       if (result.outcome() == Registration.Outcome.RETRY) {
         result = new Registration(Registration.Outcome.NEW, result.latestSequence());
       }
+    }
+  }
+
+  static final class NoRecentBatch {
+    @Advice.OnMethodExit
+    static void replaceResult(@Advice.Return(readOnly = false) boolean recent) {
+      recent = false;
     }
   }
 

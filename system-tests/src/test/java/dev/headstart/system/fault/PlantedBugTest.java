@@ -27,7 +27,11 @@ class PlantedBugTest {
   @Test
   void detectsMissingDeduplication() throws Exception {
     try (RecordedCluster run =
-        new RecordedCluster("no-deduplication", CONFIG, ClassOverride.NO_DEDUPLICATION)) {
+        new RecordedCluster(
+            "no-deduplication",
+            CONFIG,
+            ClassOverride.NO_DEDUPLICATION,
+            ClassOverride.LOGGED_RETRIES)) {
       TestCluster.waitUntil(
           "a batch is acknowledged twice",
           () ->
