@@ -69,7 +69,10 @@ public final class ClusterReplication implements Replication, AutoCloseable {
         resources.add(
             Transport.createForBroker(
                 config.security(), Math.min(4, Runtime.getRuntime().availableProcessors())));
-    PeerLinks links = resources.add(new PeerLinks(transport, raftPorts));
+    PeerLinks links =
+        resources.add(
+            new PeerLinks(
+                transport, raftPorts, () -> topology.get().map(Topology::clusterId).orElse("")));
     ScheduledExecutorService timer = startScheduler("replication-timer", resources);
     SerialExecutor reportExecutor = resources.add(new SerialExecutor("replication-report"));
     exchange = new ReportExchange(address, config.cluster().brokers(), topology, links);

@@ -54,12 +54,15 @@ final class LocalReplicas implements AutoCloseable {
 
   void registerHandlers(MessageHandlers handlers) {
     InboundRpc.registerHandlers(
-        handlers, group -> findNode(group).orElseThrow(() -> createAbsentFailure(group)));
+        handlers,
+        context.links(),
+        group -> findNode(group).orElseThrow(() -> createAbsentFailure(group)));
     handlers.onJsonMessage(
         ReplicationMessages.REQUIRE_SNAPSHOT,
         ReplicationMessages.SnapshotRequirement.class,
         (connection, requirement) ->
             Optional.ofNullable(replicas.get(requirement.group()))
+                .filter(replica -> requirement.clusterId().equals(context.links().getClusterId()))
                 .ifPresent(replica -> replica.requireSnapshot(requirement.minIndex())));
     handlers.onRequest(
         ReplicationMessages.FETCH_MANIFEST,

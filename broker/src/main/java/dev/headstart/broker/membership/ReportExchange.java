@@ -80,7 +80,10 @@ final class ReportExchange implements GroupDirectory {
         ReplicationMessages.EXCHANGE_REPORTS,
         Poll.class,
         (connection, poll) -> {
+          // A blank broker joins only through the brokers that it polls itself, because another
+          // cluster may still poll its address.
           if (poll.sender().id() != self.id()
+              && topology.get().isPresent()
               && mergeTopology(poll.sender().id(), poll.topology())
               && announcements.recordPoll(poll.sender())) {
             addressOverrides.put(poll.sender().id(), poll.sender());

@@ -158,6 +158,10 @@ final class TestCluster implements AutoCloseable {
     return addresses.computeIfAbsent(id, key -> new BrokerAddress(id, "127.0.0.1", firstPort + id));
   }
 
+  void setAddress(BrokerAddress address) {
+    addresses.put(address.id(), address);
+  }
+
   void releasePorts() throws IOException {
     portReservation.close();
   }

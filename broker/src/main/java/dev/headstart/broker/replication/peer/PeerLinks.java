@@ -13,18 +13,27 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
 /** The links to all other brokers, by broker id. Thread-safe. */
 public final class PeerLinks implements AutoCloseable {
   private final PeerTable<PeerLink> links;
+  private final Supplier<String> clusterId;
 
   /** {@code raftPorts} gives the port to dial for each broker. */
-  public PeerLinks(Transport transport, ToIntFunction<BrokerAddress> raftPorts) {
+  public PeerLinks(
+      Transport transport, ToIntFunction<BrokerAddress> raftPorts, Supplier<String> clusterId) {
+    this.clusterId = clusterId;
     links =
         new PeerTable<>(
             address -> new PeerLink(transport, address, raftPorts.applyAsInt(address)),
             PeerLink::close);
+  }
+
+  /** Returns this broker's cluster id, which is empty until it has joined a cluster. */
+  public String getClusterId() {
+    return clusterId.get();
   }
 
   /** Opens and closes links until there is exactly one to each of {@code addresses}. */

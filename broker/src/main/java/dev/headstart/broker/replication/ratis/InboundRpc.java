@@ -2,6 +2,7 @@ package dev.headstart.broker.replication.ratis;
 
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.guard.RejoinGuard;
+import dev.headstart.broker.replication.peer.PeerLinks;
 import dev.headstart.broker.replication.peer.ReplicationMessages;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
@@ -45,26 +46,31 @@ public final class InboundRpc implements AutoCloseable {
   }
 
   /** Routes Raft messages to the node that {@code nodes} returns; it throws if there is none. */
-  public static void registerHandlers(MessageHandlers handlers, Function<GroupId, RaftNode> nodes) {
+  public static void registerHandlers(
+      MessageHandlers handlers, PeerLinks links, Function<GroupId, RaftNode> nodes) {
     Function<RaftRpcRequestProto, InboundRpc> receivers =
         header -> nodes.apply(RatisTypes.toGroupId(header)).getInboundRpc();
     registerHandler(
         handlers,
+        links,
         ReplicationMessages.APPEND,
         AppendEntriesRequestProto.parser(),
         request -> receivers.apply(request.getServerRequest()).handleAppend(request));
     registerHandler(
         handlers,
+        links,
         ReplicationMessages.HEARTBEAT,
         AppendEntriesRequestProto.parser(),
         request -> receivers.apply(request.getServerRequest()).handleHeartbeat(request));
     registerHandler(
         handlers,
+        links,
         ReplicationMessages.REQUEST_VOTE,
         RequestVoteRequestProto.parser(),
         request -> receivers.apply(request.getServerRequest()).handleVote(request));
     registerHandler(
         handlers,
+        links,
         ReplicationMessages.START_ELECTION,
         StartLeaderElectionRequestProto.parser(),
         request -> receivers.apply(request.getServerRequest()).handleStartElection(request));
@@ -80,17 +86,22 @@ public final class InboundRpc implements AutoCloseable {
     priorityExecutor.close();
   }
 
-  private static <T> void registerHandler(
+  private static <T extends MessageLite> void registerHandler(
       MessageHandlers handlers,
+      PeerLinks links,
       MessageType type,
       Parser<T> parser,
       Function<T, CompletableFuture<? extends MessageLite>> handler) {
     handlers.onRequest(
         type,
-        (connection, payload) ->
-            handler
-                .apply(RatisTypes.parseMessage(parser, payload))
-                .thenApply(MessageLite::toByteArray));
+        (connection, payload) -> {
+          RaftEnvelope<T> envelope = RaftEnvelope.decode(parser, payload);
+          if (!envelope.clusterId().equals(links.getClusterId())) {
+            throw new IllegalStateException(
+                "this broker is not in cluster " + envelope.clusterId());
+          }
+          return handler.apply(envelope.request()).thenApply(MessageLite::toByteArray);
+        });
   }
 
   /**

@@ -145,7 +145,7 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
                 brokerId,
                 PeerLink::getPriorityConnection,
                 type,
-                request.toByteArray(),
+                new RaftEnvelope<>(context.links().getClusterId(), request).encode(),
                 context.config().electionTimeout().multipliedBy(4)));
   }
 }

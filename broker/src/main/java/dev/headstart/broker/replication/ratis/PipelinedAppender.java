@@ -210,7 +210,8 @@ final class PipelinedAppender extends LogAppenderBase {
         .sendJson(
             followerId,
             ReplicationMessages.REQUIRE_SNAPSHOT,
-            new ReplicationMessages.SnapshotRequirement(context.group(), minIndex));
+            new ReplicationMessages.SnapshotRequirement(
+                context.links().getClusterId(), context.group(), minIndex));
     restartFrom(getRaftLog().getNextIndex(), RETRY_DELAY_NS);
   }
 
@@ -232,8 +233,9 @@ final class PipelinedAppender extends LogAppenderBase {
       long firstIndex,
       AppendEntriesRequestProto request) {
     long sentAtNs = System.nanoTime();
+    byte[] payload = new RaftEnvelope<>(context.links().getClusterId(), request).encode();
     CompletableFuture<byte[]> reply =
-        context.links().request(followerId, selector, type, request.toByteArray(), REQUEST_TIMEOUT);
+        context.links().request(followerId, selector, type, payload, REQUEST_TIMEOUT);
     var unused = reply.whenComplete((result, failure) -> wakeUps.release());
     return new Call(firstIndex, firstIndex + request.getEntriesCount(), sentAtNs, reply);
   }

@@ -70,12 +70,16 @@ final class RatisTypes {
         .build();
   }
 
-  /** Parses without copying: the message's byte strings refer to {@code payload}. */
-  static <T> T parseMessage(Parser<T> parser, byte[] payload) {
+  /** Reads without copying: a parsed message's byte strings refer to {@code payload}. */
+  static CodedInputStream openInput(byte[] payload) {
     CodedInputStream input = UnsafeByteOperations.unsafeWrap(payload).newCodedInput();
     input.enableAliasing(true);
+    return input;
+  }
+
+  static <T> T parseMessage(Parser<T> parser, byte[] payload) {
     try {
-      return parser.parseFrom(input);
+      return parser.parseFrom(openInput(payload));
     } catch (IOException e) {
       throw new CorruptDataException("invalid Raft message", e);
     }
