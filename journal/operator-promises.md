@@ -72,3 +72,10 @@ the largest over the encodings, with the heap measured after a full collection.
 
 A stalled stream costs 1 to 1.8 MiB of direct memory, so about 500 could exhaust it. Raising `limits.max_consumers` or the
 connection's 1 MiB buffer requires more direct memory.
+
+## Under systemd
+
+Checked afterwards, at eb9d363: the commands of [deployment.md](../docs/deployment.md) installed the archive on four virtual machines, with TLS and the real
+model. Each ran systemd as the first process of a PID namespace. While `produce` sent 900 messages, one broker got SIGKILL, a second
+`systemctl restart`, and the agent SIGKILL. systemd restarted each, and `consume` returned the 900 once and in order. `systemctl stop` left no
+worker. A reboot was not tried.

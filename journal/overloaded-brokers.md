@@ -96,7 +96,7 @@ four brokers. Pipelining small reads would need the next offset before the previ
 
 ## Stalls while the fleet grows
 
-These were blamed on the hosts, but all began in the second in which a group of workers resumed. Logging slow tasks showed three causes.
+These were blamed on the hosts, but the longest in each of five clusters began as a group of workers resumed. Logging slow tasks showed three causes.
 
 1. A resumed worker's first task is slow, and its reissue went to another resumed worker, because new workers come first.
 2. The reissue timeout alone exceeded the 250 ms target.
@@ -110,5 +110,5 @@ These were blamed on the hosts, but all began in the second in which a group of 
 | Also early reissues while workers are idle | 110 ms |
 
 The first early timeout was 1.25 times the mean turnaround. It caused 267 needless reissues with a 100 ms round trip, so it now uses the
-deviation. Before, eight clusters stalled for 303 to 550 ms. Fixing causes 1 and 2 alone changed nothing on machines: 224 to 571 ms
+deviation. Before, one of ten runs stalled for 208 ms, and the others for 303 to 550 ms. Fixing causes 1 and 2 alone changed nothing on machines: 224 to 571 ms
 in 21 runs. With cause 3 fixed and the task classes loaded at launch, seven runs gave 120, 149, 158, 179, 201, 228 and 357 ms.
