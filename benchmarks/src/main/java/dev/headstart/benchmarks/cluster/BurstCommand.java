@@ -36,8 +36,15 @@ public final class BurstCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     Scenario scenario = Names.parseName(Scenario.class, "scenario", scenarioName);
-    HeadstartConfig config =
+    HeadstartConfig reference =
         LocalProfile.REFERENCE.createConfig(Runtime.getRuntime().availableProcessors());
+    // The trace opens at its baseline without a warning, so the hot floor grows with the load.
+    int minWorkers =
+        (int)
+            Math.min(
+                reference.autoscaler().maxWorkers(),
+                Math.ceil(Math.max(1, scale) * reference.autoscaler().minWorkers()));
+    HeadstartConfig config = reference.with("autoscaler.min_workers", String.valueOf(minWorkers));
     Measurement measurement;
     try (BenchmarkCluster cluster = BenchmarkCluster.start(config, options)) {
       scenario.createPlan(options.seed).writeFiles(cluster.getTraceFile());
