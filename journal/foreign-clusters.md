@@ -28,5 +28,7 @@ A blank broker now learns a topology only from the answers to its own polls.
 
 ## Limits
 
-Agents, workers and controller updates carry no cluster id. Crossing those can disturb scaling, and raise a broker's epoch fence.
+Agents, workers, controller updates and shard statistics carry no cluster id. Crossing those can disturb scaling, raise a broker's epoch
+fence, and pass on a full disk's refusals. Shard operations and snapshot fetches carry none either, but go only to a broker that
+answered a poll with the same cluster id in the last 2 s.
 Two clusters that share credentials and addresses are therefore still not supported.

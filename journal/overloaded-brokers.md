@@ -112,3 +112,8 @@ These were blamed on the hosts, but the longest in each of five clusters began a
 The first early timeout was 1.25 times the mean turnaround. It caused 267 needless reissues with a 100 ms round trip, so it now uses the
 deviation. Before, one of ten runs stalled for 208 ms, and the others for 303 to 550 ms. Fixing causes 1 and 2 alone changed nothing on machines: 224 to 571 ms
 in 21 runs. With cause 3 fixed and the task classes loaded at launch, seven runs gave 120, 149, 158, 179, 201, 228 and 357 ms.
+
+Early reissues were first allowed for 3% of the tasks, which looked cheap. But a reissue announces each of its 50 messages. With 630
+workers on one contended machine, 1% of the tasks were reissued, which is a quarter more dispatch messages just when CPU was short.
+Sending the copy as a plain batch avoids that, but `PoisonMessageTest` showed that a message that hangs the scorer then ends more workers.
+So the share is 0.2%, and at most 128 reissues can be saved up.

@@ -25,7 +25,11 @@ final class AttemptTracker {
   private static final double TURNAROUND_WEIGHT = 0.02;
   private static final long STRAGGLER_MARGIN_MS = 20;
   private static final double STRAGGLER_DEVIATIONS = 3;
-  private static final double MAX_STRAGGLER_SHARE = 0.03;
+
+  /** A reissue announces each of its messages, so it costs the broker as much as 25 tasks. */
+  private static final double MAX_STRAGGLER_SHARE = 0.002;
+
+  private static final int MAX_STRAGGLER_BUDGET = 128;
 
   /** The attempts that are outstanding and not overdue, oldest first. */
   private final Set<Attempt> timedAttempts = new LinkedHashSet<>();
@@ -65,7 +69,7 @@ final class AttemptTracker {
     stragglerBudget =
         Math.min(
             stragglerBudget + (worker.scoredMessages == 0 ? 1 : MAX_STRAGGLER_SHARE),
-            TaskProtocol.MAX_CREDITS * workers.getWorkerCount());
+            Math.min(MAX_STRAGGLER_BUDGET, TaskProtocol.MAX_CREDITS * workers.getWorkerCount()));
     task.segment().attempts.add(attempt);
     worker.attempts.add(attempt);
     workers.updateAvailability(worker);
