@@ -45,5 +45,21 @@ times would enlarge every hedge, so it drops to 1.2 s only after the offered rat
 ceiling for 2 s.
 
 With that change, three runs at the ceiling on the idle machine refused nothing and had no late message
-([broker-bottlenecks.md](broker-bottlenecks.md#5-the-burst-against-baseline)). Twice the ceiling has not been
-measured again there, and two runs on a shared machine missed the contract, so the fix is unconfirmed.
+([broker-bottlenecks.md](broker-bottlenecks.md#5-the-burst-against-baseline)).
+
+## Twice the ceiling
+
+Two runs with the shorter queue (e70adbc) on a shared machine missed the contract. These three, of
+`bin/benchmark burst --scale 2` at ec05f2a with real tweets on the idle machine, confirm the fix. Every audit was clean.
+
+| Seed | Admitted in the 38 s of overload | Of the ceiling (target 95%) | On time (target 99%) | Burst p99, ms | Refused before the burst | Admitted but late, whole run |
+|---|---|---|---|---|---|---|
+| 605671 | 23,778,371 | 104.3% | 100% | 1,663 | 277,209 of 2,828,439 | 932 |
+| 10725 | 23,778,258 | 104.3% | 100% | 1,671 | 262,510 of 2,824,656 | 2,974 |
+| 616460 | 23,740,011 | 104.1% | 100% | 1,599 | 260,300 of 2,794,533 | 714 |
+
+The run before the fix had a p99 of 2,015 ms, 7.2 cores and 3.0 GiB.
+
+Each run still misses the contract, with 7 of 10 windows held: all three matches fail the part of the first minute before
+the burst. `--scale 2` opens at 80,000/s, while the profile's `min_workers` covers 40,000/s and a resume takes 10 s. That
+would explain the refusals, but no run with a doubled `min_workers` has checked it.

@@ -64,7 +64,7 @@ are in `broker.options`. The GC thread count gained nothing and is unchanged.
 At c6bc597, `burst --scale 2` had a clean audit and 3.0 GiB per broker, but its p99 stayed between 1.85 and 2.08 s for
 25 s, and 98.4% of the admitted overload was on time. Admission let the queue use so much of the deadline that the rest
 of the path, 300 to 400 ms at this rate, no longer fitted.
-e70adbc shortens the queue under sustained overload ([admission.md](admission.md)); no idle run has checked it yet.
+e70adbc shortens the queue under sustained overload; [admission.md](admission.md#twice-the-ceiling) has the runs that confirm it.
 
 ## 4. The hand-off from a stream's thread to its event loop
 
@@ -89,3 +89,29 @@ million messages and had a clean audit. Late messages include refused ones.
 A third `baseline` run and a `--scale 2` run were planned and skipped for lack of time. The host was much busier during
 the first `baseline` run, so the second is the fairer comparison. The whole benchmark used 2,654 and 2,265 CPU seconds on
 `baseline`, and 1,744 to 1,784 on 5db924d. These runs do not isolate what each change in between gained.
+
+## 6. The burst at ec05f2a against 8eb754d
+
+Three rounds with no warm-up. Each ran `burst` on 8eb754d, then `burst`, `burst --scale 2`
+([admission.md](admission.md#twice-the-ceiling)) and `burst --tls` on ec05f2a. Every audit was clean, and no run below
+refused a message. The CPU wait of ec05f2a is the sum over the three runs of its round.
+
+| In run order | Seed | Windows held, of 9 | Late | Burst p99, ms | Peak cores | Mean cores | Largest broker, GiB | CPU wait on the host, s |
+|---|---|---|---|---|---|---|---|---|
+| 8eb754d | 123797 | 9 | 0 | 703 | 7.50 | 4.42 | 2.03 | 134 |
+| ec05f2a | 371845 | 9 | 0 | 293 | 7.20 | 4.62 | 2.13 | 55 |
+| ec05f2a, TLS | 593171 | **6** | 10,329,186 | 6,271 | 9.83 | 5.94 | 2.98 | |
+| 8eb754d | 403433 | 9 | 0 | 671 | 6.70 | 4.33 | 2.82 | 184 |
+| ec05f2a | 560517 | 9 | 0 | 269 | 6.77 | 4.22 | 2.01 | 18 |
+| ec05f2a, TLS | 905911 | 9 | 0 | 335 | 7.38 | 4.41 | 2.31 | |
+| 8eb754d | 835825 | 9 | 0 | 293 | 5.82 | 3.72 | 2.14 | 3 |
+| ec05f2a | 698209 | 9 | 0 | 285 | 6.75 | 4.25 | 2.15 | 16 |
+| ec05f2a, TLS | 482263 | 9 | 0 | 305 | 7.06 | 4.48 | 2.52 | |
+
+The lower median p99 is no evidence of a gain, because the host was busy during the first two runs of 8eb754d. In the
+quiet third round the p99 is the same, and ec05f2a uses 0.9 more cores at the peak. Its median is also 0.6 cores above
+that of 5db924d in section 5, so CPU use has probably regressed by 9% to 16%. The commit responsible is not identified.
+
+The TLS miss is unexplained. It was in the busiest of ec05f2a's rounds, but 8eb754d held without TLS under more
+contention, and the run's logs were not kept. The only earlier TLS run, before the stream read-ahead of section 4, held
+with a p99 of 679 ms, 8.3 cores and 2.6 GiB.
