@@ -115,3 +115,23 @@ that of 5db924d in section 5, so CPU use has probably regressed by 9% to 16%. Th
 The TLS miss is unexplained. It was in the busiest of ec05f2a's rounds, but 8eb754d held without TLS under more
 contention, and the run's logs were not kept. The only earlier TLS run, before the stream read-ahead of section 4, held
 with a p99 of 679 ms, 8.3 cores and 2.6 GiB.
+
+## 7. The limit and retention at 08045ad
+
+`bin/benchmark limit`: p99 in ms, and peak cores in parentheses. The first four rows are in run order, with clean audits.
+
+| Commit | 600,000/s | 1,200,000/s | 1,600,000/s | CPU wait on the host, s |
+|---|---|---|---|---|
+| 8eb754d | 551 (12.4) | 535 (11.1) | 1,839 (11.4) | 290 |
+| 08045ad | 771 (10.5) | 1,167 (9.7) | 4,127 (10.7), **16,494,856 late** | 306, with `retention` |
+| 08045ad | 148 (9.7) | 361 (10.1) | 1,135 (10.9) | 59 |
+| 08045ad | 251 (10.5) | 353 (9.1) | 1,135 (10.5) | 70 |
+| The three runs of section 1 | 195, 185, 158 (9.9 to 10.4) | 531, 377, 337 (8.9 to 10.1) | 8,383, 409, 555 (10.4 to 10.6) | |
+
+The sustained rates are the same as in section 1, but the p99 of the runs that sustain 1,600,000/s has at least doubled.
+8eb754d ran once, for lack of time, and on a busy host, so these runs cannot separate the code from the host.
+2,000,000/s was not repeated; it had failed with a p99 of 9,087 and 6,399 ms on 11.2 to 11.8 cores.
+
+`bin/benchmark retention` stored 177, 322, 361, 369, 354, 283, 290, 282, 291 and 307 MiB after its ten rounds, with
+Zstandard and a retention of 60 s. The earlier run, with LZ4 and 20 s on a shared machine, had 236 to 271 MiB on disk and
+153 to 198 MiB of live heap, so the two do not compare the compression.
