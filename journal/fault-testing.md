@@ -77,9 +77,9 @@ were killed. At that moment one broker's CPU steal rose from 1% to 26%, and stay
 140,000 records/s from that broker, and 438,000 and 709,000 from the other two; the hot shard grows by about 130,000/s. The
 recorder's machine was over 70% idle. During the first run's long episode, one broker had 8% to 22% steal.
 
-So the second run does not prove that the stream threads fixed anything. The likely cause is a broker that is slow but never silent for
-600 ms, which the documented failover rule does not cover, and whose `/readyz` stays 200. This is an inference: the history does
-not record which broker a consumer used. A remedy needs the consumer to know its lag, and to try another broker when it grows.
+So the second run does not prove that the stream threads fixed anything. The next guess was a broker that is slow but never silent for
+600 ms, and consumers learned to leave one. That did not remove the symptom either. When it was later reproduced with socket
+statistics, the limit was the link from a broker with CPU steal: see [overloaded-brokers.md](overloaded-brokers.md#the-cause).
 
 ### The other misses
 
@@ -87,6 +87,7 @@ not record which broker a consumer used. A remedy needs the consumer to know its
   refusals off. The scenario was left as it is.
 - Stalls of up to 456 ms also occurred without any fault, so these machines cannot confirm a limit of 250 ms. No broker's
   collection pause exceeded 80 ms. The 380 and 724 ms stalls began in the second of a leadership transfer; their cause was not isolated.
+  The stalls during fleet growth later proved to be [the dispatcher's](overloaded-brokers.md#stalls-while-the-fleet-grows), not the machines'.
 - In its first seconds of load, a new cluster stalled for 0.9 to 1.4 s, with latencies of up to 2.7 s. The recorder's JVM is
   equally cold then, so that window has no timing target.
 
@@ -129,8 +130,40 @@ hypervisor then took 26% of one broker's CPU time, and a consumer fell 34 s behi
 ## The third run (5db924d)
 
 A verifier that wrote neither the system nor the checker ran the same scenarios and limits once. The consumers now follow the
-slow-broker rule (326b15f). [docs/guarantees.md](../docs/guarantees.md#fault-results) has the table. No rule was violated, over
-241,657,006 acknowledged messages.
+slow-broker rule (326b15f). No rule was violated, over 241,657,006 acknowledged messages. Other windows without a fault stalled for up to
+275 ms, and warm-ups for up to 1.5 s, with at least 95.3% on time.
+
+| Fault | Stall limit | Stall | On time | Also |
+|---|---|---|---|---|
+| SIGKILL of the hot shard's leader | 1 s | 505 ms | 100% | |
+| It is frozen for 15 s | 1 s | 649 ms | 100% | |
+| It is frozen for 90 s | 1 s | 987 ms | **11.5%** | Latency reaches 12.4 s. |
+| It is partitioned for 15 s | 1 s | 635 ms | 100% | |
+| Its packets to the other brokers are dropped; from them | 1 s | 932; 841 ms | 100% | |
+| Its disk does 20 operations/s and 2 MiB/s for 20 s | 1 s | 403 ms | 100% | |
+| It loses power | 1 s | 651 ms | 100% | |
+| All brokers lose power, and start 5 s later | | 13.5 s | 67% | |
+| A broker returns with an empty disk; an old copy | 1 s | 773; 532 ms | 100% | Ready after 6; 10 s. |
+| The same, while the only other holder is down for 20 s | | 25; 25 s | | No broker is ready and nothing is acknowledged until the holder returns. |
+| Rolling restart | 1 s | 298 ms | 100% | |
+| One of four brokers restarts, early; late in the run | 1 s | 232; 189 ms | **85.4%**; 100% | |
+| 10% of workers are killed; frozen | 2 s | 484; 330 ms | 99.97%; 100% of admitted | 180,150; 57,000 messages get 429 `capacity`, so 98.0%; 99.0% of those offered are on time. |
+| One worker is 20 times slower | 2 s | 464 ms | 100% | |
+| A message makes the scorer throw; ends its process | 2 s | 128; 1,096 ms | 100% | |
+| The controller is killed at the first warning; frozen | 1 s | 462; 635 ms | 100% | Its successor has the alert after 0.8 s. |
+| An agent is restarted; cut off for 130 s † | 2 s | 121; 491 ms | 100% | It had no launch pending when cut off. At commit 157973c it had, and released those workers after 115.2 s. |
+| Two of eight agents are killed † | | 440 ms | 100% | No worker process remains after 3 s. |
+| 16 s later, the controller dies during the launches † | 2 s | 617 ms | 100% | |
+| A backlog of 550,000 messages | | | | An event raises its alert in 118 ms and a text warning in 335 ms; without a backlog, 66 and 291 ms. |
+| Twice the ceiling through all brokers; through one | 2 s | 272; 156 ms | **11.2%; 84.7% of admitted** | 107%; 100% of the ceiling is admitted over 25 s, and the rest gets 429. At most 1,652 MiB resident. |
+| One disk is filled to the watermark, then completely | | | 100% of admitted | Batches get 429 `disk` until space is freed. |
+| 20 consumers stop reading | 1 s | 180 ms | 100% | |
+| Clocks of brokers and agents step by ±5 minutes | 1 s | 332 ms | **75.5%** | The window begins with the lag of the 90 s freeze. |
+| The load grows 15 times, from 7 to 89 workers, on four clusters | 250 ms | 183, **256**, **291**, **375 ms** | 100% | |
+| Six moves of the hot shard's leadership, also to a broker without a replica | 250 ms | at most 220 ms | 100% | |
+| Twelve retention periods of 30 s | | | | From the third period on, a broker with the hot shard stores 412 to 570 MiB. The largest resident size is 1,765 MiB in the seventh period and 1,778 MiB at the end. A restart takes 5.1 s early and 6.2 s late. |
+
+† At 60,000/s, with `admission.refuse_over_capacity: false`.
 
 The second run's misses for the partition, failed workers, leadership moves and the controller killed during launches did not recur.
 Fleet growth missed again, on three of four clusters. Five windows that had passed twice missed the 2 s promise:
@@ -141,10 +174,43 @@ Fleet growth missed again, on three of four clusters. Five windows that had pass
 | Early restart, then both overloads | **85.4%, 11.2%, 84.7%** | Latency rose before the overload, with a normal backlog and normal acknowledgements. Steal on the hot shard's leader rose from 3% to 10%. The overload then added a backlog of up to about 270,000. |
 
 This is the symptom of the earlier large misses, so the slow-broker rule and the stream changes (0a06b75, 54fb24f) have not removed
-it. One run per commit on shared hosts cannot separate a regression from host noise. The history still does not record which broker a
-consumer used, so repeated switching between equally slow brokers is not excluded.
+it. [overloaded-brokers.md](overloaded-brokers.md) reproduces the first episode, finds a slow link and no regression, and has the changes that followed.
 
 The agent that was cut off had no launch pending, so this run did not exercise the 115 s release.
+
+## The fourth run (08045ad)
+
+A verifier that wrote neither the system nor the checker ran the six unchanged scenarios once, and two of them once more at 600,000/s with
+`replay`. Nothing was rerun. [docs/guarantees.md](../docs/guarantees.md#fault-results) has the figures, and what they do not cover.
+
+| Promise | Verdict |
+|---|---|
+| On two machines, exactly once; per-key order | Held, over 242,121,336 messages with the checker and 399,198,880 with the audit. |
+| One controller per epoch; assigned or released in 2 minutes | No violation. The longest wait was 60.6 s, and no command was stale, so neither guard acted. |
+| 99% within 2 s | Held at 150,000/s, with little margin: four broker faults reached 1.87 to 2.04 s. **Missed** in two minutes of partitions at 600,000/s. |
+| Explicit refusal | Held at twice the ceiling and with a full disk. |
+| Stall under 1 s; under 250 ms for a move | **One move took 283 ms.** At 600,000/s, the median latency rose by **1.2 s** at one move and by **3.2 s** at the outbound partition. |
+
+The third run's five misses did not recur. That does not show that they are fixed: the checker's consumers still read without
+compression, and those windows had also passed on quiet hosts before.
+
+At 600,000/s the brokers' logs confirm that the SIGKILL, the 15 s freeze, the two-way and inbound partitions and the slow disk hit the
+hot shard's leader. They do not record elections, so they leave three faults open. The targets of the 90 s freeze and the power loss had over
+twice their peers' packet rate, as a leader does. The transfer before the outbound partition timed out after 300 ms with no leader known.
+
+For the 4 s before that partition took effect, the former leader's JVM used 0.3 to 0.4 cores, against 1.2 to 1.7 afterwards. For the next 2 s its
+Raft and segment threads were its busiest, while the consumers were idle. That suggests that a starved new leader left one follower behind, which then had
+to catch up before the next leader could commit. It was not reproduced, so a replication defect is not excluded.
+
+### Reviewed changes
+
+- **The planted duplicate (c0ab3db) is as strict as before.** The load, the wait and both assertions are unchanged. The second override only disables
+  the leader's answer from its applied state: in a control run with that override alone, the checker reported nothing. No planted bug covers that
+  answer itself; the checker's repeated batches and `RetryCoalescerTest` exercise it.
+- **Compression after a second slow stream (af99d8c):** no defect found. The count never decays, so two unrelated episodes also enable it.
+- **The cluster id in Raft requests (eb9d363)** covers appends, votes and snapshot requirements. From reading the code, shard reports, forwarded shard
+  operations and file fetches carry none. A broker that polls a reused address therefore accepts another cluster's disk state and statistics.
+  The request format also changed without a version, so brokers from before and after it cannot replicate to each other.
 
 ## A changed simulation test
 
