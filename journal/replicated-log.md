@@ -112,3 +112,15 @@ A Ratis follower sleeps one random timeout and then checks whether a whole timeo
 and a split vote adds up to 300 ms. That leaves little of the 1 s target, and single stalls of 1.1 to 1.2 s have occurred.
 A maximum of 225 ms would cut the worst case by a quarter, but Ratis also uses it to depose an idle leader, so it needs a
 measurement of false elections first.
+
+## A deposed leader that stopped for 5 s
+
+In a [fault run](fault-testing.md) at 600,000/s, a leader that had just lost its office received nothing for about 5 s. When the new leader
+was cut off, the shard waited about 3 s for it to catch up. The first explanation was the 50% CPU steal on the new leader, but that does not
+make another broker idle.
+
+Ratis steps down while it holds the server's monitor, and waits up to 5 s for the appender threads to end. Our appender reported a higher term
+through the inherited `onFollowerTerm`, which takes that monitor. So a second such reply, arriving as the step-down began, blocked both until the
+timeout. It needs the leader to learn of the new term from replies rather than from a vote request, which is why it is rare. The appender now queues the
+event without the monitor. `PartitionTest` shows the appender blocked before the change and not after it. That the run hit this is inferred from
+the duration, because Ratis's warning is below the default log level.

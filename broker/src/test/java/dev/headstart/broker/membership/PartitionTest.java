@@ -1,8 +1,13 @@
 package dev.headstart.broker.membership;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.replication.ReplicatedGroup;
+import dev.headstart.broker.replication.ratis.RaftNode;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -38,6 +43,32 @@ class PartitionTest extends ClusterTestBase {
     }
   }
 
+  /** Ratis holds this monitor while a deposed leader waits up to 5 s for its appenders to end. */
+  @Test
+  void appenderThatSeesAHigherTermDoesNotWaitForTheServerMonitor() throws Exception {
+    try (FaultyNetwork network = new FaultyNetwork()) {
+      cluster.setRaftPorts(network::getRelayPort);
+      cluster.startAll(3);
+      int leaderId = cluster.awaitLeader();
+      Field field = RaftNode.class.getDeclaredField("division");
+      field.setAccessible(true);
+      Object division = field.get(cluster.getShard(leaderId).getGroup());
+
+      synchronized (division) {
+        network.setBlocked((senderId, receiverId) -> senderId == leaderId);
+        cluster.waitUntil("another broker leads", () -> hasOtherLeader(leaderId));
+        network.setBlocked((senderId, receiverId) -> false);
+        Thread.sleep(1000); // Many heartbeats. A slow machine can only make this test weaker.
+
+        assertThat(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
+            .filteredOn(thread -> thread.getLockOwnerId() == Thread.currentThread().getId())
+            .extracting(ThreadInfo::getThreadName)
+            .noneMatch(name -> name.contains("PipelinedAppender"));
+      }
+      cluster.assertConsistent(0, 1, 2);
+    }
+  }
+
   @Test
   void leaderWhoseStateMachineStallsResigns() throws Exception {
     cluster.startAll(3);
@@ -46,12 +77,13 @@ class PartitionTest extends ClusterTestBase {
     synchronized (cluster.getShard(leaderId)) {
       var unused =
           cluster.getShard(leaderId).getGroup().append(new byte[Long.BYTES], Duration.ofSeconds(1));
-      cluster.waitUntil(
-          "another broker leads",
-          () ->
-              IntStream.range(0, 3)
-                  .anyMatch(id -> id != leaderId && cluster.getShard(id).getGroup().isLeader()));
+      cluster.waitUntil("another broker leads", () -> hasOtherLeader(leaderId));
     }
     cluster.assertConsistent(0, 1, 2);
+  }
+
+  private boolean hasOtherLeader(int leaderId) {
+    return IntStream.range(0, 3)
+        .anyMatch(id -> id != leaderId && cluster.getShard(id).getGroup().isLeader());
   }
 }

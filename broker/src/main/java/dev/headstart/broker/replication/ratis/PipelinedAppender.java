@@ -271,7 +271,9 @@ final class PipelinedAppender extends LogAppenderBase {
     AppendEntriesReplyProto reply =
         RatisTypes.parseMessage(AppendEntriesReplyProto.parser(), call.reply().join());
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
-      onFollowerTerm(reply.getTerm());
+      // The inherited onFollowerTerm takes the server's monitor, which a leader that steps down
+      // holds for up to 5 s while it waits for this thread. This call only queues an event.
+      getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
       return null;
     }
     getFollower().updateLastRpcResponseTime();
