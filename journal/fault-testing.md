@@ -181,7 +181,7 @@ The agent that was cut off had no launch pending, so this run did not exercise t
 ## The fourth run (08045ad)
 
 A verifier that wrote neither the system nor the checker ran the six unchanged scenarios once, and two of them once more at 600,000/s with
-`replay`. Nothing was rerun. [docs/guarantees.md](../docs/guarantees.md#fault-results) has the figures, and what they do not cover.
+`replay`. Nothing was rerun.
 
 | Promise | Verdict |
 |---|---|
@@ -202,6 +202,63 @@ For the 4 s before that partition took effect, the former leader's JVM used 0.3 
 Raft and segment threads were its busiest, while the consumers were idle. That suggests that a starved new leader left one follower behind, which then had
 to catch up before the next leader could commit. It was not reproduced, so a replication defect is not excluded.
 
+### Figures at 150,000/s
+
+Other windows without a fault stalled for up to 235 ms, and warm-ups for up to 1.5 s, with at least 98.7% on time.
+
+| Fault | Stall limit | Stall | On time | Also |
+|---|---|---|---|---|
+| SIGKILL of the hot shard's leader | 1 s | 540 ms | 100% | |
+| It is frozen for 15 s; for 90 s | 1 s | 708; 766 ms | 100% | Latency reaches 1,914; 1,866 ms. |
+| It is partitioned for 15 s | 1 s | 948 ms | 100% | Latency reaches 1,986 ms. |
+| Its packets to the other brokers are dropped; from them | 1 s | 655; 834 ms | 100% | |
+| Its disk does 20 operations/s and 2 MiB/s for 20 s | 1 s | 223 ms | 100% | |
+| It loses power | 1 s | 634 ms | 100% | |
+| All brokers lose power, and start 5 s later | | 9.8 s | 66% | |
+| A broker returns with an empty disk; an old copy | 1 s | 449; 706 ms | 99.91%; 100% | Ready after 11; 16 s. |
+| The same, while the only other holder is down for 20 s | | 27; 25 s | | No broker is ready and nothing is acknowledged until the holder returns. |
+| Rolling restart | 1 s | 420 ms | 100% | |
+| One of four brokers restarts, early; late in the run | 1 s | 136; 161 ms | 100% | |
+| 10% of workers are killed; frozen | 2 s | 177; 433 ms | 100% | |
+| One worker is 20 times slower | 2 s | 357 ms | 100% | |
+| A message makes the scorer throw; ends its process | 2 s | 120; 1,022 ms | 100% | |
+| The controller is killed at the first warning; frozen | 1 s | 462; 653 ms | 100% | Its successor has the alert after 0.8 s. |
+| An agent is restarted; cut off for 130 s † | 2 s | 314; 1,093 ms | 100% | The longer stall is a change of leader to a broker with 43% to 47% CPU steal. |
+| Two of eight agents are killed † | | 244 ms | 100% | No worker process remains after 3 s. |
+| 16 s later, the controller dies during the launches † | 2 s | 371 ms | 100% | |
+| A backlog of 550,000 messages | | | | An event raises its alert in 161 ms and a text warning in 368 ms; without a backlog, 135 and 321 ms. |
+| Twice the ceiling through all brokers; through one | 2 s | 153; 168 ms | 100% of admitted | 106%; 100% of the ceiling is admitted over 25 s, and the rest gets 429. At most 1,677 MiB resident. |
+| One disk is filled to the watermark, then completely | | | 100% of admitted | Batches get 429 `disk` until space is freed. |
+| 20 consumers stop reading | 1 s | 106 ms | 100% | |
+| Clocks of brokers and agents step by ±5 minutes | 1 s | 130 ms | 100% | |
+| The load grows 15 times, from 7 to 89 workers, on four clusters | 250 ms | 147 to 186 ms | 100% | |
+| Five moves of the hot shard's leadership, two to a broker without a replica | 250 ms | four at most 165 ms, one **283 ms** | 100% | See below. |
+| Twelve retention periods of 30 s | | | | From the third period on, a broker with the hot shard stores 396 to 532 MiB. The largest resident size is 1,821 MiB in the ninth period and 1,827 MiB at the end. A restart takes 6.5 s early and 7.7 s late. |
+
+† At 60,000/s, with `admission.refuse_over_capacity: false`.
+
+**The 283 ms stall** is the transfer to a broker that had fetched the shard's snapshot 1.7 s earlier. Its busiest threads were then JIT
+compilers, with at most 1% CPU steal and no collection pause above 12 ms. The cause was not isolated further.
+
+### Figures at 600,000/s
+
+| Scenario | Faults | On time, per minute | Also |
+|---|---|---|---|
+| `broker-processes` | SIGKILL, freezes of 15 s and 90 s, clock steps, rolling restart | 100% | No stall exceeds 683 ms. The p99 is 519 ms. |
+| `broker-machines` | A partition, then an outbound and an inbound one | **84.5%, 89.0%** | The p99 of one second reaches 4.7 s. 1,176,000 messages are refused. |
+| | A slow disk, then power loss on one broker | No message is late | |
+| | All brokers lose power, and start 5 s later | 77%, 81% | The stall is 9.9 s. No target applies. |
+
+**The partitions missed the 2 s promise.** The hypervisor took 24% of one broker's CPU time on average, and up to 57%. The other five
+brokers of these two clusters averaged under 3%.
+
+- **Outbound partition of the starved broker: 8.0 million messages late or refused.** A leadership transfer to it had timed out 5 s earlier, which
+  raised latency to 2.2 s. The partition added **about 3 s, against a stall limit of 1 s**; `replay` does not report this stall itself.
+  One remaining broker had been almost idle since the transfer, so it probably had to catch up before anything could commit.
+- **Inbound partition of another broker: 1.4 million late**, with a p99 of up to 2.6 s. Every commit then needed the starved broker,
+  which had 31% to 40% steal.
+- After the two-way partition healed, 53,000 messages were late.
+
 ### Reviewed changes
 
 - **The planted duplicate (c0ab3db) is as strict as before.** The load, the wait and both assertions are unchanged. The second override only disables
@@ -211,6 +268,45 @@ to catch up before the next leader could commit. It was not reproduced, so a rep
 - **The cluster id in Raft requests (eb9d363)** covers appends, votes and snapshot requirements. From reading the code, shard reports, forwarded shard
   operations and file fetches carry none. A broker that polls a reused address therefore accepts another cluster's disk state and statistics.
   The request format also changed without a version, so brokers from before and after it cannot replicate to each other.
+
+## The fifth run (cb13432)
+
+A verifier that wrote neither the system nor the checker repeated the fourth run after the last two fixes, with the same scenarios, limits and
+loads. Nothing was rerun. [docs/guarantees.md](../docs/guarantees.md#fault-results) has the figures, and what they do not cover.
+
+| Promise | Verdict |
+|---|---|
+| On two machines, exactly once; per-key order | Held, over 241,661,301 messages with the checker and 395,222,880 with the audit. |
+| One controller per epoch; assigned or released in 2 minutes | Held on all 64 agents. The agent that was cut off released seven workers after 115.1 s. No command was stale. |
+| 99% within 2 s | Held at 150,000/s, with 99.66% at worst. **Missed** at 600,000/s in all three partitions, the rolling restart and the window after the power loss on all brokers. |
+| Explicit refusal | Held at twice the ceiling and with a full disk. |
+| Stall under 1 s | Held at 150,000/s. At 600,000/s the rolling restart stalled for **3.6 s**, and two partitions raised the median latency by **1.8 and 3.8 s**. |
+| Stall under 250 ms | At 150,000/s, moves held and **fleet growth took 531 ms** on one of four clusters. At 600,000/s, the median latency rose by **0.7 s** in the second of one move. |
+
+### Replicas catch up slowly at 600,000/s
+
+Three of the five misses at that load coincide with a replica of the hot shard that was still catching up. Host contention does not explain the
+clearest one, where steal averaged 1% to 3%:
+
+| Time | Event in `broker-processes` |
+|---|---|
+| 246 s | Broker 2 resumes. It has the other two shards' snapshots within 7 s. |
+| 290, 305, 313 s | Its fetch of shard 0 fails with "the snapshot has no chunk of 1048576 bytes", each time for a newer file. |
+| 306 s | Broker 0 restarts. All three shards stall for 3.2 to 3.6 s, the other two probably because every batch also waits for shard 0. |
+| 323 s | The fetch completes. In the fourth run it took 13 s, with one such failure. |
+
+From reading the code, not from an experiment: `SnapshotFetcher` copies one file at a time with at most 4 MiB in flight, and repeats until a pass takes under
+3 s. The source serves only the files of its latest snapshot, so retention can remove one during a pass. A transfer that is little faster than the
+shard grows therefore converges slowly, and a slower one never does. The transfer rate was not measured. This is not fixed.
+
+### The last two fixes
+
+- **The appender's report of a higher term (cb13432): no defect found.** In the source of Ratis 3.3.1, the new call takes only the event queue's lock, and that
+  queue holds one event per type, so it cannot fill. The event processor checks under the monitor that it still leads. These runs do not confirm that the fix
+  removed the fourth run's stall: no transfer timed out at 600,000/s, and the partitions missed as much as before.
+- **Fewer early reissues (38153db): no safety defect found.** Overdue tasks are still reissued without a budget, and the worker faults met their limits.
+  It may have contributed to the 531 ms stall: that began 6 s after the resume, when only the 0.2% share refills the budget, and 38153db was not
+  compared with its parent under one saturated agent. No agent of the fourth run was saturated for more than 8 s of that window, against 16 s here.
 
 ## A changed simulation test
 
