@@ -60,6 +60,6 @@ Two runs with the shorter queue (e70adbc) on a shared machine missed the contrac
 
 The run before the fix had a p99 of 2,015 ms, 7.2 cores and 3.0 GiB.
 
-Each run still misses the contract, with 7 of 10 windows held: all three matches fail the part of the first minute before
-the burst. `--scale 2` opens at 80,000/s, while the profile's `min_workers` covers 40,000/s and a resume takes 10 s. That
-would explain the refusals, but no run with a doubled `min_workers` has checked it.
+Each run missed the contract, with 7 of 10 windows held: all three matches fail the part of the first minute before
+the burst. `--scale 2` opens at 80,000/s, while the profile's `min_workers` covers 40,000/s and a resume takes 10 s. The
+benchmark now scales that floor with the load, and one run on a shared machine then held all 10 windows.

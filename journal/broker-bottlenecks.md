@@ -135,3 +135,15 @@ The sustained rates are the same as in section 1, but the p99 of the runs that s
 `bin/benchmark retention` stored 177, 322, 361, 369, 354, 283, 290, 282, 291 and 307 MiB after its ten rounds, with
 Zstandard and a retention of 60 s. The earlier run, with LZ4 and 20 s on a shared machine, had 236 to 271 MiB on disk and
 153 to 198 MiB of live heap, so the two do not compare the compression.
+
+## 8. TLS at cb13432 against 8eb754d
+
+[Early reissues](overloaded-brokers.md#stalls-while-the-fleet-grows) were the suspect for both the extra CPU and the TLS miss of section 6, and
+38153db cut their share from 3% to 0.2%. `burst --tls`, alternately; all six runs held with no late message:
+
+| Commit | Burst p99, ms | Peak cores | Mean cores | CPU wait on the host, s |
+|---|---|---|---|---|
+| 8eb754d | 399, 375, 317 | 8.84, 6.67, 6.74 | 4.78, 4.21, 4.11 | 36, 4, 8 |
+| cb13432 | 379, 331, 269 | 7.05, 7.14, 6.64 | 4.32, 4.32, 4.08 | 32, 3, 2 |
+
+The two no longer differ. Three runs that held do not prove that the miss is gone. The plain burst and the limit were not repeated.

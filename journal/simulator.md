@@ -58,3 +58,17 @@ and the cluster did not (2.4, 2.6 and 3.2 s), so it had 1.5 to 2.1 times as many
 a bug: under a backlog, a hot shard waited longer than the others. The model described the intended behaviour, so
 the dispatcher was changed rather than the model. After that, `hot-key` had a live p99 of 2.3 s at a load average
 above 170. The simulator remains optimistic about admitted messages during refusals.
+
+## Live runs of the earlier controller
+
+Before `hedge_after_burst` and the extrapolation of slow rises, the comparison in [cost.md](../docs/cost.md) gave these figures. The machine was
+busier, and the live `feedback` runs had 1.5 to 2.1 times the simulated late messages.
+
+| Scenario | Policy | Live core-seconds | Simulated | Error | Contract, live and simulated |
+|---|---|---|---|---|---|
+| `demo` | `signal` | 5,619 | 5,626 | +0.1% | held |
+| `hot-key` | `signal` | 4,108 | 4,103 | -0.1% | held |
+| `full-scale` | `signal` | 9,412 | 9,419 | +0.1% | held |
+| `demo` | `feedback` | 4,126 | 4,128 | +0.1% | missed |
+| `hot-key` | `feedback` | 3,876 | 3,876 | 0.0% | missed |
+| `full-scale` | `feedback` | 6,930 | 6,997 | +1.0% | missed |
