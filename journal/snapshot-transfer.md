@@ -42,3 +42,15 @@ A torn log is cut at the first bad entry rather than deleted, because a power lo
 scan runs only after Ratis has failed to load the log, so a clean start reads it once.
 
 A corrupt manifest costs a full copy, although the files may be intact. It is rare, and two other replicas remain.
+
+## Open: catching up at a sustained peak
+
+At 600,000/s on 8-core virtual machines, a broker that had been frozen for 90 s needed 77 s for the hot shard's snapshot, and another
+needed 74 s after a power loss ([fault-testing.md](fault-testing.md)). The first one's machine was 66% to 80% idle, and its fetching thread used
+at most 22% of a core. Nothing below has been built or measured.
+
+| Option | Expectation |
+|---|---|
+| More than four chunks in flight, and no pause for each file's fsync | Faster if round trips and syncs are the limit, but it takes bandwidth from the live traffic. |
+| Newest files first | No download of files that expire during the transfer, which failed three passes. It helps only with a retention as short as the test's 90 s. |
+| Keep a longer log | A 15 s outage would need no snapshot, at the price of disk space. |
