@@ -29,7 +29,7 @@ public final class Autoscaler {
   private static final long REACTION_MS = 1000;
 
   /** A longer gap between decisions means that this process was paused. */
-  private static final long MAX_DECISION_GAP_MS = 2000;
+  public static final long MAX_DECISION_GAP_MS = 2000;
 
   private static final long ALERT_SAVE_INTERVAL_MS = 2000;
   private static final long QUIET_SAVE_INTERVAL_MS = 30_000;

@@ -5,7 +5,6 @@ import dev.headstart.broker.replication.replica.ReplicaReport;
 import dev.headstart.core.config.BrokerAddress;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +22,10 @@ record BrokerReport(
     boolean acceptsLeadership,
     long highestEpoch,
     List<ReplicaReport> replicas,
-    @Nullable List<BrokerAddress> acceptedAddresses) {
+    List<BrokerAddress> acceptedAddresses) {
   /** Returns the other address, if any, that this broker accepts for the id of {@code peer}. */
   Optional<BrokerAddress> findConflictingAddress(BrokerAddress peer) {
-    return Stream.ofNullable(acceptedAddresses)
-        .flatMap(List::stream)
+    return acceptedAddresses.stream()
         .filter(address -> address.id() == peer.id() && !address.equals(peer))
         .findFirst();
   }

@@ -1,7 +1,6 @@
 package dev.headstart.broker.membership;
 
 import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.StateFiles;
 import dev.headstart.broker.replication.StateMachineFactory;
 import dev.headstart.broker.replication.peer.ReplicationMessages;
 import dev.headstart.broker.replication.ratis.InboundRpc;
@@ -14,6 +13,7 @@ import dev.headstart.broker.replication.replica.ReplicaAssignment.Action;
 import dev.headstart.broker.replication.replica.ReplicaContext;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.io.FileTrees;
 import dev.headstart.core.net.MessageHandlers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -180,11 +180,11 @@ final class LocalReplicas implements AutoCloseable {
     Path directory = context.getDirectory(group);
     // The rename is atomic, so a crash cannot leave half a replica.
     Path deleted = directory.resolveSibling(group + ".deleted");
-    StateFiles.deleteRecursively(deleted);
+    FileTrees.deleteRecursively(deleted);
     if (Files.exists(directory)) {
       Files.move(directory, deleted);
       DurableFiles.syncDirectory(context.directory());
-      StateFiles.deleteRecursively(deleted);
+      FileTrees.deleteRecursively(deleted);
       LOG.info(
           "Deleted the replica of {}, which is now on brokers {}",
           group,

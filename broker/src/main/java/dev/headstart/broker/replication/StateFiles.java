@@ -10,7 +10,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.apache.ratis.util.FileUtils;
 
 /** Makes a state machine's directory agree with the file list of a snapshot. */
 public final class StateFiles {
@@ -49,11 +48,6 @@ public final class StateFiles {
     try (FileChannel channel = FileChannel.open(file)) {
       channel.force(false);
     }
-  }
-
-  /** Deletes {@code directory} and its content, if it exists. */
-  public static void deleteRecursively(Path directory) throws IOException {
-    FileUtils.deleteFully(directory);
   }
 
   private static Map<String, Long> indexByName(List<FilePrefix> files) {

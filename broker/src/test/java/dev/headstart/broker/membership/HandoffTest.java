@@ -2,7 +2,7 @@ package dev.headstart.broker.membership;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.headstart.broker.replication.StateFiles;
+import dev.headstart.core.io.FileTrees;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -90,7 +90,7 @@ class HandoffTest extends ClusterTestBase {
   void slowlyRestoringReplicaCatchesUpWhileEntriesArrive() throws Exception {
     cluster.startAll(3);
     cluster.stopBroker(2);
-    StateFiles.deleteRecursively(cluster.getDataDirectory(2));
+    FileTrees.deleteRecursively(cluster.getDataDirectory(2));
     cluster.appendValues(100);
     cluster.setRestoreDelay(Duration.ofSeconds(2));
     appendUntil("broker 2 is ready", cluster.startBroker(2)::isReady);

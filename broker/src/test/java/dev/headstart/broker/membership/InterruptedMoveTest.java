@@ -3,8 +3,8 @@ package dev.headstart.broker.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.headstart.broker.replication.StateFiles;
 import dev.headstart.broker.replication.ratis.LogEditor;
+import dev.headstart.core.io.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +31,7 @@ class InterruptedMoveTest extends ClusterTestBase {
   void completesAlthoughARemainingReplicaHasLostItsDisk() throws Exception {
     interruptMove(0, 2);
     copyDirectory(cluster.getShardDirectory(2), cluster.getShardDirectory(3));
-    StateFiles.deleteRecursively(cluster.getDataDirectory(1));
+    FileTrees.deleteRecursively(cluster.getDataDirectory(1));
     cluster.startAll(4);
     assertMoveCompletes();
   }
@@ -48,7 +48,7 @@ class InterruptedMoveTest extends ClusterTestBase {
   @Test
   void commandsNameALostIncomingReplica() throws Exception {
     interruptMove(0, 1, 2);
-    StateFiles.deleteRecursively(cluster.getDataDirectory(3));
+    FileTrees.deleteRecursively(cluster.getDataDirectory(3));
     for (int id : OLD_IDS) {
       cluster.startBroker(id);
     }

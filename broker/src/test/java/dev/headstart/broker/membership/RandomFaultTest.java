@@ -1,6 +1,6 @@
 package dev.headstart.broker.membership;
 
-import dev.headstart.broker.replication.StateFiles;
+import dev.headstart.core.io.FileTrees;
 import java.nio.file.Files;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
@@ -81,7 +81,7 @@ class RandomFaultTest extends ClusterTestBase {
     } else {
       cluster.stopBroker(victimId);
       if (kind == 3) {
-        StateFiles.deleteRecursively(cluster.getDataDirectory(victimId));
+        FileTrees.deleteRecursively(cluster.getDataDirectory(victimId));
       }
       Thread.sleep(durationMs);
       cluster.startBroker(victimId);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.StateFiles;
+import dev.headstart.core.io.FileTrees;
 import dev.headstart.core.membership.RecoveryResult;
 import java.io.File;
 import java.io.IOException;
@@ -32,7 +32,7 @@ class RejoinTest extends ClusterTestBase {
 
     cluster.stopBroker(1);
     cluster.stopBroker(0);
-    StateFiles.deleteRecursively(cluster.getDataDirectory(1));
+    FileTrees.deleteRecursively(cluster.getDataDirectory(1));
     if (restoresOldCopy) {
       Files.move(oldCopy, cluster.getDataDirectory(1));
     }
@@ -59,7 +59,7 @@ class RejoinTest extends ClusterTestBase {
     assertThatThrownBy(() -> cluster.getBroker(2).getAdmin().recoverGroups().join())
         .hasMessageContaining("only [2] run");
     for (int id = 0; id < 2; id++) {
-      StateFiles.deleteRecursively(cluster.getDataDirectory(id));
+      FileTrees.deleteRecursively(cluster.getDataDirectory(id));
       cluster.startBroker(id);
     }
     cluster.awaitProblem(0, "2 replicas have lost their disks");
@@ -78,7 +78,7 @@ class RejoinTest extends ClusterTestBase {
     cluster.appendValues(10);
     cluster.assertConsistent(0, 1);
     cluster.close();
-    StateFiles.deleteRecursively(cluster.getDataDirectory(1));
+    FileTrees.deleteRecursively(cluster.getDataDirectory(1));
     cluster.startBroker(1).setHighestEpochSource(() -> 5_000_000);
     cluster.startBroker(2);
 
@@ -135,7 +135,7 @@ class RejoinTest extends ClusterTestBase {
     assertAbandonsOnStart(0);
     cluster.awaitReady();
     cluster.stopBroker(1);
-    StateFiles.deleteRecursively(cluster.getDataDirectory(1));
+    FileTrees.deleteRecursively(cluster.getDataDirectory(1));
     Files.move(lostDirectory, cluster.getDataDirectory(1));
 
     assertAbandonsOnStart(1);

@@ -3,6 +3,7 @@ package dev.headstart.core.io;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.stream.Stream;
@@ -13,7 +14,7 @@ public final class FileTrees {
 
   /** Deletes {@code root} and everything below it, if it exists, without following links. */
   public static void deleteRecursively(Path root) throws IOException {
-    if (Files.exists(root)) {
+    if (Files.exists(root, LinkOption.NOFOLLOW_LINKS)) {
       try (Stream<Path> paths = Files.walk(root)) {
         for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
           Files.deleteIfExists(path);

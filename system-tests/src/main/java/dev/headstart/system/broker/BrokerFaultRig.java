@@ -1,7 +1,6 @@
 package dev.headstart.system.broker;
 
 import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.StateFiles;
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.NodeProcess;
@@ -9,6 +8,7 @@ import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.Role;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
+import dev.headstart.core.io.FileTrees;
 import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.core.membership.ClusterLayout.GroupView;
 import dev.headstart.core.message.ShardHash;
@@ -106,7 +106,7 @@ public final class BrokerFaultRig {
       case LONG_PAUSE -> applyFor(leader, 90, "kill -s STOP", "kill -s CONT");
       case EMPTY_DISK -> {
         leader.kill();
-        StateFiles.deleteRecursively(leader.getDataDirectory());
+        FileTrees.deleteRecursively(leader.getDataDirectory());
       }
       case FULL_DISK ->
           applyFor(leader, 5, "prlimit --fsize=0: --pid", "prlimit --fsize=unlimited: --pid");

@@ -34,9 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
-  /** A longer gap between decisions means that this process was paused. */
-  private static final long MAX_DECISION_GAP_MS = 2000;
-
   private final int brokerId;
   private final int shardCount;
   private final int maxWorkers;
@@ -137,7 +134,7 @@ public final class Controller {
   public void makeDecision(List<ShardStatistics> shards, long wallClockMs, long nowMs) {
     long elapsedMs = nowMs - lastDecisionMs;
     lastDecisionMs = nowMs;
-    if (elapsedMs > MAX_DECISION_GAP_MS) {
+    if (elapsedMs > Autoscaler.MAX_DECISION_GAP_MS) {
       listeningSinceMs = nowMs;
     }
     agents.removeExpired(nowMs);
@@ -150,7 +147,7 @@ public final class Controller {
                     || !acting.commander.isReconciled(nowMs)
                     || agent.epoch() == acting.epoch,
             nowMs);
-    cost.addInterval(fleet.counts(), Math.min(elapsedMs, MAX_DECISION_GAP_MS));
+    cost.addInterval(fleet.counts(), Math.min(elapsedMs, Autoscaler.MAX_DECISION_GAP_MS));
     Decision decision =
         autoscaler.decide(createObservation(fleet, shards, wallClockMs, nowMs), nowMs);
     List<String> unhealthyIds = workerHealth.selectReplacements(fleet.workers(), nowMs);

@@ -17,11 +17,9 @@ public final class PeerLink implements AutoCloseable {
   private static final int SHARD_CONNECTION_COUNT = 4;
   private static final int FIRST_SHARD_CONNECTION = 3;
 
-  private final BrokerAddress address;
   private final List<ReconnectingConnection> connections;
 
   PeerLink(Transport transport, BrokerAddress address, int port) {
-    this.address = address;
     this.connections =
         Stream.generate(
                 () ->
@@ -29,10 +27,6 @@ public final class PeerLink implements AutoCloseable {
                         transport, address.host(), port, new MessageHandlers()))
             .limit(FIRST_SHARD_CONNECTION + SHARD_CONNECTION_COUNT)
             .toList();
-  }
-
-  public BrokerAddress getAddress() {
-    return address;
   }
 
   /** Returns the connection for small, urgent messages. */

@@ -10,6 +10,7 @@ import dev.headstart.broker.replication.peer.ReplicationMessages.ChunkRequest;
 import dev.headstart.broker.replication.ratis.RaftLogFiles;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.io.FileTrees;
 import dev.headstart.core.net.MessageType;
 import java.io.IOException;
 import java.io.InputStream;
@@ -109,14 +110,14 @@ public final class LogTransfer {
     deleteDownload();
     if (Files.exists(stagedStorage)) {
       Path storage = replicaDirectory.resolve(STORAGE_NAME);
-      StateFiles.deleteRecursively(storage);
+      FileTrees.deleteRecursively(storage);
       Files.move(stagedStorage, storage);
       DurableFiles.syncDirectory(replicaDirectory);
     }
   }
 
   void deleteDownload() throws IOException {
-    StateFiles.deleteRecursively(downloadDirectory);
+    FileTrees.deleteRecursively(downloadDirectory);
   }
 
   private byte[] sendRequest(int sourceId, MessageType type, Object request) throws IOException {
