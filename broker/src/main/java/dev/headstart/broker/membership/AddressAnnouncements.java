@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Accepts one address for each broker id. A replaced machine can return while its replacement runs,
- * and two voters with one id could form two disjoint majorities. So an id moves to another address
- * only once its accepted address has stopped polling. Thread-safe.
+ * Accepts one address for each broker id. A replaced machine can return while its replacement runs.
+ * An id moves to another address only once its accepted address has stopped polling, so that the
+ * two do not keep superseding each other's incarnation. Thread-safe.
  */
 final class AddressAnnouncements {
   /** About 3 s. A count, unlike a timeout, does not expire while this broker is paused. */

@@ -1,6 +1,7 @@
 package dev.headstart.broker.membership;
 
 import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.peer.Incarnation;
 import dev.headstart.broker.replication.replica.ReplicaReport;
 import dev.headstart.core.config.BrokerAddress;
 import java.util.List;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param acceptsLeadership false while the broker shuts down, and after it was found slow
  * @param highestEpoch the highest controller epoch that the broker or its agents have seen
  * @param acceptedAddresses the one address that the broker accepts for each peer that has polled it
+ * @param incarnation that of the reporting process
+ * @param savedIncarnations those in the topology on the broker's disk
  */
 record BrokerReport(
     int brokerId,
@@ -22,7 +25,9 @@ record BrokerReport(
     boolean acceptsLeadership,
     long highestEpoch,
     List<ReplicaReport> replicas,
-    List<BrokerAddress> acceptedAddresses) {
+    List<BrokerAddress> acceptedAddresses,
+    Incarnation incarnation,
+    List<Incarnation> savedIncarnations) {
   /** Returns the other address, if any, that this broker accepts for the id of {@code peer}. */
   Optional<BrokerAddress> findConflictingAddress(BrokerAddress peer) {
     return acceptedAddresses.stream()

@@ -1,5 +1,7 @@
 package dev.headstart.broker.membership;
 
+import dev.headstart.broker.replication.peer.Incarnation;
+import dev.headstart.broker.replication.peer.IncarnationFence;
 import dev.headstart.broker.replication.replica.ReplicaReport;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.membership.ClusterLayout;
@@ -24,6 +26,7 @@ final class ClusterObserver {
   private final int brokerId;
   private final String machineId;
   private final TopologyStore topology;
+  private final IncarnationFence fence;
   private final ReportExchange exchange;
   private final LocalReplicas replicas;
   private final MoveExecutor moves;
@@ -34,12 +37,14 @@ final class ClusterObserver {
       int brokerId,
       String machineId,
       TopologyStore topology,
+      IncarnationFence fence,
       ReportExchange exchange,
       LocalReplicas replicas,
       MoveExecutor moves) {
     this.brokerId = brokerId;
     this.machineId = machineId;
     this.topology = topology;
+    this.fence = fence;
     this.exchange = exchange;
     this.replicas = replicas;
     this.moves = moves;
@@ -54,6 +59,9 @@ final class ClusterObserver {
   }
 
   BrokerReport createOwnReport() {
+    // Read before the logs, which then cover every exchange with an earlier incarnation.
+    List<Incarnation> savedIncarnations = topology.getSavedIncarnations();
+    Incarnation incarnation = fence.getOwn();
     List<ReplicaReport> reports =
         replicas.getReplicas().entrySet().stream()
             .map(replica -> replica.getValue().createReport(moves.getIncomingId(replica.getKey())))
@@ -69,7 +77,9 @@ final class ClusterObserver {
         !stopping && !wasSlow,
         highestEpoch.getAsLong(),
         reports,
-        exchange.getAcceptedAddresses());
+        exchange.getAcceptedAddresses(),
+        incarnation,
+        savedIncarnations);
   }
 
   /** Returns the reports of all reachable brokers, this one included, by broker id. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.Replication;
 import dev.headstart.broker.replication.StateMachineFactory;
+import dev.headstart.broker.replication.peer.IncarnationFence;
 import dev.headstart.broker.replication.peer.PeerLinks;
 import dev.headstart.broker.replication.ratis.RaftNode;
 import dev.headstart.broker.replication.ratis.SerialExecutor;
@@ -69,10 +70,14 @@ public final class ClusterReplication implements Replication, AutoCloseable {
         resources.add(
             Transport.createForBroker(
                 config.security(), Math.min(4, Runtime.getRuntime().availableProcessors())));
+    IncarnationFence fence = new IncarnationFence(brokerId, topology::getIncarnations);
     PeerLinks links =
         resources.add(
             new PeerLinks(
-                transport, raftPorts, () -> topology.get().map(Topology::clusterId).orElse("")));
+                transport,
+                raftPorts,
+                () -> topology.get().map(Topology::clusterId).orElse(""),
+                fence));
     ScheduledExecutorService timer = startScheduler("replication-timer", resources);
     SerialExecutor reportExecutor = resources.add(new SerialExecutor("replication-report"));
     exchange = new ReportExchange(address, config.cluster().brokers(), topology, links);
@@ -92,8 +97,9 @@ public final class ClusterReplication implements Replication, AutoCloseable {
     MoveExecutor moves = new MoveExecutor(replicas);
     String machineId = MachineIds.resolveMachineId(config, brokerId);
     TopologyReplicator replicator = new TopologyReplicator(brokerId, machineId, topology, links);
-    observer = new ClusterObserver(brokerId, machineId, topology, exchange, replicas, moves);
-    loop = new MembershipLoop(config, brokerId, topology, exchange, replicas, observer, moves);
+    observer = new ClusterObserver(brokerId, machineId, topology, fence, exchange, replicas, moves);
+    loop =
+        new MembershipLoop(config, brokerId, topology, fence, exchange, replicas, observer, moves);
     admin =
         new ClusterAdmin(
             brokerId,

@@ -2,11 +2,13 @@ package dev.headstart.broker.membership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.headstart.broker.replication.peer.IncarnationFence;
 import dev.headstart.broker.replication.ratis.RaftNode;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -26,6 +28,7 @@ final class MembershipLoop {
   private final HeadstartConfig config;
   private final int brokerId;
   private final TopologyStore topology;
+  private final IncarnationFence fence;
   private final ReportExchange exchange;
   private final LocalReplicas replicas;
   private final ClusterObserver observer;
@@ -38,6 +41,7 @@ final class MembershipLoop {
       HeadstartConfig config,
       int brokerId,
       TopologyStore topology,
+      IncarnationFence fence,
       ReportExchange exchange,
       LocalReplicas replicas,
       ClusterObserver observer,
@@ -45,6 +49,7 @@ final class MembershipLoop {
     this.config = config;
     this.brokerId = brokerId;
     this.topology = topology;
+    this.fence = fence;
     this.exchange = exchange;
     this.replicas = replicas;
     this.observer = observer;
@@ -95,6 +100,11 @@ final class MembershipLoop {
   }
 
   private void stopIfDuplicate() {
+    if (fence.isSuperseded()) {
+      LOG.warn("Another process has claimed broker id {}; stopping this one's replicas", brokerId);
+      replicas.stopReplicas();
+      fence.releaseClaim();
+    }
     Optional<BrokerAddress> other = exchange.findDuplicateAddress();
     if (other.isPresent()) {
       replicas.stopReplicas();
@@ -124,7 +134,8 @@ final class MembershipLoop {
             config.cluster().brokers().stream()
                 .map(address -> new Topology.Member(address, Topology.MemberState.ACTIVE, 0))
                 .toList(),
-            InitialPlacement.placeGroups(machineIds, config.cluster().shards())));
+            InitialPlacement.placeGroups(machineIds, config.cluster().shards()),
+            List.of()));
     LOG.info("Formed a new cluster of brokers {}", machineIds.keySet());
   }
 

@@ -1,6 +1,8 @@
 package dev.headstart.broker.membership;
 
 import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.guard.RejoinGuard;
+import dev.headstart.broker.replication.peer.IncarnationFence;
 import dev.headstart.broker.replication.peer.PeerLink;
 import dev.headstart.broker.replication.peer.PeerLinks;
 import dev.headstart.broker.replication.peer.ReplicationMessages;
@@ -87,6 +89,7 @@ final class ReportExchange implements GroupDirectory {
               && mergeTopology(poll.sender().id(), poll.topology())
               && announcements.recordPoll(poll.sender())) {
             addressOverrides.put(poll.sender().id(), poll.sender());
+            claimBrokerId();
           }
           return ownReport.get();
         });
@@ -177,6 +180,25 @@ final class ReportExchange implements GroupDirectory {
     return reports;
   }
 
+  @Override
+  public void updateGuardReports(GroupId group, long sinceNs, RejoinGuard guard) {
+    IncarnationFence fence = links.getFence();
+    answers.forEach(
+        (brokerId, answer) -> {
+          BrokerReport report = answer.report();
+          if (answer.requestedAtNs() - sinceNs > 0
+              && report.savedIncarnations().contains(fence.getOwn())
+              && fence.isLatest(report.incarnation())) {
+            report
+                .findReplica(group)
+                .map(ReplicaReport::log)
+                .ifPresent(log -> guard.recordReport(brokerId, log));
+          }
+        });
+    // Last, because an answer that was just recorded can supersede the sender of an earlier one.
+    guard.discardSupersededReports(topology.getIncarnations());
+  }
+
   /** Returns the reachable other broker that claims to lead {@code group} in the highest term. */
   Optional<Map.Entry<Integer, ReplicaReport>> findRemoteLeader(GroupId group) {
     return getPeerReports(group, System.nanoTime() - MAX_REPORT_AGE_NS).entrySet().stream()
@@ -186,6 +208,18 @@ final class ReportExchange implements GroupDirectory {
 
   private Optional<Topology.Placement> findPlacement(GroupId group) {
     return topology.get().flatMap(known -> known.findPlacement(group));
+  }
+
+  /**
+   * Peers poll only one process for each id, so a process that claims its id when it is polled does
+   * not displace one that they still use.
+   */
+  private void claimBrokerId() {
+    IncarnationFence fence = links.getFence();
+    if (findDuplicateAddress().isEmpty() && fence.claimBrokerId()) {
+      topology.update(known -> known.withIncarnation(fence.getOwn()));
+      announceChange();
+    }
   }
 
   /** One poll per broker is in flight, so its reports arrive in order. */

@@ -2,6 +2,7 @@ package dev.headstart.broker.membership;
 
 import dev.headstart.broker.replication.EntryPosition;
 import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.peer.Incarnation;
 import dev.headstart.broker.replication.replica.Recovery;
 import dev.headstart.core.config.BrokerAddress;
 import java.util.Collections;
@@ -20,8 +21,13 @@ import java.util.stream.Stream;
  * describes them: each group's own log decides who votes.
  *
  * @param clusterId random, chosen when the cluster formed
+ * @param incarnations the latest claim to each broker id
  */
-public record Topology(String clusterId, List<Member> members, List<Placement> placements) {
+public record Topology(
+    String clusterId,
+    List<Member> members,
+    List<Placement> placements,
+    List<Incarnation> incarnations) {
   /** What an operator wants of a broker. */
   public enum MemberState {
     ACTIVE,
@@ -56,6 +62,8 @@ public record Topology(String clusterId, List<Member> members, List<Placement> p
                 Comparator.comparing((Placement placement) -> placement.group().kind())
                     .thenComparingInt(placement -> placement.group().index()))
             .toList();
+    incarnations =
+        incarnations.stream().sorted(Comparator.comparingInt(Incarnation::brokerId)).toList();
   }
 
   Topology merge(Topology other) {
@@ -65,16 +73,27 @@ public record Topology(String clusterId, List<Member> members, List<Placement> p
     return new Topology(
         clusterId,
         mergeByKey(members, other.members, member -> member.address().id(), pickMember),
-        mergeByKey(placements, other.placements, Placement::group, Placement::merge));
+        mergeByKey(placements, other.placements, Placement::group, Placement::merge),
+        mergeByKey(
+            incarnations,
+            other.incarnations,
+            Incarnation::brokerId,
+            BinaryOperator.maxBy(Incarnation.ORDER)));
   }
 
   Topology withMember(BrokerAddress address, MemberState state) {
     long version = findMember(address.id()).map(Member::version).orElse(0L) + 1;
-    return merge(new Topology(clusterId, List.of(new Member(address, state, version)), List.of()));
+    return merge(
+        new Topology(
+            clusterId, List.of(new Member(address, state, version)), List.of(), List.of()));
   }
 
   Topology withPlacement(Placement placement) {
-    return merge(new Topology(clusterId, List.of(), List.of(placement)));
+    return merge(new Topology(clusterId, List.of(), List.of(placement), List.of()));
+  }
+
+  Topology withIncarnation(Incarnation incarnation) {
+    return merge(new Topology(clusterId, List.of(), List.of(), List.of(incarnation)));
   }
 
   Topology withRecovery(GroupId group, Recovery recovery) {

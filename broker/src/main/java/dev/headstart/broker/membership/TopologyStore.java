@@ -1,11 +1,13 @@
 package dev.headstart.broker.membership;
 
+import dev.headstart.broker.replication.peer.Incarnation;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -14,13 +16,13 @@ import org.slf4j.LoggerFactory;
 /** This broker's copy of the {@link Topology}. Thread-safe; only {@link #save} blocks. */
 final class TopologyStore {
   private static final Logger LOG = LoggerFactory.getLogger(TopologyStore.class);
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final Path file;
   private final int shardCount;
   private final Object saveLock = new Object();
   private volatile Optional<Topology> current = Optional.empty();
-  private Optional<Topology> saved;
+  private volatile Optional<Topology> saved;
 
   TopologyStore(Path file, int shardCount) throws IOException {
     this.file = file;
@@ -40,6 +42,14 @@ final class TopologyStore {
    */
   Optional<Topology> get() {
     return current;
+  }
+
+  List<Incarnation> getIncarnations() {
+    return current.map(Topology::incarnations).orElse(List.of());
+  }
+
+  List<Incarnation> getSavedIncarnations() {
+    return saved.map(Topology::incarnations).orElse(List.of());
   }
 
   Topology getRequired() throws IOException {

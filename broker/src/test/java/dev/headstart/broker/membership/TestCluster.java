@@ -110,7 +110,7 @@ final class TestCluster implements AutoCloseable {
     return startAtAddress(id, new BrokerAddress(brokerId, "127.0.0.1", port));
   }
 
-  private ClusterReplication startAtAddress(int id, BrokerAddress address) throws IOException {
+  ClusterReplication startAtAddress(int id, BrokerAddress address) throws IOException {
     HeadstartConfig config =
         HeadstartConfig.DEFAULTS
             .with("node.data_directory", getDataDirectory(id).toString())
@@ -288,7 +288,12 @@ final class TestCluster implements AutoCloseable {
   }
 
   private boolean tryAppend(int count) {
-    RecordingStateMachine leader = findLeader().map(shards::get).orElse(null);
+    return findLeader().filter(id -> tryAppendOn(id, count)).isPresent();
+  }
+
+  /** Sends {@code count} values to one process, and returns whether it acknowledged any. */
+  boolean tryAppendOn(int id, int count) {
+    RecordingStateMachine leader = shards.get(id);
     Map<Long, CompletableFuture<byte[]>> results = new TreeMap<>();
     while (leader != null && results.size() < count) {
       long value = lastValue.incrementAndGet();

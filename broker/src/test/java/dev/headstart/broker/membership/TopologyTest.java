@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.replication.EntryPosition;
 import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.peer.Incarnation;
 import dev.headstart.broker.replication.replica.Recovery;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
@@ -65,7 +66,8 @@ class TopologyTest {
     TopologyStore store = new TopologyStore(directory.resolve("topology"), 1);
     store.merge(own);
 
-    assertThatThrownBy(() -> store.merge(new Topology("other", own.members(), own.placements())))
+    assertThatThrownBy(
+            () -> store.merge(new Topology("other", own.members(), own.placements(), List.of())))
         .hasMessageContaining("different clusters");
     assertThat(store.get()).contains(own);
   }
@@ -81,12 +83,17 @@ class TopologyTest {
   private static Topology createCopy(Random random) {
     Topology topology =
         new Topology(
-            "cluster", List.of(), InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), 1));
+            "cluster",
+            List.of(),
+            InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), 1),
+            List.of());
     for (int change = 0; change < 6; change++) {
       int index = random.nextInt(5);
       GroupId group = random.nextBoolean() ? GroupId.CONTROL : GroupId.ofShard(0);
       topology =
           topology
+              .withIncarnation(
+                  new Incarnation(random.nextInt(3), 1 + random.nextInt(2), random.nextInt(2)))
               .withMember(
                   new BrokerAddress(random.nextInt(3), "host", 1 + random.nextInt(2)),
                   List.of(Topology.MemberState.values()).get(random.nextInt(3)))

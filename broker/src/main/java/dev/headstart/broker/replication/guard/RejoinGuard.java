@@ -1,6 +1,7 @@
 package dev.headstart.broker.replication.guard;
 
 import dev.headstart.broker.replication.EntryPosition;
+import dev.headstart.broker.replication.peer.Incarnation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,6 +35,7 @@ public final class RejoinGuard {
   private final int selfId;
   private final Map<Integer, LogState> latestReports = new TreeMap<>();
   private final Map<Integer, Floor> lowestReports = new TreeMap<>();
+  private List<Incarnation> incarnations = List.of();
   private @Nullable Floor floor;
   private long reachedTerm;
   private boolean abstains;
@@ -67,6 +69,20 @@ public final class RejoinGuard {
   public synchronized void discardStoppedReports(Set<Integer> runningIds, List<Integer> placedIds) {
     latestReports.keySet().removeIf(id -> !runningIds.contains(id) && !placedIds.contains(id));
     lowestReports.keySet().retainAll(latestReports.keySet());
+  }
+
+  /**
+   * Discards the reports of each broker whose incarnation has changed since the previous call. They
+   * may be from a replaced process, which lacks the promises made to its replacement.
+   */
+  public synchronized void discardSupersededReports(List<Incarnation> latestIncarnations) {
+    for (Incarnation incarnation : latestIncarnations) {
+      if (!incarnations.contains(incarnation)) {
+        latestReports.remove(incarnation.brokerId());
+        lowestReports.remove(incarnation.brokerId());
+      }
+    }
+    incarnations = latestIncarnations;
   }
 
   /**

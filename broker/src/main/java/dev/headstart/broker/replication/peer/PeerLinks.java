@@ -20,11 +20,16 @@ import java.util.function.ToIntFunction;
 public final class PeerLinks implements AutoCloseable {
   private final PeerTable<PeerLink> links;
   private final Supplier<String> clusterId;
+  private final IncarnationFence fence;
 
   /** {@code raftPorts} gives the port to dial for each broker. */
   public PeerLinks(
-      Transport transport, ToIntFunction<BrokerAddress> raftPorts, Supplier<String> clusterId) {
+      Transport transport,
+      ToIntFunction<BrokerAddress> raftPorts,
+      Supplier<String> clusterId,
+      IncarnationFence fence) {
     this.clusterId = clusterId;
+    this.fence = fence;
     links =
         new PeerTable<>(
             address -> new PeerLink(transport, address, raftPorts.applyAsInt(address)),
@@ -34,6 +39,10 @@ public final class PeerLinks implements AutoCloseable {
   /** Returns this broker's cluster id, which is empty until it has joined a cluster. */
   public String getClusterId() {
     return clusterId.get();
+  }
+
+  public IncarnationFence getFence() {
+    return fence;
   }
 
   /** Opens and closes links until there is exactly one to each of {@code addresses}. */

@@ -100,7 +100,15 @@ public final class InboundRpc implements AutoCloseable {
             throw new IllegalStateException(
                 "this broker is not in cluster " + envelope.clusterId());
           }
-          return handler.apply(envelope.request()).thenApply(MessageLite::toByteArray);
+          links.getFence().checkRequest(envelope.sender(), envelope.receiver());
+          return handler
+              .apply(envelope.request())
+              .thenApply(
+                  reply -> {
+                    // A report to a new incarnation may have overtaken this request.
+                    links.getFence().checkRequest(envelope.sender(), envelope.receiver());
+                    return reply.toByteArray();
+                  });
         });
   }
 

@@ -145,7 +145,7 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
                 brokerId,
                 PeerLink::getPriorityConnection,
                 type,
-                new RaftEnvelope<>(context.links().getClusterId(), request).encode(),
+                RaftEnvelope.create(context.links(), brokerId, request).encode(),
                 context.config().electionTimeout().multipliedBy(4)));
   }
 }

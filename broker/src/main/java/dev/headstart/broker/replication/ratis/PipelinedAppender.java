@@ -233,7 +233,7 @@ final class PipelinedAppender extends LogAppenderBase {
       long firstIndex,
       AppendEntriesRequestProto request) {
     long sentAtNs = System.nanoTime();
-    byte[] payload = new RaftEnvelope<>(context.links().getClusterId(), request).encode();
+    byte[] payload = RaftEnvelope.create(context.links(), followerId, request).encode();
     CompletableFuture<byte[]> reply =
         context.links().request(followerId, selector, type, payload, REQUEST_TIMEOUT);
     var unused = reply.whenComplete((result, failure) -> wakeUps.release());

@@ -3,6 +3,7 @@ package dev.headstart.broker.replication.replica;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.guard.RejoinGuard;
 import java.util.List;
 import java.util.Map;
 
@@ -19,4 +20,10 @@ public interface GroupDirectory {
 
   /** Returns, by broker id, the other replicas' latest reports requested after {@code sinceNs}. */
   Map<Integer, ReplicaReport> getPeerReports(GroupId group, long sinceNs);
+
+  /**
+   * Passes {@code guard} the reports requested after {@code sinceNs} that can set its floor: each
+   * is from its broker's latest incarnation, which had already saved this process's incarnation.
+   */
+  void updateGuardReports(GroupId group, long sinceNs, RejoinGuard guard);
 }

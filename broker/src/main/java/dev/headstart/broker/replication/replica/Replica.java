@@ -237,12 +237,7 @@ public final class Replica implements AutoCloseable {
       return false;
     }
     if (!guard.hasRejoined()) {
-      reports.forEach(
-          (brokerId, report) -> {
-            if (report.log() != null) {
-              guard.recordReport(brokerId, report.log());
-            }
-          });
+      context.groups().updateGuardReports(group, guardedSinceNs, guard);
       List<Integer> placedIds = context.groups().getReplicaIds(group);
       guard.discardStoppedReports(reports.keySet(), placedIds);
       if (guard.updateFloor(own, placedIds, running.getAppliedPosition())) {

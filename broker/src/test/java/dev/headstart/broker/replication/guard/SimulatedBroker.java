@@ -132,7 +132,7 @@ final class SimulatedBroker {
     SimulatedReplica replica = getReplica();
     if (replica != null && !replica.guard.hasRejoined()) {
       var reports = directory.getPeerReports(GroupId.CONTROL, guardedSinceNs);
-      reports.forEach((peerId, report) -> replica.guard.recordReport(peerId, report.log()));
+      directory.updateGuardReports(GroupId.CONTROL, guardedSinceNs, replica.guard);
       replica.guard.discardStoppedReports(reports.keySet(), placement.brokerIds());
       replica.updateGuard(placement.brokerIds());
     }

@@ -1,6 +1,7 @@
 package dev.headstart.broker.replication.replica;
 
 import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.guard.RejoinGuard;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,5 +47,16 @@ public final class InMemoryGroupDirectory implements GroupDirectory {
           }
         });
     return reports;
+  }
+
+  @Override
+  public void updateGuardReports(GroupId group, long sinceNs, RejoinGuard guard) {
+    getPeerReports(group, sinceNs)
+        .forEach(
+            (brokerId, report) -> {
+              if (report.log() != null) {
+                guard.recordReport(brokerId, report.log());
+              }
+            });
   }
 }
