@@ -73,6 +73,28 @@ In one run on one shared machine, `headstart consume` read 1,100 records/s from 
 
 The consumer does not know whether the next broker is faster, and it does not return when the first one recovers. It does not leave a slow broker while it reads history.
 
+## A slow link behind one URL
+
+The poller skipped a client with one URL, because lag could then only cause a move. When lag also began to [turn on Zstandard](overloaded-brokers.md#a-slow-link), that shortcut stayed, so a consumer behind a proxy never compressed.
+
+| Option | Outcome |
+|---|---|
+| Always compress with one URL | Not built: it costs the broker 2.5 times the encoding CPU, also behind a proxy on a fast link. |
+| Only remove the shortcut | Not built: the first slow window would change nothing, and the second takes another 600 ms of the 2 s deadline. |
+| Reconnect after every slow window, in case the proxy selects another broker | Not built: the client cannot tell whether it does, and each reconnection discards the bytes in flight on a link that is already the limit. |
+| Reconnect once, with Zstandard, after the first slow window | Chosen. A compressed consumer has nothing left to try, so it causes no more polls. A slow application causes no reconnection, by the existing rule. |
+
+The polls share the slow link. Their timeout of 200 ms exists so that a frozen broker does not delay the polls of the others, so with one URL it is the whole 600 ms. With the short timeout, the case of `ScoreConsumerTest` that delays each poll never compresses. Its gain on a real link was not measured.
+
+One shared machine, three brokers, `paced` workers, 1,000 generated messages/s for 15 s. `headstart consume --no-discovery` read through a TCP proxy that limited all responses together to 150 kB/s. The variants ran alternately. Without the limit, the p99 was 190 ms and the consumer did not compress.
+
+| Client | Late, of 15,000 | p99, ms |
+|---|---|---|
+| No polls with one URL | 8,187; 8,179; 8,190 | 4,211; 4,208; 4,214 |
+| Compresses after the first slow window | 0 in three runs | 909; 847; 862 |
+
+With one URL the client cannot tell a slow link from a broker that is short of CPU, where compression adds load. That case was not measured.
+
 ## Limits
 
 A process with one producer, or only consumers, has no other batches as evidence and uses the plain 600 ms. So do the Python examples.

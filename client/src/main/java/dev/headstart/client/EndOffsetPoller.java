@@ -41,13 +41,12 @@ final class EndOffsetPoller implements AutoCloseable {
   }
 
   private void pollEndOffsets() {
-    if (System.nanoTime() - activeUntilNs > 0 || transport.endpoints.listMemberUrls().size() < 2) {
+    if (System.nanoTime() - activeUntilNs > 0) {
       return;
     }
     Endpoint endpoint = transport.endpoints.selectEndpoint(new Affinity(pollCount++, List.of()));
-    Duration timeout = transport.config.attemptTimeout().dividedBy(3);
     try (Attempt attempt =
-        transport.createAttempt(endpoint, Request.ofGet(Role.CONSUME, TARGET), timeout)) {
+        transport.createAttempt(endpoint, Request.ofGet(Role.CONSUME, TARGET), getPollTimeout())) {
       transport.startAttempt(attempt);
       if (attempt.readResponse().isSuccess()) {
         history.addSample(System.nanoTime(), attempt.parseOffsets("Headstart-End-Offsets"));
@@ -55,6 +54,15 @@ final class EndOffsetPoller implements AutoCloseable {
     } catch (IOException e) {
       LOG.debug("Polling the end offsets at {} failed: {}", endpoint.getUrl(), e.getMessage());
     }
+  }
+
+  /**
+   * A short timeout keeps a frozen broker from delaying the polls of the others. With one URL it
+   * would only discard the responses that a saturated link queues.
+   */
+  private Duration getPollTimeout() {
+    Duration timeout = transport.config.attemptTimeout();
+    return transport.endpoints.hasMultipleMembers() ? timeout.dividedBy(3) : timeout;
   }
 
   @Override

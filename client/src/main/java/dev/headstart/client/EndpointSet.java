@@ -29,6 +29,11 @@ final class EndpointSet {
     return members.stream().map(Endpoint::getUrl).toList();
   }
 
+  /** False if a consumer has no other broker to move to, as behind a proxy. */
+  boolean hasMultipleMembers() {
+    return members.size() > 1;
+  }
+
   List<Endpoint> listEndpoints() {
     return Stream.concat(members.stream(), seeds.stream()).distinct().toList();
   }

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads scored messages, each once and in offset order per shard. When its broker fails, goes
- * silent or falls behind, it resumes on another broker from its own offsets. One thread polls; any
- * may close.
+ * silent or falls behind, it resumes on another broker from its own offsets. If a move does not or
+ * cannot end the lag, it requests compression. One thread polls; any may close.
  */
 public final class ScoreConsumer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ScoreConsumer.class);
@@ -23,6 +23,7 @@ public final class ScoreConsumer implements AutoCloseable {
 
   /**
    * One slow stream suggests a slow broker. A second suggests a slow link, which no move avoids.
+   * With one URL no move is possible, so the first slow stream is enough.
    */
   private static final int SLOW_STREAMS_BEFORE_COMPRESSION = 2;
 
@@ -34,6 +35,7 @@ public final class ScoreConsumer implements AutoCloseable {
   private final Map<Integer, Long> endOffsets = new TreeMap<>();
   private Affinity affinity;
   private long slowStreamCount;
+  private boolean compressed;
   private volatile @Nullable OpenStream stream;
   private volatile boolean finished;
 
@@ -46,6 +48,7 @@ public final class ScoreConsumer implements AutoCloseable {
     this.subscription = subscription;
     this.affinity = affinity;
     this.poller = poller;
+    compressed = transport.config.compression();
     lagDetector = new LagDetector(poller.history, System.nanoTime());
   }
 
@@ -95,7 +98,7 @@ public final class ScoreConsumer implements AutoCloseable {
       }
       if (messages != null) {
         if (subscription.follow() && !messages.isEmpty()) {
-          leaveBrokerIfSlow(current.attempt().getEndpoint(), messages.get(messages.size() - 1));
+          reopenStreamIfSlow(current.attempt().getEndpoint(), messages.get(messages.size() - 1));
         }
         return advanceOffsets(messages);
       }
@@ -150,7 +153,7 @@ public final class ScoreConsumer implements AutoCloseable {
     Attempt attempt =
         transport.createAttempt(
             endpoint, Request.ofGet(Role.CONSUME, target), failover.scaleTimeout(timeout));
-    if (slowStreamCount >= SLOW_STREAMS_BEFORE_COMPRESSION) {
+    if (compressed) {
       attempt.requestCompression();
     }
     Response error;
@@ -191,14 +194,20 @@ public final class ScoreConsumer implements AutoCloseable {
   }
 
   /** Changes only this consumer's affinity, so producers and other consumers keep the broker. */
-  private void leaveBrokerIfSlow(Endpoint endpoint, ScoredMessage lastMessage) {
+  private void reopenStreamIfSlow(Endpoint endpoint, ScoredMessage lastMessage) {
+    boolean canMove = transport.endpoints.hasMultipleMembers();
+    if (compressed && !canMove) {
+      return; // A new stream would be identical, so the end offsets need no polling.
+    }
     long nowNs = System.nanoTime();
     poller.extendPolling(nowNs);
     if (!lagDetector.checkArrival(lastMessage.shard(), lastMessage.offset(), nowNs)) {
       return;
     }
-    if (++slowStreamCount == SLOW_STREAMS_BEFORE_COMPRESSION && !transport.config.compression()) {
-      LOG.info("Shard {} lags again; requesting compressed scores", lastMessage.shard());
+    slowStreamCount++;
+    if (!compressed && (!canMove || slowStreamCount >= SLOW_STREAMS_BEFORE_COMPRESSION)) {
+      LOG.info("Shard {} lags; requesting compressed scores", lastMessage.shard());
+      compressed = true;
       closeStream();
     }
     Affinity demoted = affinity.demoteUrl(endpoint.getUrl(), transport.endpoints.listMemberUrls());

@@ -12,10 +12,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class ScoreConsumerTest {
@@ -80,8 +81,7 @@ class ScoreConsumerTest {
           HeadstartClient client = HeadstartClient.connect(createConfig(slow, fast));
           ScoreConsumer consumer = client.openConsumer(subscription, List.of(slow.getUrl()))) {
         // Only the fast broker reports the true end offset; the slow one's stays at 0.
-        AtomicLong endOffset = new AtomicLong();
-        fast.endOffsets = () -> "0:" + endOffset.getAndAdd(50);
+        fast.recordsPerPoll = 50;
         String resumePosition = "";
         while (fast.requests.isEmpty()) {
           resumePosition = consumer.formatPosition();
@@ -99,23 +99,67 @@ class ScoreConsumerTest {
   @Test
   void requestsCompressionWhenASecondStreamIsSlow() throws IOException {
     List<String> encodings = new CopyOnWriteArrayList<>();
-    StubBroker.Reply slowStream =
-        exchange -> {
-          encodings.add(
-              Objects.toString(
-                  exchange.getRequestHeaders().getFirst("Accept-Encoding"), "identity"));
-          streamRecords(20).writeTo(exchange);
-        };
+    StubBroker.Reply slowStream = recordEncodings(encodings, streamRecords(20));
     try (StubBroker first = new StubBroker(slowStream);
         StubBroker second = new StubBroker(slowStream);
         HeadstartClient client = HeadstartClient.connect(createConfig(first, second));
         ScoreConsumer consumer = client.openConsumer(Subscription.startShardAt(0, 0))) {
-      AtomicLong endOffset = new AtomicLong();
-      first.endOffsets = () -> "0:" + endOffset.getAndAdd(50);
+      first.recordsPerPoll = 50;
       while (encodings.size() < 3) {
         consumer.pollMessages();
       }
       assertThat(encodings).containsExactly("identity", "identity", "zstd");
+    }
+  }
+
+  /** The second case is a link whose queue delays each poll by half of the attempt timeout. */
+  @ParameterizedTest
+  @CsvSource({"30000, 0", "4000, 2000"})
+  void requestsCompressionWhenTheOnlyUrlIsSlow(long attemptTimeoutMs, long pollDelayMs)
+      throws IOException {
+    List<String> encodings = new CopyOnWriteArrayList<>();
+    try (StubBroker proxy = new StubBroker(recordEncodings(encodings, streamRecords(20)));
+        HeadstartClient client =
+            HeadstartClient.connect(
+                createConfig(proxy).withAttemptTimeout(Duration.ofMillis(attemptTimeoutMs)));
+        ScoreConsumer consumer = client.openConsumer(Subscription.startShardAt(0, 0))) {
+      proxy.pollDelayMs = pollDelayMs;
+      proxy.recordsPerPoll = 10_000;
+      while (encodings.size() < 2 && consumer.getNextOffsets().get(0) < 1000) {
+        consumer.pollMessages();
+      }
+      // The stream stays slow for another 2 s, which spans two observation windows.
+      readOffsets(consumer, 100);
+      assertThat(encodings).containsExactly("identity", "zstd");
+      assertThat(client.getFailedAttemptCount()).isZero();
+    }
+  }
+
+  @Test
+  void neitherPollsNorReconnectsWhenTheOnlyUrlIsAlreadyCompressed() throws IOException {
+    try (StubBroker proxy = new StubBroker(streamRecords(20));
+        HeadstartClient client =
+            HeadstartClient.connect(createConfig(proxy).withCompression(true));
+        ScoreConsumer consumer = client.openConsumer(Subscription.startShardAt(0, 0))) {
+      proxy.recordsPerPoll = 50;
+      readOffsets(consumer, 100);
+      assertThat(proxy.requests).hasSize(1);
+      assertThat(proxy.endOffset).hasValue(0);
+    }
+  }
+
+  @Test
+  void keepsItsStreamWhenTheApplicationIsSlow() throws IOException, InterruptedException {
+    try (StubBroker proxy = new StubBroker(streamRecords(0));
+        HeadstartClient client = HeadstartClient.connect(createConfig(proxy));
+        ScoreConsumer consumer = client.openConsumer(Subscription.startShardAt(0, 0))) {
+      // The end offset stays at 0 at first, so that no record counts as history.
+      for (int readCount = 0; proxy.endOffset.get() < 20_000_000; readCount++) {
+        proxy.recordsPerPoll = readCount < 3 ? 0 : 1_000_000;
+        consumer.pollMessages();
+        Thread.sleep(250);
+      }
+      assertThat(proxy.requests).hasSize(1);
     }
   }
 
@@ -192,6 +236,14 @@ class ScoreConsumerTest {
             Thread.sleep(intervalMs);
           }
         });
+  }
+
+  private static StubBroker.Reply recordEncodings(List<String> encodings, StubBroker.Reply reply) {
+    return exchange -> {
+      encodings.add(
+          Objects.toString(exchange.getRequestHeaders().getFirst("Accept-Encoding"), "identity"));
+      reply.writeTo(exchange);
+    };
   }
 
   private static StubBroker.Reply answerDiscovery(StubBroker.Reply otherRequests) {

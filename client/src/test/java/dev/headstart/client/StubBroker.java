@@ -17,7 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPInputStream;
 
 /** A loopback HTTP server that answers each request with the next scripted reply. */
@@ -36,8 +36,13 @@ final class StubBroker implements AutoCloseable {
 
   volatile boolean ready;
 
-  /** Answers the polls of the end offsets, which are not part of {@link #requests}. */
-  volatile Supplier<String> endOffsets = () -> "0:0";
+  /**
+   * Shard 0's end offset. Each poll adds {@link #recordsPerPoll} and is not in {@link #requests}.
+   */
+  final AtomicLong endOffset = new AtomicLong();
+
+  volatile long recordsPerPoll;
+  volatile long pollDelayMs;
 
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final HttpServer server;
@@ -50,9 +55,7 @@ final class StubBroker implements AutoCloseable {
         "/",
         exchange -> {
           if (exchange.getRequestURI().toString().equals(EndOffsetPoller.TARGET)) {
-            exchange.getResponseHeaders().add("Headstart-End-Offsets", endOffsets.get());
-            exchange.sendResponseHeaders(200, -1);
-            exchange.close();
+            answerPoll(exchange);
             return;
           }
           InputStream body = exchange.getRequestBody();
@@ -78,6 +81,18 @@ final class StubBroker implements AutoCloseable {
         });
 
     server.start();
+  }
+
+  private void answerPoll(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Thread.sleep(pollDelayMs);
+      exchange
+          .getResponseHeaders()
+          .add("Headstart-End-Offsets", "0:" + endOffset.getAndAdd(recordsPerPoll));
+      exchange.sendResponseHeaders(200, -1);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   static Reply replyWith(int status, String body) {
