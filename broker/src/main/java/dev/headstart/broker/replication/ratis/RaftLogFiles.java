@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The only class that knows the layout of Ratis's storage directory. Apart from {@link
- * #syncNewSegmentName}, its methods require that no node has the directory open.
+ * The only class that knows the layout of Ratis's storage directory. The methods that modify files
+ * require that no node has the directory open.
  */
 public final class RaftLogFiles {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLogFiles.class);
@@ -32,6 +33,7 @@ public final class RaftLogFiles {
 
   private final Path storageDirectory;
   private final Path logDirectory;
+  private final Path termFile;
   private volatile @Nullable Path syncedOpenSegment;
 
   public RaftLogFiles(Path replicaDirectory, GroupId group) {
@@ -40,10 +42,36 @@ public final class RaftLogFiles {
         storageDirectory
             .resolve(RatisTypes.toRaftGroupId(group).getUuid().toString())
             .resolve("current");
+    termFile = logDirectory.resolve("raft-meta");
   }
 
-  Path getStorageDirectory() {
+  /** Returns the root of all of Ratis's files, so one rename moves the log, term and vote. */
+  public Path getStorageDirectory() {
     return storageDirectory;
+  }
+
+  public List<String> listSegmentNames() throws IOException {
+    return SegmentFile.listSegments(logDirectory).stream()
+        .map(segment -> String.valueOf(segment.path().getFileName()))
+        .toList();
+  }
+
+  /**
+   * Returns the path of the segment {@code name}, which need not exist.
+   *
+   * @throws IOException if {@code name} denotes any other file
+   */
+  public Path resolveSegment(String name) throws IOException {
+    if (!SegmentFile.isSegmentName(name)) {
+      throw new IOException("\"" + name + "\" is not the name of a log segment");
+    }
+    return logDirectory.resolve(name);
+  }
+
+  /** Overwrites the term and vote with those of {@code source}. Synced, but not atomic. */
+  public void copyTermAndVote(RaftLogFiles source) throws IOException {
+    Files.copy(source.termFile, termFile, StandardCopyOption.REPLACE_EXISTING);
+    StateFiles.syncFile(termFile);
   }
 
   /** Ratis syncs a new segment's content but not its directory entry, so this does. */
@@ -71,7 +99,7 @@ public final class RaftLogFiles {
     syncedOpenSegment = null;
     Files.deleteIfExists(logDirectory.resolve("raft-meta.bootstrap"));
     Files.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
-    if (!Files.exists(logDirectory.resolve("raft-meta"))) {
+    if (!Files.exists(termFile)) {
       raiseTerm(0);
     }
     if (members.isPresent()) {
@@ -88,14 +116,14 @@ public final class RaftLogFiles {
 
   /** Stores {@code minTerm} with no vote, unless a readable term file is at least as high. */
   public void raiseTerm(long minTerm) throws IOException {
-    Path file = logDirectory.resolve("raft-meta");
-    String content = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+    String content =
+        Files.exists(termFile) ? Files.readString(termFile, StandardCharsets.ISO_8859_1) : "";
     Matcher term = TERM_LINE.matcher(content);
     if (term.find() && content.contains("votedFor=") && Long.parseLong(term.group(1)) >= minTerm) {
       return;
     }
     DurableFiles.createDirectories(logDirectory);
-    try (OutputStream output = new AtomicFileOutputStream(file.toFile())) {
+    try (OutputStream output = new AtomicFileOutputStream(termFile.toFile())) {
       output.write(("term=" + minTerm + "\nvotedFor=\n").getBytes(UTF_8));
     }
     DurableFiles.syncDirectory(logDirectory);

@@ -55,6 +55,10 @@ record SegmentFile(Path path, long startIndex, long endIndex) {
     return segments;
   }
 
+  static boolean isSegmentName(String name) {
+    return NAME.matcher(name).matches();
+  }
+
   boolean isOpen() {
     return endIndex == Long.MAX_VALUE;
   }

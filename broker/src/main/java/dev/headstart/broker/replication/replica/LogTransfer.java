@@ -2,7 +2,6 @@ package dev.headstart.broker.replication.replica;
 
 import dev.headstart.broker.replication.EntryPosition;
 import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.StateFiles;
 import dev.headstart.broker.replication.peer.PeerLink;
 import dev.headstart.broker.replication.peer.PeerLinks;
 import dev.headstart.broker.replication.peer.ReplicationMessages;
@@ -18,12 +17,9 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Replaces a replica's log with another replica's, after an {@link InterruptedMove}. The copy is
@@ -33,9 +29,6 @@ import java.util.stream.Stream;
 public final class LogTransfer {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
   private static final int CHUNK_BYTES = 1 << 20;
-  private static final Pattern SEGMENT_NAME = Pattern.compile("log_[\\w-]+");
-  private static final String STORAGE_NAME = "raft";
-  private static final String TERM_FILE_NAME = "raft-meta";
 
   private final GroupId group;
   private final PeerLinks links;
@@ -43,23 +36,27 @@ public final class LogTransfer {
   private final Path replicaDirectory;
   private final Path downloadDirectory;
   private final Path stagedStorage;
+  private final RaftLogFiles localLog;
+  private final RaftLogFiles downloadedLog;
 
   LogTransfer(ReplicaContext context, GroupId group, BooleanSupplier cancelled) {
     this.group = group;
     this.links = context.links();
     this.cancelled = cancelled;
     replicaDirectory = context.getDirectory(group);
-    downloadDirectory = replicaDirectory.resolve(STORAGE_NAME + ".download");
-    stagedStorage = replicaDirectory.resolve(STORAGE_NAME + ".staged");
+    downloadDirectory = replicaDirectory.resolve("raft.download");
+    stagedStorage = replicaDirectory.resolve("raft.staged");
+    localLog = new RaftLogFiles(replicaDirectory, group);
+    downloadedLog = new RaftLogFiles(downloadDirectory, group);
   }
 
   public List<String> listSegmentNames() throws IOException {
-    return listSegmentsUnder(replicaDirectory);
+    return localLog.listSegmentNames();
   }
 
   /** Returns fewer bytes than requested at the end of the segment. */
   public byte[] readChunk(ChunkRequest chunk) throws IOException {
-    try (InputStream input = Files.newInputStream(resolveSegment(replicaDirectory, chunk.name()))) {
+    try (InputStream input = Files.newInputStream(localLog.resolveSegment(chunk.name()))) {
       input.skipNBytes(chunk.offsetBytes());
       return input.readNBytes(Math.min(chunk.lengthBytes(), CHUNK_BYTES));
     }
@@ -68,10 +65,10 @@ public final class LogTransfer {
   /** Copies the segments of broker {@code sourceId}. The local node can keep running. */
   void downloadLog(int sourceId) throws IOException {
     deleteDownload();
-    new RaftLogFiles(downloadDirectory, group).raiseTerm(0);
+    downloadedLog.raiseTerm(0);
     byte[] names = sendRequest(sourceId, ReplicationMessages.LIST_LOG_SEGMENTS, group);
     for (String name : Json.decode(names, String[].class)) {
-      try (OutputStream output = Files.newOutputStream(resolveSegment(downloadDirectory, name))) {
+      try (OutputStream output = Files.newOutputStream(downloadedLog.resolveSegment(name))) {
         int receivedBytes = CHUNK_BYTES;
         for (long offsetBytes = 0; receivedBytes == CHUNK_BYTES; offsetBytes += receivedBytes) {
           ChunkRequest request = new ChunkRequest(group, name, offsetBytes, CHUNK_BYTES);
@@ -90,17 +87,14 @@ public final class LogTransfer {
    * @throws IOException unless the download is intact from {@code snapshot} to {@code lastEntry}
    */
   void commitDownload(EntryPosition snapshot, EntryPosition lastEntry) throws IOException {
-    Path termFile = findTermFile(downloadDirectory);
-    Files.copy(findTermFile(replicaDirectory), termFile, StandardCopyOption.REPLACE_EXISTING);
-    StateFiles.syncFile(termFile);
-    RaftLogFiles download = new RaftLogFiles(downloadDirectory, group);
-    download.truncateAtDamage(snapshot);
-    download.discardUnlessContains(lastEntry);
-    if (listSegmentsUnder(downloadDirectory).isEmpty()) {
+    downloadedLog.copyTermAndVote(localLog);
+    downloadedLog.truncateAtDamage(snapshot);
+    downloadedLog.discardUnlessContains(lastEntry);
+    if (downloadedLog.listSegmentNames().isEmpty()) {
       throw new IOException(
           "the copy is not intact from log index " + snapshot.index() + " to " + lastEntry.index());
     }
-    Files.move(downloadDirectory.resolve(STORAGE_NAME), stagedStorage);
+    Files.move(downloadedLog.getStorageDirectory(), stagedStorage);
     DurableFiles.syncDirectory(replicaDirectory);
     installStaged();
   }
@@ -109,7 +103,7 @@ public final class LogTransfer {
   void installStaged() throws IOException {
     deleteDownload();
     if (Files.exists(stagedStorage)) {
-      Path storage = replicaDirectory.resolve(STORAGE_NAME);
+      Path storage = localLog.getStorageDirectory();
       FileTrees.deleteRecursively(storage);
       Files.move(stagedStorage, storage);
       DurableFiles.syncDirectory(replicaDirectory);
@@ -131,32 +125,5 @@ public final class LogTransfer {
             type,
             Json.encode(request),
             REQUEST_TIMEOUT));
-  }
-
-  private static Path resolveSegment(Path directory, String name) throws IOException {
-    if (!SEGMENT_NAME.matcher(name).matches()) {
-      throw new IOException("\"" + name + "\" is not the name of a log segment");
-    }
-    return findTermFile(directory).resolveSibling(name);
-  }
-
-  private static List<String> listSegmentsUnder(Path directory) throws IOException {
-    return listStorageFiles(directory).stream()
-        .map(path -> String.valueOf(path.getFileName()))
-        .filter(SEGMENT_NAME.asMatchPredicate())
-        .toList();
-  }
-
-  private static Path findTermFile(Path directory) throws IOException {
-    return listStorageFiles(directory).stream()
-        .filter(path -> path.endsWith(TERM_FILE_NAME))
-        .findFirst()
-        .orElseThrow(() -> new IOException(directory + " holds no " + TERM_FILE_NAME));
-  }
-
-  private static List<Path> listStorageFiles(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory.resolve(STORAGE_NAME))) {
-      return paths.toList();
-    }
   }
 }
