@@ -201,9 +201,7 @@ final class ReportExchange implements GroupDirectory {
 
   /** Returns the reachable other broker that claims to lead {@code group} in the highest term. */
   Optional<Map.Entry<Integer, ReplicaReport>> findRemoteLeader(GroupId group) {
-    return getPeerReports(group, System.nanoTime() - MAX_REPORT_AGE_NS).entrySet().stream()
-        .filter(peer -> peer.getValue().leader())
-        .max(Comparator.comparingLong(peer -> peer.getValue().getTerm()));
+    return ReplicaReport.findLeader(getPeerReports(group, System.nanoTime() - MAX_REPORT_AGE_NS));
   }
 
   private Optional<Topology.Placement> findPlacement(GroupId group) {

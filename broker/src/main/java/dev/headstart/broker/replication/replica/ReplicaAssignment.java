@@ -1,9 +1,8 @@
 package dev.headstart.broker.replication.replica;
 
 import dev.headstart.broker.replication.GroupId;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -41,17 +40,15 @@ public final class ReplicaAssignment {
       List<Integer> savedIds, long minLeaderTerm, boolean isRunning, long nowNs) {
     stoppedSinceNs =
         isRunning ? OptionalLong.empty() : OptionalLong.of(stoppedSinceNs.orElse(nowNs));
-    Collection<ReplicaReport> reports =
-        groups.getPeerReports(group, nowNs - GroupDirectory.MAX_REPORT_AGE_NS).values();
-    Optional<ReplicaReport> leader =
-        reports.stream()
-            .filter(ReplicaReport::leader)
-            .max(Comparator.comparingLong(ReplicaReport::getTerm));
+    Map<Integer, ReplicaReport> reports =
+        groups.getPeerReports(group, nowNs - GroupDirectory.MAX_REPORT_AGE_NS);
+    Optional<ReplicaReport> leader = ReplicaReport.findLeader(reports).map(Map.Entry::getValue);
     // A group that stopped in the middle of a move needs its incoming replica in order to rejoin.
     boolean isRequested =
         leader
             .map(report -> report.includesBroker(selfId))
-            .orElseGet(() -> reports.stream().anyMatch(report -> report.includesBroker(selfId)));
+            .orElseGet(
+                () -> reports.values().stream().anyMatch(report -> report.includesBroker(selfId)));
     if (savedIds.contains(selfId) || isRequested) {
       return Action.RUN;
     }

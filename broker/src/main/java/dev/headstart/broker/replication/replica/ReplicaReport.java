@@ -3,7 +3,10 @@ package dev.headstart.broker.replication.replica;
 import dev.headstart.broker.replication.EntryPosition;
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.guard.LogState;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,14 @@ public record ReplicaReport(
     long leaderAgeMs,
     @Nullable Integer incomingId,
     @Nullable String problem) {
+  /** Returns the broker id and report of the replica that claims to lead in the highest term. */
+  public static Optional<Map.Entry<Integer, ReplicaReport>> findLeader(
+      Map<Integer, ReplicaReport> reportsByBrokerId) {
+    return reportsByBrokerId.entrySet().stream()
+        .filter(entry -> entry.getValue().leader())
+        .max(Comparator.comparingLong(entry -> entry.getValue().getTerm()));
+  }
+
   public boolean isCaughtUp() {
     return problem == null;
   }
