@@ -26,9 +26,29 @@ had claimed that brokers ignore such a peer.
 
 A blank broker now learns a topology only from the answers to its own polls.
 
+## The other messages
+
+At first only Raft requests carried the id. We had assumed that the rest could only disturb scaling, or went only to a broker that had
+answered a poll in the last 2 s. But an address can change hands within those 2 s, a fetch can try its second source much later, and
+broadcasts and workers never look at the polls. Each test below fails as described when the comparison of ids is disabled:
+
+| Path | Without the check | Test |
+|---|---|---|
+| Forwarded shard operations | The other cluster's leader acknowledged a batch. | `ShardRouterTest` |
+| Control requests | An event got 200 from the other cluster's log. | `ControlServiceTest` |
+| Controller updates | A broker's ceiling rose from 10,000/s to the other cluster's 600,000/s. | `ControlServiceTest` |
+| Log and snapshot fetches, read index | A broker listed its log for the other cluster. | `ForeignClusterTest` |
+| Workers | They scored all 3,000 messages of the other cluster, with their own scorer. | `WorkerFaultTest` |
+| Quarantine | The other cluster reported a text as an error without trying it. | `WorkerFaultTest` |
+
+Every message between brokers now carries the id. Shard reports and broker reports affect only the status and admission, but they use the
+same code. A greeting per connection would save 37 bytes per message. It was not built, because a blank broker connects before it has an id.
+
+Agents and workers have no configured cluster id. They learn it from the heartbeat's response, and send nothing else to a broker of another
+cluster, which therefore sends them no task or command. Storing the first id for ever was rejected: after all brokers are recreated,
+somebody would have to reset every agent. They follow the cluster at a majority of their brokers' addresses instead.
+
 ## Limits
 
-Agents, workers, controller updates and shard statistics carry no cluster id. Crossing those can disturb scaling, raise a broker's epoch
-fence, and pass on a full disk's refusals. Shard operations and snapshot fetches carry none either, but go only to a broker that
-answered a poll with the same cluster id in the last 2 s.
-Two clusters that share credentials and addresses are therefore still not supported.
+A cluster that takes most of another's addresses looks like a recreated one, and gets its agents. So does one that has the only responding
+address when an agent starts; that agent stays with it until its next restart. Only separate credentials prevent these two cases.

@@ -62,13 +62,13 @@ public final class Broker implements AutoCloseable {
     int threadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
     Transport transport = resources.add(Transport.createForBroker(config.security(), threadCount));
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    BrokerContext context =
-        new BrokerContext(config, address, transport, new MessageHandlers(), meters);
-
     Map<String, BooleanSupplier> readinessChecks = new HashMap<>();
 
     ClusterReplication replication =
         resources.add(ClusterReplication.start(config, address, meters));
+    BrokerContext context =
+        new BrokerContext(
+            config, address, transport, new MessageHandlers(), replication.getCluster(), meters);
     DispatchService dispatcher =
         resources.add(DispatchService.start(context, replication::getBrokers));
     ShardRouter shards = resources.add(ShardRouter.start(context, replication, dispatcher));

@@ -1,5 +1,7 @@
 package dev.headstart.broker;
 
+import dev.headstart.broker.replication.peer.ClusterHandlers;
+import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.net.MessageHandlers;
@@ -17,4 +19,10 @@ public record BrokerContext(
     BrokerAddress address,
     Transport transport,
     MessageHandlers handlers,
-    MeterRegistry meters) {}
+    ClusterScope cluster,
+    MeterRegistry meters) {
+  /** Returns the handlers of the internal port's messages from other brokers. */
+  public ClusterHandlers getClusterHandlers() {
+    return cluster.restrictHandlers(handlers);
+  }
+}

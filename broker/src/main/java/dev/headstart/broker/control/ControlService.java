@@ -20,13 +20,13 @@ import dev.headstart.broker.replication.NotLeaderException;
 import dev.headstart.broker.replication.ReplicatedGroup;
 import dev.headstart.broker.replication.Replication;
 import dev.headstart.broker.replication.StateSnapshot;
+import dev.headstart.broker.replication.peer.ClusterHandlers;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.ClusterStatus;
-import dev.headstart.core.net.MessageHandlers;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -71,7 +71,7 @@ public final class ControlService implements AutoCloseable {
     this.dispatcher = dispatcher;
     HeadstartConfig config = context.config();
     int brokerId = context.address().id();
-    peers = new PeerConnections(context.transport());
+    peers = new PeerConnections(context.transport(), context.cluster());
     fence =
         new EpochFence(
             config.node().dataDirectory().resolve("controller-epoch"), diskTimer::executeTask);
@@ -106,7 +106,7 @@ public final class ControlService implements AutoCloseable {
       throws IOException {
     ControlService service = new ControlService(context, replication, shards, dispatcher);
     service.warnings.checkConfiguredCeiling();
-    service.registerHandlers(context.handlers());
+    service.registerHandlers(context.getClusterHandlers());
     ControlClient client =
         new ControlClient(replication, service.peers, context.transport().getEventLoops());
     StatusRoutes.registerRoutes(router, service.status, service.history, client);
@@ -153,15 +153,17 @@ public final class ControlService implements AutoCloseable {
     return stateMachine;
   }
 
-  private void registerHandlers(MessageHandlers handlers) {
-    handlers.onJsonMessage(
-        AgentMessages.AGENT_REPORT,
-        AgentReport.class,
-        (connection, report) -> {
-          if (agents.registerReport(connection, report, IntervalTimer.getNowMs())) {
-            getRunner().ifPresent(local -> local.acceptAgentReport(report));
-          }
-        });
+  private void registerHandlers(ClusterHandlers handlers) {
+    context
+        .handlers()
+        .onJsonMessage(
+            AgentMessages.AGENT_REPORT,
+            AgentReport.class,
+            (connection, report) -> {
+              if (agents.registerReport(connection, report, IntervalTimer.getNowMs())) {
+                getRunner().ifPresent(local -> local.acceptAgentReport(report));
+              }
+            });
     handlers.onJsonMessage(
         ControlMessages.BROKER_REPORT,
         BrokerReport.class,

@@ -1,5 +1,6 @@
 package dev.headstart.broker.control;
 
+import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
@@ -23,9 +24,11 @@ final class PeerConnections implements AutoCloseable {
 
   private record Peer(ReconnectingConnection connection, AtomicLong lastActivityMs) {}
 
+  private final ClusterScope cluster;
   private final PeerTable<Peer> peers;
 
-  PeerConnections(Transport transport) {
+  PeerConnections(Transport transport, ClusterScope cluster) {
+    this.cluster = cluster;
     peers =
         new PeerTable<>(broker -> openPeer(transport, broker), peer -> peer.connection().close());
   }
@@ -50,7 +53,9 @@ final class PeerConnections implements AutoCloseable {
           if (peer.connection().isWritable()) {
             peer.connection()
                 .request(
-                    type, payloadByBrokerId.apply(brokerId), Duration.ofMillis(SILENCE_TIMEOUT_MS))
+                    type,
+                    cluster.addClusterId(payloadByBrokerId.apply(brokerId)),
+                    Duration.ofMillis(SILENCE_TIMEOUT_MS))
                 .thenRun(() -> peer.lastActivityMs().set(IntervalTimer.getNowMs()));
           }
         });
@@ -60,7 +65,7 @@ final class PeerConnections implements AutoCloseable {
       int brokerId, MessageType type, byte[] payload, Duration timeout) {
     return peers
         .findPeer(brokerId)
-        .map(peer -> peer.connection().request(type, payload, timeout))
+        .map(peer -> peer.connection().request(type, cluster.addClusterId(payload), timeout))
         .orElseGet(
             () ->
                 CompletableFuture.failedFuture(

@@ -6,7 +6,7 @@ import dev.headstart.broker.BrokerContext;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageHandlers;
-import dev.headstart.core.task.BrokerList;
+import dev.headstart.core.task.ClusterMembership;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskProtocol;
@@ -52,7 +52,7 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
   private final TaskScheduler scheduler = new TaskScheduler(this::broadcastQuarantine);
   private final Set<Connection> workerConnections = ConcurrentHashMap.newKeySet();
   private volatile DispatchStatistics statistics = DispatchStatistics.EMPTY;
-  private List<BrokerAddress> brokers = List.of();
+  private ClusterMembership published = new ClusterMembership("", List.of());
   private volatile byte[] encodedBrokers = EMPTY;
   private long nextMembershipCheckMs;
   private long lastClockMs;
@@ -116,11 +116,14 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
               nowMs -> scheduler.onHeartbeat(new ConnectionLink(connection), advanceClock(nowMs)));
           return CompletableFuture.completedFuture(encodedBrokers);
         });
-    handlers.onMessage(
-        TaskProtocol.QUARANTINE,
-        (connection, text) ->
-            events.submit(
-                nowMs -> scheduler.quarantineText(new String(text, UTF_8), advanceClock(nowMs))));
+    context
+        .getClusterHandlers()
+        .onMessage(
+            TaskProtocol.QUARANTINE,
+            (connection, text) ->
+                events.submit(
+                    nowMs ->
+                        scheduler.quarantineText(new String(text, UTF_8), advanceClock(nowMs))));
   }
 
   private void handleHello(Connection connection, byte[] payload) {
@@ -166,10 +169,11 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
     }
   }
 
-  private void publishBrokers(List<BrokerAddress> current) {
-    if (!current.isEmpty() && !current.equals(brokers)) {
-      brokers = current;
-      encodedBrokers = new BrokerList(current).format().getBytes(UTF_8);
+  private void publishBrokers(List<BrokerAddress> brokers) {
+    ClusterMembership current = new ClusterMembership(context.cluster().getClusterId(), brokers);
+    if (!brokers.isEmpty() && !current.equals(published)) {
+      published = current;
+      encodedBrokers = current.encode();
       workerConnections.forEach(
           connection -> connection.send(TaskProtocol.BROKERS, encodedBrokers));
     }
@@ -179,7 +183,8 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
   private void broadcastQuarantine(String text) {
     byte[] payload = text.getBytes(UTF_8);
     LOG.warn("Quarantined a text of {} bytes that fails the scorer", payload.length);
-    for (BrokerAddress broker : brokers) {
+    byte[] message = context.cluster().addClusterId(payload);
+    for (BrokerAddress broker : published.brokers()) {
       if (broker.id() != context.address().id()) {
         var unused =
             context
@@ -188,7 +193,7 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
                 .thenCompose(
                     connection ->
                         connection
-                            .request(TaskProtocol.QUARANTINE, payload, QUARANTINE_TIMEOUT)
+                            .request(TaskProtocol.QUARANTINE, message, QUARANTINE_TIMEOUT)
                             .whenComplete((response, failure) -> connection.close()));
       }
     }

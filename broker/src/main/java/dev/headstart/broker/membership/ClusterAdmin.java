@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.headstart.broker.membership.Topology.MemberState;
 import dev.headstart.broker.replication.GroupId;
+import dev.headstart.broker.replication.peer.ClusterHandlers;
 import dev.headstart.broker.replication.peer.PeerLink;
 import dev.headstart.broker.replication.peer.PeerLinks;
 import dev.headstart.broker.replication.peer.ReplicationMessages;
@@ -17,7 +18,6 @@ import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.core.membership.ClusterLayout.BrokerView;
 import dev.headstart.core.membership.ClusterLayout.GroupView;
 import dev.headstart.core.membership.RecoveryResult;
-import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
 import java.io.IOException;
 import java.time.Duration;
@@ -69,7 +69,7 @@ public final class ClusterAdmin {
     this.executor = executor;
   }
 
-  void registerHandlers(MessageHandlers handlers) {
+  void registerHandlers(ClusterHandlers handlers) {
     handlers.onJsonRequest(
         ReplicationMessages.MOVE_GROUP, Move.class, (connection, move) -> startForcedMove(move));
     handlers.onJsonRequest(

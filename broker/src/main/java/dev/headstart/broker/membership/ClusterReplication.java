@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.Replication;
 import dev.headstart.broker.replication.StateMachineFactory;
+import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.broker.replication.peer.IncarnationFence;
 import dev.headstart.broker.replication.peer.PeerLinks;
 import dev.headstart.broker.replication.ratis.RaftNode;
@@ -48,6 +49,7 @@ public final class ClusterReplication implements Replication, AutoCloseable {
 
   private final ResourceStack resources;
   private final int brokerId;
+  private final ClusterScope cluster;
   private final ReportExchange exchange;
   private final LocalReplicas replicas;
   private final ClusterObserver observer;
@@ -71,13 +73,8 @@ public final class ClusterReplication implements Replication, AutoCloseable {
             Transport.createForBroker(
                 config.security(), Math.min(4, Runtime.getRuntime().availableProcessors())));
     IncarnationFence fence = new IncarnationFence(brokerId, topology::getIncarnations);
-    PeerLinks links =
-        resources.add(
-            new PeerLinks(
-                transport,
-                raftPorts,
-                () -> topology.get().map(Topology::clusterId).orElse(""),
-                fence));
+    cluster = new ClusterScope(() -> topology.get().map(Topology::clusterId).orElse(""));
+    PeerLinks links = resources.add(new PeerLinks(transport, raftPorts, cluster, fence));
     ScheduledExecutorService timer = startScheduler("replication-timer", resources);
     SerialExecutor reportExecutor = resources.add(new SerialExecutor("replication-report"));
     exchange = new ReportExchange(address, config.cluster().brokers(), topology, links);
@@ -115,8 +112,9 @@ public final class ClusterReplication implements Replication, AutoCloseable {
     MessageHandlers handlers = new MessageHandlers();
     exchange.registerHandlers(handlers, () -> reportExecutor.submit(observer::createOwnReport));
     replicas.registerHandlers(handlers);
-    replicator.registerHandlers(handlers, resources.add(new SerialExecutor("topology-save")));
-    admin.registerHandlers(handlers);
+    replicator.registerHandlers(
+        cluster.restrictHandlers(handlers), resources.add(new SerialExecutor("topology-save")));
+    admin.registerHandlers(cluster.restrictHandlers(handlers));
     resources.add(transport.listen(config.node().bindHost(), address.getRaftPort(), handlers));
     var unusedPolls =
         timer.scheduleWithFixedDelay(exchange::pollBrokers, 0, POLL_INTERVAL_MS, MILLISECONDS);
@@ -151,6 +149,10 @@ public final class ClusterReplication implements Replication, AutoCloseable {
       resources.close();
       throw e;
     }
+  }
+
+  public ClusterScope getCluster() {
+    return cluster;
   }
 
   public ClusterAdmin getAdmin() {

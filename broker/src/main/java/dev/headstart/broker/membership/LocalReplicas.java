@@ -2,6 +2,7 @@ package dev.headstart.broker.membership;
 
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.StateMachineFactory;
+import dev.headstart.broker.replication.peer.ClusterHandlers;
 import dev.headstart.broker.replication.peer.ReplicationMessages;
 import dev.headstart.broker.replication.ratis.InboundRpc;
 import dev.headstart.broker.replication.ratis.RaftNode;
@@ -52,9 +53,10 @@ final class LocalReplicas implements AutoCloseable {
     factories.put(kind, factory);
   }
 
-  void registerHandlers(MessageHandlers handlers) {
+  void registerHandlers(MessageHandlers portHandlers) {
+    ClusterHandlers handlers = context.links().getCluster().restrictHandlers(portHandlers);
     InboundRpc.registerHandlers(
-        handlers,
+        portHandlers,
         context.links(),
         group -> findNode(group).orElseThrow(() -> createAbsentFailure(group)));
     handlers.onJsonMessage(
@@ -62,7 +64,6 @@ final class LocalReplicas implements AutoCloseable {
         ReplicationMessages.SnapshotRequirement.class,
         (connection, requirement) ->
             Optional.ofNullable(replicas.get(requirement.group()))
-                .filter(replica -> requirement.clusterId().equals(context.links().getClusterId()))
                 .ifPresent(replica -> replica.requireSnapshot(requirement.minIndex())));
     handlers.onRequest(
         ReplicationMessages.FETCH_MANIFEST,

@@ -93,10 +93,13 @@ final class ReportExchange implements GroupDirectory {
           }
           return ownReport.get();
         });
-    handlers.onJsonMessage(
-        ReplicationMessages.REPORT_CHANGED,
-        Integer.class,
-        (connection, brokerId) -> pollBroker(brokerId));
+    links
+        .getCluster()
+        .restrictHandlers(handlers)
+        .onJsonMessage(
+            ReplicationMessages.REPORT_CHANGED,
+            Integer.class,
+            (connection, brokerId) -> pollBroker(brokerId));
   }
 
   /** Returns the cluster's brokers; the configured ones until the topology is known. */
@@ -231,7 +234,7 @@ final class ReportExchange implements GroupDirectory {
     byte[] poll = Json.encode(new Poll(self, topology.get().orElse(null)));
     var unused =
         links
-            .request(
+            .requestWithoutPrefix(
                 brokerId,
                 PeerLink::getPriorityConnection,
                 ReplicationMessages.EXCHANGE_REPORTS,

@@ -2,13 +2,13 @@ package dev.headstart.broker.membership;
 
 import dev.headstart.broker.membership.Topology.Member;
 import dev.headstart.broker.membership.Topology.MemberState;
+import dev.headstart.broker.replication.peer.ClusterHandlers;
 import dev.headstart.broker.replication.peer.PeerLink;
 import dev.headstart.broker.replication.peer.PeerLinks;
 import dev.headstart.broker.replication.peer.ReplicationMessages;
 import dev.headstart.broker.replication.ratis.SerialExecutor;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
-import dev.headstart.core.net.MessageHandlers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ final class TopologyReplicator {
   }
 
   /** {@code saveExecutor} must not run commands, or two brokers could wait for each other. */
-  void registerHandlers(MessageHandlers handlers, SerialExecutor saveExecutor) {
+  void registerHandlers(ClusterHandlers handlers, SerialExecutor saveExecutor) {
     handlers.onJsonRequest(
         ReplicationMessages.SAVE_TOPOLOGY,
         Topology.class,

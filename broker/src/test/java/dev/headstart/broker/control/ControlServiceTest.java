@@ -12,6 +12,7 @@ import dev.headstart.broker.http.HttpServer;
 import dev.headstart.broker.ingress.IngressRoutes;
 import dev.headstart.broker.metrics.MetricsRoute;
 import dev.headstart.broker.replication.InMemoryReplication;
+import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.routing.ShardRouter;
 import dev.headstart.core.Json;
@@ -69,7 +70,9 @@ class ControlServiceTest {
     int internalPort = resources.add(transport.listen("127.0.0.1", 0, handlers)).getPort();
     address = new BrokerAddress(0, "127.0.0.1", internalPort - 20);
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    BrokerContext context = new BrokerContext(config, address, transport, handlers, meters);
+    BrokerContext context =
+        new BrokerContext(
+            config, address, transport, handlers, new ClusterScope(() -> "cluster"), meters);
     InMemoryReplication replication =
         resources.add(new InMemoryReplication(address, config.cluster().shards(), directory));
     Dispatcher dispatcher = resources.add(DispatchService.start(context, replication::getBrokers));
@@ -156,6 +159,26 @@ class ControlServiceTest {
   }
 
   @Test
+  void controllerOfAnotherClusterDoesNotSetTheCeiling(@TempDir Path directory) throws Exception {
+    startForeignBroker(directory);
+
+    for (int attempt = 0; attempt < 1000; attempt++) {
+      assertThat(control.getStatus().ceiling()).isEqualTo(10_000);
+      Thread.sleep(2);
+    }
+  }
+
+  @Test
+  void eventOfAnotherClusterIsNotAcknowledged(@TempDir Path directory) throws Exception {
+    server = startForeignBroker(directory);
+
+    assertThat(
+            sendRequest("POST", "/v1/events", "{\"match\": 7, \"event\": \"goal\"}").statusCode())
+        .isEqualTo(503);
+    assertThat(control.getStatus().events()).isEmpty();
+  }
+
+  @Test
   void settingsChangeAndReset() throws Exception {
     JsonNode configured = parseResponse(sendRequest("DELETE", "/v1/settings/retention", ""));
     sendRequest("PUT", "/v1/settings/ceiling", "{\"ceiling\": \"5k/s\"}");
@@ -203,6 +226,26 @@ class ControlServiceTest {
     assertThat(sendRequest("GET", "/metrics", "").body())
         .contains(names)
         .contains("headstart_cluster_ceiling 1.0");
+  }
+
+  /** Starts a control plane of another cluster, which sends every message to this broker. */
+  private HttpServer startForeignBroker(Path directory) throws IOException {
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS.with("node.data_directory", directory.toString());
+    BrokerContext context =
+        new BrokerContext(
+            config,
+            address,
+            transport,
+            new MessageHandlers(),
+            new ClusterScope(() -> "foreign"),
+            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+    InMemoryReplication replication = resources.add(new InMemoryReplication(address, 1, directory));
+    Dispatcher dispatcher = resources.add(DispatchService.start(context, replication::getBrokers));
+    ShardService shards = resources.add(ShardRouter.start(context, replication, dispatcher));
+    HttpRouter routes = new HttpRouter();
+    resources.add(ControlService.start(context, replication, shards, dispatcher, routes));
+    return resources.add(HttpServer.start(config, 0, routes, context.meters()));
   }
 
   /** Starts an agent with four slots that accepts every command, and returns those commands. */

@@ -1,9 +1,19 @@
 package dev.headstart.broker.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.headstart.broker.replication.peer.ClusterScope;
+import dev.headstart.broker.replication.peer.ReplicationMessages;
+import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.SecurityConfig;
+import dev.headstart.core.net.Connection;
+import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.net.MessageType;
+import dev.headstart.core.net.Transport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -58,6 +68,32 @@ class ForeignClusterTest extends ClusterTestBase {
 
     cluster.assertConsistent(0, 1, 2);
     foreign.assertConsistent(0, 1);
+  }
+
+  @Test
+  void brokerServesItsSnapshotLogAndReadIndexOnlyToItsOwnCluster() {
+    foreign.appendValues(50);
+    int leaderId = foreign.awaitLeader();
+    BrokerAddress leader = foreign.getAddress(leaderId);
+    byte[] accepted = foreign.getBroker(leaderId).getCluster().addClusterId(Json.encode(SHARD));
+    byte[] refused = new ClusterScope(() -> "other").addClusterId(Json.encode(SHARD));
+    Duration timeout = Duration.ofSeconds(60);
+
+    try (Transport transport = Transport.createForBroker(SecurityConfig.DEFAULTS, 1)) {
+      Connection connection =
+          transport.connect(leader.host(), leader.getRaftPort(), new MessageHandlers()).join();
+      assertThat(
+              connection.request(ReplicationMessages.LIST_LOG_SEGMENTS, accepted, timeout).join())
+          .isNotEmpty();
+      for (MessageType type :
+          List.of(
+              ReplicationMessages.LIST_LOG_SEGMENTS,
+              ReplicationMessages.FETCH_MANIFEST,
+              ReplicationMessages.READ_INDEX)) {
+        assertThatThrownBy(() -> connection.request(type, refused, timeout).join(), type.name())
+            .hasMessageContaining("not in cluster other");
+      }
+    }
   }
 
   private void reuseForeignAddress() {

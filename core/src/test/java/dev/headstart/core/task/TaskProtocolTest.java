@@ -22,6 +22,7 @@ class TaskProtocolTest {
           TaskProgress::decode,
           WorkerHello::decode,
           RelayMessage::decode,
+          ClusterMembership::decode,
           payload -> BrokerList.parse(new String(payload, UTF_8)));
 
   @Property(seed = "1", tries = 100)
@@ -53,6 +54,8 @@ class TaskProtocolTest {
     assertThat(TaskProgress.decode(new TaskProgress(3, 4).encode()))
         .isEqualTo(new TaskProgress(3, 4));
     assertThat(BrokerList.parse(brokers.format())).isEqualTo(brokers);
+    ClusterMembership blank = new ClusterMembership("", brokers.brokers());
+    assertThat(ClusterMembership.decode(blank.encode())).isEqualTo(blank);
     assertThat(RelayMessage.decode(relayed.encode())).isEqualTo(relayed);
   }
 

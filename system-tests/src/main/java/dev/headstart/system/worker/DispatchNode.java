@@ -3,6 +3,7 @@ package dev.headstart.system.worker;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.DispatchService;
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentMessages;
@@ -26,6 +27,7 @@ public final class DispatchNode implements AutoCloseable {
   DispatchNode(
       HeadstartConfig config,
       BrokerAddress address,
+      String clusterId,
       Supplier<List<BrokerAddress>> membership,
       BiConsumer<Connection, AgentReport> reportHandler) {
     transport = resources.add(Transport.createForBroker(config.security(), 2));
@@ -34,7 +36,13 @@ public final class DispatchNode implements AutoCloseable {
     dispatcher =
         resources.add(
             DispatchService.start(
-                new BrokerContext(config, address, transport, handlers, new SimpleMeterRegistry()),
+                new BrokerContext(
+                    config,
+                    address,
+                    transport,
+                    handlers,
+                    new ClusterScope(() -> clusterId),
+                    new SimpleMeterRegistry()),
                 membership));
     resources.add(transport.listen(address.host(), address.getInternalPort(), handlers));
   }

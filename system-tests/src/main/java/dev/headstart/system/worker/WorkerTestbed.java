@@ -142,10 +142,25 @@ public final class WorkerTestbed implements AutoCloseable {
         new DispatchNode(
             config,
             addresses.get(nodes.size()),
+            "testbed",
             () -> addresses.subList(0, Math.max(3, nodes.size())),
             reportHandler);
     nodes.add(node);
     return node;
+  }
+
+  /** Gives the address of the dispatcher at {@code index} to a dispatcher of another cluster. */
+  DispatchNode replaceWithForeignNode(int index) {
+    nodes.get(index).close();
+    nodes.set(
+        index,
+        new DispatchNode(
+            config,
+            addresses.get(index),
+            "foreign",
+            () -> addresses.subList(0, 3),
+            (connection, received) -> {}));
+    return nodes.get(index);
   }
 
   void startAgent() throws IOException {

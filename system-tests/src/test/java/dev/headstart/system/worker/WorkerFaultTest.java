@@ -108,6 +108,45 @@ class WorkerFaultTest {
     assertThat(frozenLoad.getErrorOffsets()).isEmpty();
   }
 
+  @Test
+  void servesAnotherClusterOnlyOnceItHasMostOfTheAddresses() throws Exception {
+    startWorkers(2);
+    FeedLoad foreignLoad = createLoad(testbed.replaceWithForeignNode(0));
+    foreignLoad.offerTexts(TEXTS);
+    FeedLoad ownLoad = createLoad(testbed.getNodes().get(2));
+    ownLoad.offerTexts(TEXTS);
+    ownLoad.waitUntilScored();
+    Thread.sleep(2000); // Two connection attempts. A slow machine can only make this test weaker.
+    assertThat(foreignLoad.getBacklog()).isEqualTo(TEXTS.size());
+
+    testbed.replaceWithForeignNode(1);
+    foreignLoad.waitUntilScored();
+    waitUntil(
+        "the workers leave the first cluster",
+        () -> testbed.getNodes().get(2).getDispatcher().getStatistics().workers().isEmpty());
+  }
+
+  @Test
+  void quarantineDoesNotReachAnotherCluster() {
+    startWorkers(7);
+    FeedLoad foreignLoad = createLoad(testbed.replaceWithForeignNode(0));
+    FeedLoad ownLoad = createLoad(testbed.getNodes().get(2));
+    ownLoad.offerTexts(List.of(Fault.EXIT.getText()));
+    ownLoad.offerTexts(TEXTS);
+    ownLoad.waitUntilScored();
+    assertThat(ownLoad.getErrorOffsets()).containsExactly(0L);
+
+    testbed.replaceWithForeignNode(1);
+    foreignLoad.offerTexts(TEXTS);
+    foreignLoad.waitUntilScored();
+    List<ProcessHandle> workers = testbed.getWorkerProcesses();
+    foreignLoad.offerTexts(List.of(Fault.EXIT.getText()));
+    waitUntil(
+        "the text ends a worker or is reported",
+        () -> foreignLoad.getBacklog() == 0 || !workers.stream().allMatch(ProcessHandle::isAlive));
+    assertThat(workers).as("the text reaches a worker").anyMatch(worker -> !worker.isAlive());
+  }
+
   private void startWorkers(int count) {
     testbed.sendCommand(1, 0, count, WorkerTarget.HOT);
     testbed.waitForWorkers(count, WorkerState.HOT);

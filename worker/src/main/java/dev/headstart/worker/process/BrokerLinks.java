@@ -1,23 +1,24 @@
 package dev.headstart.worker.process;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.Dialer;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
-import dev.headstart.core.task.BrokerList;
+import dev.headstart.core.task.ClusterMembership;
 import dev.headstart.core.task.TaskProtocol;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,23 +28,33 @@ import org.jspecify.annotations.Nullable;
  * <p>A heartbeat on each connection keeps the network path active, replaces a connection that has
  * become silent, and returns the membership. The links follow the union of the lists of the
  * responsive brokers, so one stale broker cannot remove a link.
+ *
+ * <p>A connection carries only heartbeats unless its broker is in the followed cluster, because
+ * another cluster may use another scorer, and has its own epochs.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each heartbeat's callback handles its failure.
 public final class BrokerLinks implements AutoCloseable {
   private static final long HEARTBEAT_INTERVAL_MS = 2000;
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final long BLANK_BROKER_RETRY_MS = 250;
+
+  private record Report(Connection source, ClusterMembership membership) {}
+
   private final class Link {
+    final AtomicBoolean retryScheduled = new AtomicBoolean();
     Runnable disconnect = () -> {};
     volatile @Nullable Connection connection;
 
-    /** The membership according to this broker; empty while the broker is not responding. */
-    volatile List<BrokerAddress> reportedBrokers = List.of();
+    volatile @Nullable Report report;
+
+    /** The latest connection that the listeners have received. */
+    volatile @Nullable Connection accepted;
+
+    volatile boolean isForeign;
 
     void attachConnection(Connection opened) {
       connection = opened;
-      opened.onClose(() -> reportedBrokers = List.of());
-      connectListeners.forEach(listener -> listener.accept(opened));
       sendHeartbeat();
     }
 
@@ -63,9 +74,46 @@ public final class BrokerLinks implements AutoCloseable {
 
     void recordMembership(Connection source, byte[] payload) {
       if (source.equals(connection)) {
-        reportedBrokers = BrokerList.parse(new String(payload, UTF_8)).brokers();
-        applyMembership();
+        ClusterMembership membership = ClusterMembership.decode(payload);
+        if (!membership.clusterId().isEmpty()) {
+          report = new Report(source, membership);
+          dialer.getTimer().execute(BrokerLinks.this::applyMembership);
+        } else if (retryScheduled.compareAndSet(false, true)) {
+          dialer
+              .getTimer()
+              .schedule(this::retryHeartbeat, BLANK_BROKER_RETRY_MS, TimeUnit.MILLISECONDS);
+        }
       }
+    }
+
+    void retryHeartbeat() {
+      retryScheduled.set(false);
+      sendHeartbeat();
+    }
+
+    /** Returns empty while the broker is not responding, or has not joined a cluster. */
+    Optional<Report> findReport() {
+      return Optional.ofNullable(report).filter(latest -> latest.source().isOpen());
+    }
+
+    /** Accepts or rejects the source of {@code latest}, and returns the brokers to connect to. */
+    List<BrokerAddress> applyReport(BrokerAddress broker, Report latest) {
+      boolean wasForeign = isForeign;
+      isForeign = !latest.membership().clusterId().equals(clusterId);
+      if (isForeign) {
+        if (!wasForeign) {
+          System.err.printf(
+              "Ignoring the broker at %s:%d: its cluster is %s, expected %s%n",
+              broker.host(), broker.port(), latest.membership().clusterId(), clusterId);
+        }
+        Optional.ofNullable(accepted).ifPresent(Connection::close);
+        return List.of();
+      }
+      if (!latest.source().equals(accepted)) {
+        accepted = latest.source();
+        connectListeners.forEach(listener -> listener.accept(latest.source()));
+      }
+      return latest.membership().brokers();
     }
   }
 
@@ -73,6 +121,10 @@ public final class BrokerLinks implements AutoCloseable {
   private final MessageHandlers handlers = new MessageHandlers();
   private final List<Consumer<Connection>> connectListeners = new CopyOnWriteArrayList<>();
   private final Map<BrokerAddress, Link> links = new ConcurrentHashMap<>();
+
+  // Confined to the timer's thread.
+  private String clusterId = "";
+  private boolean firstIntervalElapsed;
 
   public BrokerLinks(Dialer dialer) {
     this.dialer = dialer;
@@ -97,7 +149,10 @@ public final class BrokerLinks implements AutoCloseable {
     dialer
         .getTimer()
         .scheduleWithFixedDelay(
-            () -> links.values().forEach(Link::sendHeartbeat),
+            () -> {
+              firstIntervalElapsed = true;
+              links.values().forEach(Link::sendHeartbeat);
+            },
             HEARTBEAT_INTERVAL_MS,
             HEARTBEAT_INTERVAL_MS,
             TimeUnit.MILLISECONDS);
@@ -109,12 +164,15 @@ public final class BrokerLinks implements AutoCloseable {
   }
 
   public List<BrokerAddress> getBrokers() {
-    return List.copyOf(links.keySet());
+    return links.entrySet().stream()
+        .filter(link -> !link.getValue().isForeign)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   public List<Connection> getConnections() {
     return links.values().stream()
-        .map(link -> link.connection)
+        .map(link -> link.accepted)
         .filter(Objects::nonNull)
         .filter(Connection::isOpen)
         .toList();
@@ -125,7 +183,7 @@ public final class BrokerLinks implements AutoCloseable {
   }
 
   public boolean hasResponsiveBroker() {
-    return links.values().stream().anyMatch(link -> !link.reportedBrokers.isEmpty());
+    return !getConnections().isEmpty();
   }
 
   @Override
@@ -135,21 +193,41 @@ public final class BrokerLinks implements AutoCloseable {
 
   /** Like every change to {@code links}, this runs on the timer's only thread. */
   private void applyMembership() {
-    dialer
-        .getTimer()
-        .execute(
-            () -> {
-              Set<BrokerAddress> members = new HashSet<>();
-              links.values().forEach(link -> members.addAll(link.reportedBrokers));
-              members.forEach(this::openLink);
-              links.forEach(
-                  (broker, link) -> {
-                    if (!members.isEmpty() && !members.contains(broker)) {
-                      links.remove(broker);
-                      link.disconnect.run();
-                    }
-                  });
-            });
+    chooseCluster();
+    if (clusterId.isEmpty()) {
+      return;
+    }
+    Set<BrokerAddress> members = new HashSet<>();
+    links.forEach(
+        (broker, link) ->
+            link.findReport()
+                .ifPresent(report -> members.addAll(link.applyReport(broker, report))));
+    members.forEach(this::openLink);
+    links.forEach(
+        (broker, link) -> {
+          if (!members.isEmpty() && !members.contains(broker)) {
+            links.remove(broker);
+            link.disconnect.run();
+          }
+        });
+  }
+
+  /**
+   * Follows the cluster at a majority of the addresses. If none has one after the first heartbeat
+   * interval, the first choice is the cluster at the most addresses.
+   */
+  private void chooseCluster() {
+    Map<String, Integer> countByClusterId = new HashMap<>();
+    for (Link link : links.values()) {
+      link.findReport()
+          .ifPresent(
+              report -> countByClusterId.merge(report.membership().clusterId(), 1, Integer::sum));
+    }
+    int requiredCount = clusterId.isEmpty() && firstIntervalElapsed ? 1 : links.size() / 2 + 1;
+    countByClusterId.entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .filter(cluster -> cluster.getValue() >= requiredCount)
+        .ifPresent(cluster -> clusterId = cluster.getKey());
   }
 
   private void openLink(BrokerAddress broker) {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.replication.peer;
 
+import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageType;
@@ -13,22 +14,21 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
 /** The links to all other brokers, by broker id. Thread-safe. */
 public final class PeerLinks implements AutoCloseable {
   private final PeerTable<PeerLink> links;
-  private final Supplier<String> clusterId;
+  private final ClusterScope cluster;
   private final IncarnationFence fence;
 
   /** {@code raftPorts} gives the port to dial for each broker. */
   public PeerLinks(
       Transport transport,
       ToIntFunction<BrokerAddress> raftPorts,
-      Supplier<String> clusterId,
+      ClusterScope cluster,
       IncarnationFence fence) {
-    this.clusterId = clusterId;
+    this.cluster = cluster;
     this.fence = fence;
     links =
         new PeerTable<>(
@@ -36,9 +36,8 @@ public final class PeerLinks implements AutoCloseable {
             PeerLink::close);
   }
 
-  /** Returns this broker's cluster id, which is empty until it has joined a cluster. */
-  public String getClusterId() {
-    return clusterId.get();
+  public ClusterScope getCluster() {
+    return cluster;
   }
 
   public IncarnationFence getFence() {
@@ -54,8 +53,21 @@ public final class PeerLinks implements AutoCloseable {
     return links.findPeer(brokerId);
   }
 
-  /** Sends a request on the connection that {@code selector} picks from the broker's link. */
+  /**
+   * Sends a request to the broker's {@link ClusterHandlers}, on the connection that {@code
+   * selector} picks.
+   */
   public CompletableFuture<byte[]> request(
+      int brokerId,
+      Function<PeerLink, Connection> selector,
+      MessageType type,
+      byte[] payload,
+      Duration timeout) {
+    return requestWithoutPrefix(brokerId, selector, type, cluster.addClusterId(payload), timeout);
+  }
+
+  /** Sends a {@code payload} that contains the cluster id, which its handler checks. */
+  public CompletableFuture<byte[]> requestWithoutPrefix(
       int brokerId,
       Function<PeerLink, Connection> selector,
       MessageType type,
@@ -70,7 +82,11 @@ public final class PeerLinks implements AutoCloseable {
 
   /** Sends a one-way message on the priority connection. */
   public void sendJson(int brokerId, MessageType type, Object message) {
-    findLink(brokerId).ifPresent(link -> link.getPriorityConnection().sendJson(type, message));
+    findLink(brokerId)
+        .ifPresent(
+            link ->
+                link.getPriorityConnection()
+                    .send(type, cluster.addClusterId(Json.encode(message))));
   }
 
   /** Blocks until {@code response}, which must have its own timeout, completes. */

@@ -28,7 +28,7 @@ public final class ReplicationMessages {
    * Tells a follower that the leader's log can only continue a snapshot at or after {@code
    * minIndex}.
    */
-  public record SnapshotRequirement(String clusterId, GroupId group, long minIndex) {}
+  public record SnapshotRequirement(GroupId group, long minIndex) {}
 
   /** Asks for bytes of a snapshot's file or of a log segment. */
   public record ChunkRequest(GroupId group, String name, long offsetBytes, int lengthBytes) {}

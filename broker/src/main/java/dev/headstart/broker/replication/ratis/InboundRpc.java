@@ -74,10 +74,13 @@ public final class InboundRpc implements AutoCloseable {
         ReplicationMessages.START_ELECTION,
         StartLeaderElectionRequestProto.parser(),
         request -> receivers.apply(request.getServerRequest()).handleStartElection(request));
-    handlers.onJsonRequest(
-        ReplicationMessages.READ_INDEX,
-        GroupId.class,
-        (connection, group) -> nodes.apply(group).getReadBarrier().confirmCommitIndex());
+    links
+        .getCluster()
+        .restrictHandlers(handlers)
+        .onJsonRequest(
+            ReplicationMessages.READ_INDEX,
+            GroupId.class,
+            (connection, group) -> nodes.apply(group).getReadBarrier().confirmCommitIndex());
   }
 
   @Override
@@ -96,10 +99,7 @@ public final class InboundRpc implements AutoCloseable {
         type,
         (connection, payload) -> {
           RaftEnvelope<T> envelope = RaftEnvelope.decode(parser, payload);
-          if (!envelope.clusterId().equals(links.getClusterId())) {
-            throw new IllegalStateException(
-                "this broker is not in cluster " + envelope.clusterId());
-          }
+          links.getCluster().checkClusterId(envelope.clusterId());
           links.getFence().checkRequest(envelope.sender(), envelope.receiver());
           return handler
               .apply(envelope.request())

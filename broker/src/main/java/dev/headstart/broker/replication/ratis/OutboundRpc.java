@@ -141,7 +141,7 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
     return PeerLinks.awaitResponse(
         context
             .links()
-            .request(
+            .requestWithoutPrefix(
                 brokerId,
                 PeerLink::getPriorityConnection,
                 type,

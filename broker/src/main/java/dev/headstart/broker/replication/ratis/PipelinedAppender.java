@@ -210,8 +210,7 @@ final class PipelinedAppender extends LogAppenderBase {
         .sendJson(
             followerId,
             ReplicationMessages.REQUIRE_SNAPSHOT,
-            new ReplicationMessages.SnapshotRequirement(
-                context.links().getClusterId(), context.group(), minIndex));
+            new ReplicationMessages.SnapshotRequirement(context.group(), minIndex));
     restartFrom(getRaftLog().getNextIndex(), RETRY_DELAY_NS);
   }
 
@@ -235,7 +234,7 @@ final class PipelinedAppender extends LogAppenderBase {
     long sentAtNs = System.nanoTime();
     byte[] payload = RaftEnvelope.create(context.links(), followerId, request).encode();
     CompletableFuture<byte[]> reply =
-        context.links().request(followerId, selector, type, payload, REQUEST_TIMEOUT);
+        context.links().requestWithoutPrefix(followerId, selector, type, payload, REQUEST_TIMEOUT);
     var unused = reply.whenComplete((result, failure) -> wakeUps.release());
     return new Call(firstIndex, firstIndex + request.getEntriesCount(), sentAtNs, reply);
   }

@@ -23,7 +23,7 @@ record RaftEnvelope<T extends MessageLite>(
   static <T extends MessageLite> RaftEnvelope<T> create(
       PeerLinks links, int receiverId, T request) {
     return new RaftEnvelope<>(
-        links.getClusterId(),
+        links.getCluster().getClusterId(),
         links.getFence().getOwn(),
         links.getFence().getLatest(receiverId),
         request);

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.Replication;
+import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.core.config.BrokerAddress;
@@ -19,6 +20,7 @@ final class LeaderClient implements AutoCloseable {
   static final long CHECK_INTERVAL_MS = 10;
 
   private final int brokerId;
+  private final ClusterScope cluster;
   private final Duration operationTimeout;
   private final Replication replication;
   private final LocalReplicas replicas;
@@ -32,6 +34,7 @@ final class LeaderClient implements AutoCloseable {
       LocalReplicas replicas,
       PeerConnections peers) {
     this.brokerId = context.address().id();
+    this.cluster = context.cluster();
     this.operationTimeout = context.config().storage().operationTimeout();
     this.replication = replication;
     this.replicas = replicas;
@@ -55,7 +58,9 @@ final class LeaderClient implements AutoCloseable {
                 : peers
                     .findConnection(leaderId, operation.type())
                     .filter(Connection::isWritable)
-                    .map(connection -> operation.runRemotely(connection, shard, request, timeout))
+                    .map(
+                        connection ->
+                            operation.runRemotely(connection, cluster, shard, request, timeout))
                     .orElseGet(
                         () ->
                             failedFuture(

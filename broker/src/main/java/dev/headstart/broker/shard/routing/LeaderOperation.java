@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.NotLeaderException;
+import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.OffsetRange;
@@ -30,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * An idempotent operation that runs on a shard's leader, whether that is this broker or another. On
- * the network, a request is the shard number (1 byte) followed by the encoded argument.
+ * the network, a request is the cluster id, the shard number (1 byte) and the encoded argument.
  */
 record LeaderOperation<Q, R>(
     MessageType type, Codec<Q> requestCodec, Codec<R> responseCodec, Handler<Q, R> handler) {
@@ -102,8 +103,10 @@ record LeaderOperation<Q, R>(
         .orElseGet(() -> failedFuture(new NotLeaderException(GroupId.ofShard(shard))));
   }
 
-  CompletableFuture<R> runRemotely(Connection connection, int shard, Q request, Duration timeout) {
+  CompletableFuture<R> runRemotely(
+      Connection connection, ClusterScope cluster, int shard, Q request, Duration timeout) {
     BinaryWriter writer = new BinaryWriter(INITIAL_BUFFER_BYTES);
+    writer.writeString(cluster.getClusterId());
     writer.writeByte(shard);
     requestCodec.encoder().accept(request, writer);
     return connection
@@ -112,11 +115,12 @@ record LeaderOperation<Q, R>(
   }
 
   /** Serves the {@link #runRemotely} calls of other brokers. */
-  void registerHandler(MessageHandlers handlers, LocalReplicas replicas) {
+  void registerHandler(MessageHandlers handlers, ClusterScope cluster, LocalReplicas replicas) {
     handlers.onRequest(
         type,
         (connection, payload) -> {
           BinaryReader reader = new BinaryReader(payload);
+          cluster.checkClusterId(reader.readString());
           return runLocally(replicas, reader.readByte(), requestCodec.decoder().apply(reader))
               .thenApply(this::encodeResponse);
         });

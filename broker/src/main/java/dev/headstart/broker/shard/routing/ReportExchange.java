@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.core.Json;
@@ -35,6 +36,7 @@ final class ReportExchange {
   private record Observation(ShardStatistics statistics, long timeNs, long previousScoredCount) {}
 
   private final int brokerId;
+  private final ClusterScope cluster;
   private final int shardCount;
   private final LocalReplicas replicas;
   private final PeerConnections peers;
@@ -46,12 +48,13 @@ final class ReportExchange {
   ReportExchange(
       BrokerContext context, LocalReplicas replicas, PeerConnections peers, DiskWatermark disk) {
     this.brokerId = context.address().id();
+    this.cluster = context.cluster();
     this.shardCount = context.config().cluster().shards();
     this.replicas = replicas;
     this.peers = peers;
     this.disk = disk;
     context
-        .handlers()
+        .getClusterHandlers()
         .onRequest(REPORT, (connection, payload) -> completedFuture(Json.encode(createReport())));
   }
 
@@ -95,7 +98,7 @@ final class ReportExchange {
   private void pollBroker(int peerId, Connection connection) {
     if (polledBrokerIds.add(peerId)) {
       connection
-          .request(REPORT, new byte[0], POLL_TIMEOUT)
+          .request(REPORT, cluster.addClusterId(new byte[0]), POLL_TIMEOUT)
           .whenComplete(
               (response, failure) -> {
                 polledBrokerIds.remove(peerId);

@@ -93,7 +93,8 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     ZstdBlocks.loadLibrary();
     ShardRouter router = new ShardRouter(context, replication, dispatcher);
     LeaderOperation.ALL.forEach(
-        operation -> operation.registerHandler(context.handlers(), router.replicas));
+        operation ->
+            operation.registerHandler(context.handlers(), context.cluster(), router.replicas));
     replication.register(GroupId.Kind.SHARD, router.replicas);
     return router;
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.InMemoryReplication;
+import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.replica.LocalReplicas;
@@ -47,6 +48,7 @@ class ReadRouterTest {
               new BrokerAddress(0, "127.0.0.1", 1),
               resources.add(Transport.createForBroker(config.security(), 1)),
               new MessageHandlers(),
+              new ClusterScope(() -> "cluster"),
               new SimpleMeterRegistry());
       peers = resources.add(new PeerConnections(context));
       Shard local = createShard("local", LOCAL_RECORD_COUNT);

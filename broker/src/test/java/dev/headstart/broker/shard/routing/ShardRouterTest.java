@@ -102,6 +102,27 @@ class ShardRouterTest {
   }
 
   @Test
+  void leaderOfAnotherClusterAcknowledgesNothing() throws Exception {
+    saveMessages(1, 5);
+    String clusterId = cluster.leaderClusterId;
+    cluster.leaderClusterId = "foreign";
+
+    CompletableFuture<?> save =
+        saveBatch(
+            cluster.remote,
+            new BatchId("producer", 2, 2),
+            ShardFixtures.createMessages(random, 3, 5));
+    CompletableFuture<?> read = cluster.remote.read(0, 0, 1000, Duration.ZERO);
+    assertThatThrownBy(() -> save.get(500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    assertThat(read).isNotDone();
+
+    cluster.leaderClusterId = clusterId;
+    save.get();
+    assertOutputFollowsModel(cluster.remote);
+  }
+
+  @Test
   void supersededAppendIsNeverAcknowledged() throws Exception {
     BatchId delayed = new BatchId("producer", 1, 1);
     assertThat(cluster.remote.register(delayed).get().isAccepted()).isTrue();

@@ -5,6 +5,7 @@ import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.InMemoryGroup;
 import dev.headstart.broker.replication.InMemoryReplication;
 import dev.headstart.broker.replication.Replication;
+import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 
 /** A broker that leads every shard, and one without replicas that reaches it over loopback. */
 final class TwoBrokerCluster implements AutoCloseable {
+  private static final String CLUSTER_ID = "cluster";
   private static final String HOST = "127.0.0.1";
 
   private final ResourceStack resources = new ResourceStack();
@@ -24,6 +26,7 @@ final class TwoBrokerCluster implements AutoCloseable {
   final TextHashDispatcher dispatcher = new TextHashDispatcher();
   final ShardService leader;
   final ShardService remote;
+  volatile String leaderClusterId = CLUSTER_ID;
 
   TwoBrokerCluster(Path directory, HeadstartConfig leaderConfig) {
     BrokerContext leaderContext = createContext(0, directory, leaderConfig);
@@ -61,6 +64,7 @@ final class TwoBrokerCluster implements AutoCloseable {
         new BrokerAddress(brokerId, HOST, internalPort - portOffset),
         transport,
         handlers,
+        new ClusterScope(() -> brokerId == 0 ? leaderClusterId : CLUSTER_ID),
         new SimpleMeterRegistry());
   }
 
