@@ -11,7 +11,7 @@ import java.util.List;
  * fetches only those whose length or checksum differs from its own.
  *
  * @param checkpoint the in-memory state, encoded; stored with a checksum
- * @param files the files that the state refers to
+ * @param files the files that the state refers to, oldest first within each series
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record StateSnapshot(byte[] checkpoint, List<FilePrefix> files) {

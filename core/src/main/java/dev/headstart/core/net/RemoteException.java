@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class RemoteException extends IOException {
   private static final long serialVersionUID = 1L;
 
-  RemoteException(String message) {
+  public RemoteException(String message) {
     super(message);
   }
 }

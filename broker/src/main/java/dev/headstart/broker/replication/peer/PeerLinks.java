@@ -5,6 +5,7 @@ import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageType;
 import dev.headstart.core.net.PeerTable;
+import dev.headstart.core.net.RemoteException;
 import dev.headstart.core.net.Transport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -97,7 +98,9 @@ public final class PeerLinks implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for another broker");
     } catch (ExecutionException e) {
-      throw new IOException(e.getMessage(), e);
+      throw e.getCause() instanceof RemoteException remote
+          ? remote
+          : new IOException(e.getMessage(), e);
     }
   }
 

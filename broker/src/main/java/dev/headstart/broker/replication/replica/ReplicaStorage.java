@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.ratis.RaftLogFiles;
+import dev.headstart.broker.replication.snapshot.BalancedSnapshotSource;
 import dev.headstart.broker.replication.snapshot.RemoteSnapshotSource;
 import dev.headstart.broker.replication.snapshot.SnapshotFetcher;
 import dev.headstart.broker.replication.snapshot.SnapshotManifest;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -146,6 +148,9 @@ final class ReplicaStorage {
       // Bytes damaged before their first snapshot pass its checksum, so a source can share the
       // damage.
       Collections.shuffle(sources);
+    } else if (!sources.isEmpty()) {
+      // The single sources remain, for the case that one of them serves damaged bytes.
+      sources.add(0, createBalancedSource(sources.get(0)));
     }
     for (SnapshotSource source : sources) {
       try {
@@ -170,9 +175,16 @@ final class ReplicaStorage {
     return target;
   }
 
-  /**
-   * Caught-up followers come first, so that a transfer does not load the leader's disk and link.
-   */
+  /** Includes the replicas whose report has not arrived yet, as is usual just after an outage. */
+  private SnapshotSource createBalancedSource(SnapshotSource primary) {
+    Stream<SnapshotSource> peers =
+        context.groups().getReplicaIds(group).stream()
+            .filter(brokerId -> brokerId != context.brokerId())
+            .map(brokerId -> new RemoteSnapshotSource(context.links(), brokerId, group));
+    return new BalancedSnapshotSource(Stream.concat(Stream.of(primary), peers).distinct().toList());
+  }
+
+  /** Caught-up followers come first, because the leader has the busiest disk and link. */
   private List<? extends SnapshotSource> listSources(long minIndex) {
     return context
         .groups()

@@ -6,9 +6,10 @@ import dev.headstart.broker.replication.StateFiles;
 import dev.headstart.broker.replication.peer.PeerLinks;
 import dev.headstart.broker.replication.snapshot.SnapshotManifest.StoredFile;
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.net.RemoteException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -18,19 +19,19 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import java.util.zip.CRC32C;
 
 /**
  * Copies from another replica the files that this one lacks. Every copy is verified against its
  * checksum before it is used. Blocks, and runs on the thread that modifies the store.
  */
 public final class SnapshotFetcher {
-  private static final int MAX_CHUNKS_IN_FLIGHT = 4;
+  private static final int MAX_CHUNKS_IN_FLIGHT = 16;
 
   /** After a longer pass the leader may have purged the log that follows the fetched snapshot. */
   private static final long MAX_FINAL_PASS_NS = SECONDS.toNanos(3);
@@ -60,8 +61,7 @@ public final class SnapshotFetcher {
     DurableFiles.createDirectories(store.getStagingDirectory());
     Set<StoredFile> localFiles = new HashSet<>(store.getFiles());
     while (true) {
-      SnapshotManifest manifest =
-          SnapshotManifest.decode(PeerLinks.awaitResponse(source.fetchManifest()));
+      SnapshotManifest manifest = fetchManifest(source);
       if (manifest.position().index() < minIndex) {
         throw new IOException(
             "the snapshot of "
@@ -72,20 +72,8 @@ public final class SnapshotFetcher {
                 + minIndex);
       }
       long startNs = System.nanoTime();
-      for (StoredFile file : manifest.files()) {
-        Path staged = store.getStagingDirectory().resolve(file.name());
-        if (file.equals(stagedFiles.get(file.name())) && Files.exists(staged)) {
-          continue;
-        }
-        if (!damagedNames.contains(file.name())
-            && (localFiles.contains(file) || syncIfIntact(file))) {
-          localFiles.add(file);
-          Files.deleteIfExists(staged);
-        } else {
-          stageFile(source, file);
-        }
-      }
-      if (System.nanoTime() - startNs <= MAX_FINAL_PASS_NS) {
+      if (stageMissingFiles(source, manifest.files(), localFiles, damagedNames)
+          && System.nanoTime() - startNs <= MAX_FINAL_PASS_NS) {
         return manifest;
       }
     }
@@ -107,6 +95,44 @@ public final class SnapshotFetcher {
     Files.delete(staged);
   }
 
+  private static SnapshotManifest fetchManifest(SnapshotSource source) throws IOException {
+    return SnapshotManifest.decode(PeerLinks.awaitResponse(source.fetchManifest()));
+  }
+
+  /**
+   * Starts with the newest file, because the oldest may expire during the transfer. Returns false
+   * if one has, which makes {@code files} obsolete.
+   */
+  private boolean stageMissingFiles(
+      SnapshotSource source,
+      List<StoredFile> files,
+      Set<StoredFile> localFiles,
+      Set<String> damagedNames)
+      throws IOException {
+    for (int index = files.size() - 1; index >= 0; index--) {
+      StoredFile file = files.get(index);
+      Path staged = store.getStagingDirectory().resolve(file.name());
+      if (file.equals(stagedFiles.get(file.name())) && Files.exists(staged)) {
+        continue;
+      }
+      if (!damagedNames.contains(file.name())
+          && (localFiles.contains(file) || syncIfIntact(file))) {
+        localFiles.add(file);
+        Files.deleteIfExists(staged);
+        continue;
+      }
+      try {
+        stageFile(source, file);
+      } catch (RemoteException e) {
+        if (fetchManifest(source).findFile(file.name()).isEmpty()) {
+          return false;
+        }
+        throw e;
+      }
+    }
+    return true;
+  }
+
   /** A file that was written after the local snapshot is reusable, but may not be on disk yet. */
   private boolean syncIfIntact(StoredFile file) throws IOException {
     if (!store.isIntact(file)) {
@@ -116,23 +142,31 @@ public final class SnapshotFetcher {
     return true;
   }
 
+  /** Files only grow, so a shorter staged or local copy saves the transfer of its bytes. */
   private Path stageFile(SnapshotSource source, StoredFile file) throws IOException {
     Path staged = store.getStagingDirectory().resolve(file.name());
+    Path local = store.getStateDirectory().resolve(file.name());
     stagedFiles.remove(file.name());
-    if (!PrefixChecksum.matchesFile(staged, file) || Files.size(staged) != file.lengthBytes()) {
-      downloadFile(source, file, staged);
+    if (!Files.exists(staged) && Files.exists(local) && Files.size(local) < file.lengthBytes()) {
+      Files.copy(local, staged);
+    }
+    boolean isExtended = Files.exists(staged) && downloadRemainder(source, file, staged);
+    if (!isExtended && !downloadRemainder(source, file, staged)) {
+      throw new IOException(file.name() + " from " + source + " fails its checksum");
     }
     StateFiles.syncFile(staged);
     stagedFiles.put(file.name(), file);
     return staged;
   }
 
-  private void downloadFile(SnapshotSource source, StoredFile file, Path target)
+  /** Completes {@code target}. If it then fails its checksum, deletes it and returns false. */
+  private boolean downloadRemainder(SnapshotSource source, StoredFile file, Path target)
       throws IOException {
-    CRC32C checksum = new CRC32C();
     Deque<CompletableFuture<byte[]>> inFlight = new ArrayDeque<>();
-    try (OutputStream output = Files.newOutputStream(target)) {
-      long requestedBytes = 0;
+    try (RandomAccessFile output = new RandomAccessFile(target.toFile(), "rw")) {
+      long requestedBytes = Math.min(output.length(), file.lengthBytes());
+      output.setLength(requestedBytes);
+      output.seek(requestedBytes);
       while (requestedBytes < file.lengthBytes() || !inFlight.isEmpty()) {
         if (cancelled.getAsBoolean()) {
           throw new InterruptedIOException("the transfer of " + file.name() + " was cancelled");
@@ -144,14 +178,14 @@ public final class SnapshotFetcher {
           requestedBytes += lengthBytes;
         }
         byte[] chunk = PeerLinks.awaitResponse(inFlight.remove());
-        checksum.update(chunk);
         output.write(chunk);
         fetchedBytesCounter.accept(chunk.length);
       }
     }
-    if ((int) checksum.getValue() != file.checksum()) {
+    boolean isIntact = PrefixChecksum.matchesFile(target, file);
+    if (!isIntact) {
       Files.delete(target);
-      throw new IOException(file.name() + " from " + source + " fails its checksum");
     }
+    return isIntact;
   }
 }

@@ -1,6 +1,7 @@
 package dev.headstart.broker.replication.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.replication.EntryPosition;
@@ -8,6 +9,7 @@ import dev.headstart.broker.replication.GroupMembers;
 import dev.headstart.broker.replication.StateSnapshot;
 import dev.headstart.broker.replication.StateSnapshot.FilePrefix;
 import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.net.RemoteException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +52,7 @@ class SnapshotTransferTest {
             return CompletableFuture.completedFuture(
                 remote.readChunk(name, offsetBytes, lengthBytes));
           } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
+            return CompletableFuture.failedFuture(new RemoteException(e.toString()));
           }
         }
       };
@@ -62,7 +64,7 @@ class SnapshotTransferTest {
   }
 
   @Test
-  void fetchesOnlyMissingAndShorterFiles() throws IOException {
+  void fetchesOnlyMissingBytes() throws IOException {
     saveSnapshot(local, 10, new FilePrefix("listed", 1000), new FilePrefix("shorter", 10));
     writeFile(local, new FilePrefix("unlisted", 700));
     saveSnapshot(
@@ -74,22 +76,50 @@ class SnapshotTransferTest {
         new FilePrefix("missing", LARGE_FILE_BYTES));
 
     local.commitStaged(fetcher.stageSnapshot(source, 0, Set.of()));
-    assertThat(fetchedBytes).hasValue(30 + LARGE_FILE_BYTES);
+    assertThat(fetchedBytes).hasValue(30 - 10 + LARGE_FILE_BYTES);
     assertInstallsAfterCrash();
   }
 
   @Test
   void rejectsACorruptSourceAndResumesAfterARestart() throws IOException {
-    saveSnapshot(remote, 20, new FilePrefix("first", 100), new FilePrefix("second", 50));
-    Files.write(remote.getStateDirectory().resolve("second"), new byte[50]);
+    saveSnapshot(remote, 20, new FilePrefix("older", 50), new FilePrefix("newer", 100));
+    Files.write(remote.getStateDirectory().resolve("older"), new byte[50]);
     assertThatThrownBy(() -> fetcher.stageSnapshot(source, 0, Set.of()))
         .hasMessageContaining("fails its checksum");
     assertThat(local.readStaged()).isEmpty();
 
-    writeFile(remote, new FilePrefix("second", 50));
+    writeFile(remote, new FilePrefix("older", 50));
     reopenLocal();
     local.commitStaged(fetcher.stageSnapshot(source, 0, Set.of()));
     assertThat(fetchedBytes).hasValue(100 + 50 + 50);
+    assertInstallsAfterCrash();
+  }
+
+  @Test
+  void replacesAShorterFileWhoseBytesDiffer() throws IOException {
+    Files.write(writeFile(local, new FilePrefix("segment", 10)), new byte[10]);
+    saveSnapshot(remote, 20, new FilePrefix("segment", 30));
+
+    local.commitStaged(fetcher.stageSnapshot(source, 0, Set.of()));
+    assertThat(fetchedBytes).hasValue(20 + 30);
+    assertInstallsAfterCrash();
+  }
+
+  @Test
+  void continuesWithANewerSnapshotWhenAFileExpiresDuringTheTransfer() throws IOException {
+    saveSnapshot(remote, 20, new FilePrefix("expiring", 1000), new FilePrefix("growing", 100));
+    fetcher =
+        new SnapshotFetcher(
+            local,
+            () -> false,
+            byteCount -> {
+              fetchedBytes.addAndGet(byteCount);
+              assertThatNoException()
+                  .isThrownBy(() -> saveSnapshot(remote, 30, new FilePrefix("growing", 150)));
+            });
+
+    local.commitStaged(fetcher.stageSnapshot(source, 0, Set.of()));
+    assertThat(fetchedBytes).hasValue(150);
     assertInstallsAfterCrash();
   }
 
