@@ -3,55 +3,53 @@ package dev.headstart.broker.replication.peer;
 import dev.headstart.broker.replication.GroupId;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
-import dev.headstart.core.net.MessageHandlers;
-import dev.headstart.core.net.ReconnectingConnection;
+import dev.headstart.core.net.ConnectionPool;
 import dev.headstart.core.net.Transport;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The connections to one other broker's Raft port. Heartbeats, log entries and snapshot files each
  * have their own, so that a heartbeat never queues behind megabytes of data. Thread-safe.
  */
 public final class PeerLink implements AutoCloseable {
-  private static final int SHARD_CONNECTION_COUNT = 4;
-  private static final int FIRST_SHARD_CONNECTION = 3;
+  private static final int BULK_CONNECTION_COUNT = 4;
 
-  private final List<ReconnectingConnection> connections;
+  private final ConnectionPool priority;
+  private final ConnectionPool controlLog;
+  private final ConnectionPool shardLogs;
+  private final ConnectionPool snapshots;
+  private final List<ConnectionPool> pools;
 
   PeerLink(Transport transport, BrokerAddress address, int port) {
-    this.connections =
-        Stream.generate(
-                () ->
-                    ReconnectingConnection.open(
-                        transport, address.host(), port, new MessageHandlers()))
-            .limit(FIRST_SHARD_CONNECTION + SHARD_CONNECTION_COUNT)
-            .toList();
+    priority = new ConnectionPool(transport, address.host(), port, 1);
+    controlLog = new ConnectionPool(transport, address.host(), port, 1);
+    shardLogs = new ConnectionPool(transport, address.host(), port, BULK_CONNECTION_COUNT);
+    snapshots = new ConnectionPool(transport, address.host(), port, BULK_CONNECTION_COUNT);
+    pools = List.of(priority, controlLog, shardLogs, snapshots);
   }
 
   /** Returns the connection for small, urgent messages. */
   public Connection getPriorityConnection() {
-    return connections.get(0);
+    return priority.selectConnection();
   }
 
+  /** Returns a connection for one request. */
   public Connection getSnapshotConnection() {
-    return connections.get(1);
+    return snapshots.selectConnection();
   }
 
+  /** Returns a connection for one append. */
   public Connection getLogConnection(GroupId group) {
-    return connections.get(
-        group.equals(GroupId.CONTROL)
-            ? 2
-            : FIRST_SHARD_CONNECTION + group.index() % SHARD_CONNECTION_COUNT);
+    return (group.equals(GroupId.CONTROL) ? controlLog : shardLogs).selectConnection();
   }
 
   /** Replaces every connection, because TCP backs off for many seconds after a partition. */
   public void reconnect() {
-    connections.forEach(ReconnectingConnection::reconnect);
+    pools.forEach(ConnectionPool::reconnect);
   }
 
   @Override
   public void close() {
-    connections.forEach(ReconnectingConnection::close);
+    pools.forEach(ConnectionPool::close);
   }
 }

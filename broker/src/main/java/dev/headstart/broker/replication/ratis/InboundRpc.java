@@ -8,6 +8,7 @@ import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -23,7 +24,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 
 /**
- * Passes other replicas' Raft messages through the rejoin guard to one node. Appends run in arrival
+ * Passes other replicas' Raft messages through the rejoin guard to one node. Appends run in log
  * order on one thread; heartbeats and votes run on another, so they never wait for the log.
  */
 public final class InboundRpc implements AutoCloseable {
@@ -31,6 +32,7 @@ public final class InboundRpc implements AutoCloseable {
   private final RaftLog log;
   private final RejoinGuard guard;
   private final LongConsumer leaderCommitListener;
+  private final AppendSequencer sequencer;
   private final SerialExecutor appendExecutor;
   private final SerialExecutor priorityExecutor;
   private CompletableFuture<?> previousAppend = CompletableFuture.completedFuture(true);
@@ -41,6 +43,7 @@ public final class InboundRpc implements AutoCloseable {
     this.log = division.getRaftLog();
     this.guard = context.guard();
     this.leaderCommitListener = leaderCommitListener;
+    this.sequencer = new AppendSequencer(log::getNextIndex);
     this.appendExecutor = new SerialExecutor(context.group() + "-follow");
     this.priorityExecutor = new SerialExecutor(context.group() + "-vote");
   }
@@ -85,6 +88,9 @@ public final class InboundRpc implements AutoCloseable {
 
   @Override
   public void close() {
+    var unused =
+        appendExecutor.submit(
+            Executors.callable(() -> sequencer.rejectDeferred("the replica has stopped")));
     appendExecutor.close();
     priorityExecutor.close();
   }
@@ -112,20 +118,32 @@ public final class InboundRpc implements AutoCloseable {
         });
   }
 
+  private CompletableFuture<AppendEntriesReplyProto> handleAppend(
+      AppendEntriesRequestProto request) {
+    return appendExecutor.submitAsync(
+        () ->
+            sequencer.submitAppend(
+                request.getLeaderTerm(),
+                request.hasPreviousLog() ? request.getPreviousLog().getIndex() + 1 : 0,
+                request.getEntriesCount() > 0,
+                () -> appendDurably(request)));
+  }
+
   /**
    * Ratis confirms a resent entry as soon as it finds it in memory. Each reply therefore also waits
    * for the previous append, and is checked against the synced index.
    */
-  private CompletableFuture<AppendEntriesReplyProto> handleAppend(
+  private CompletableFuture<AppendEntriesReplyProto> appendDurably(
       AppendEntriesRequestProto request) {
-    return appendExecutor.submitAsync(
-        () -> {
-          CompletableFuture<AppendEntriesReplyProto> reply =
-              appendEntries(request)
-                  .thenCombine(previousAppend, (current, previous) -> checkSynced(current));
-          previousAppend = reply.handle((result, failure) -> true);
-          return reply;
-        });
+    try {
+      CompletableFuture<AppendEntriesReplyProto> reply =
+          appendEntries(request)
+              .thenCombine(previousAppend, (current, previous) -> checkSynced(current));
+      previousAppend = reply.handle((result, failure) -> true);
+      return reply;
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   private AppendEntriesReplyProto checkSynced(AppendEntriesReplyProto reply) {

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PipelinedAppender extends LogAppenderBase {
   private static final int MAX_BATCH_BYTES = 256 << 10;
-  private static final int MAX_APPENDS_IN_FLIGHT = 8;
+  private static final int MAX_APPENDS_IN_FLIGHT = 16;
   private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(50);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
 

@@ -3,10 +3,9 @@ package dev.headstart.broker.shard.routing;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
-import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.net.ConnectionPool;
 import dev.headstart.core.net.MessageType;
 import dev.headstart.core.net.PeerTable;
-import dev.headstart.core.net.ReconnectingConnection;
 import java.util.List;
 import java.util.Optional;
 
@@ -15,19 +14,18 @@ import java.util.Optional;
  * that none waits behind another's bytes. Thread-safe.
  */
 final class PeerConnections implements AutoCloseable {
-  private record Peer(
-      ReconnectingConnection writes,
-      ReconnectingConnection reads,
-      ReconnectingConnection requests) {
-    List<ReconnectingConnection> listConnections() {
+  private static final int WRITE_CONNECTION_COUNT = 4;
+
+  private record Peer(ConnectionPool writes, ConnectionPool reads, ConnectionPool requests) {
+    List<ConnectionPool> listPools() {
       return List.of(writes, reads, requests);
     }
 
     Connection selectConnection(MessageType type) {
       if (type.equals(LeaderOperation.SUBMIT.type())) {
-        return writes;
+        return writes.selectConnection();
       }
-      return type.equals(LeaderOperation.READ.type()) ? reads : requests;
+      return (type.equals(LeaderOperation.READ.type()) ? reads : requests).selectConnection();
     }
   }
 
@@ -35,8 +33,11 @@ final class PeerConnections implements AutoCloseable {
   private final PeerTable<Peer> peers =
       new PeerTable<>(
           broker ->
-              new Peer(openConnection(broker), openConnection(broker), openConnection(broker)),
-          peer -> peer.listConnections().forEach(Connection::close));
+              new Peer(
+                  openPool(broker, WRITE_CONNECTION_COUNT),
+                  openPool(broker, 1),
+                  openPool(broker, 1)),
+          peer -> peer.listPools().forEach(ConnectionPool::close));
 
   PeerConnections(BrokerContext context) {
     this.context = context;
@@ -57,9 +58,7 @@ final class PeerConnections implements AutoCloseable {
 
   /** Replaces the connections to a silent broker: TCP's backoff would outlast a partition. */
   void reconnect(int brokerId) {
-    peers
-        .findPeer(brokerId)
-        .ifPresent(peer -> peer.listConnections().forEach(ReconnectingConnection::reconnect));
+    peers.findPeer(brokerId).ifPresent(peer -> peer.listPools().forEach(ConnectionPool::reconnect));
   }
 
   @Override
@@ -67,8 +66,8 @@ final class PeerConnections implements AutoCloseable {
     peers.close();
   }
 
-  private ReconnectingConnection openConnection(BrokerAddress broker) {
-    return ReconnectingConnection.open(
-        context.transport(), broker.host(), broker.getInternalPort(), new MessageHandlers());
+  private ConnectionPool openPool(BrokerAddress broker, int connectionCount) {
+    return new ConnectionPool(
+        context.transport(), broker.host(), broker.getInternalPort(), connectionCount);
   }
 }
