@@ -20,8 +20,8 @@ A snapshot is the checkpoint and a (name, length, CRC-32C) for each file. Saving
 appended since the last one. Restoring truncates to the listed lengths and reads no content. The replication layer
 deletes a file once a durable snapshot omits it, so retention cannot remove what a restart needs.
 
-A follower that is behind the leader's log keeps the files whose checksum matches, and fetches the rest from the other
-follower if it can, which spares the leader's link. It keeps voting meanwhile. It repeats with the newer manifest until
+A follower that is behind the leader's log keeps the files whose checksum matches, and fetches the rest. At first it used only the other
+follower, to spare the leader's link; [catch-up.md](catch-up.md) explains why it now uses both. It keeps voting meanwhile. It repeats with the newer manifest until
 a pass takes under 3 s, so that the leader still has the log that follows. Installing is a restart of that one replica,
 so there is one restore path, and every ordinary restart tests it. The staged manifest is the commit point after a crash.
 
@@ -42,15 +42,3 @@ A torn log is cut at the first bad entry rather than deleted, because a power lo
 scan runs only after Ratis has failed to load the log, so a clean start reads it once.
 
 A corrupt manifest costs a full copy, although the files may be intact. It is rare, and two other replicas remain.
-
-## Open: catching up at a sustained peak
-
-At 600,000/s on 8-core virtual machines, a broker that had been frozen for 90 s needed 77 s for the hot shard's snapshot, and another
-needed 74 s after a power loss ([fault-testing.md](fault-testing.md)). The first one's machine was 66% to 80% idle, and its fetching thread used
-at most 22% of a core. Nothing below has been built or measured.
-
-| Option | Expectation |
-|---|---|
-| More than four chunks in flight, and no pause for each file's fsync | Faster if round trips and syncs are the limit, but it takes bandwidth from the live traffic. |
-| Newest files first | No download of files that expire during the transfer, which failed three passes. It helps only with a retention as short as the test's 90 s. |
-| Keep a longer log | A 15 s outage would need no snapshot, at the price of disk space. |

@@ -8,20 +8,31 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiPredicate;
 
-/** Relays each broker's connections to each other broker, and can hold back either direction. */
+/**
+ * Relays each broker's connections to each other broker, and can delay or hold back either
+ * direction.
+ */
 final class FaultyNetwork implements AutoCloseable {
   private record Route(int senderId, BrokerAddress receiver) {}
 
   private final Map<Route, ServerSocket> relays = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final ResourceStack sockets = new ResourceStack();
+  private final Random random = new Random(1);
   private volatile BiPredicate<Integer, Integer> blocked = (senderId, receiverId) -> false;
+  private volatile int maxJitterMs;
+
+  /** Delays each read at random, so that messages on different connections overtake each other. */
+  void setMaxJitterMs(int maxJitterMs) {
+    this.maxJitterMs = maxJitterMs;
+  }
 
   /** Holds back the bytes from a sender to a receiver while {@code blocked} is true for them. */
   void setBlocked(BiPredicate<Integer, Integer> blocked) {
@@ -77,6 +88,9 @@ final class FaultyNetwork implements AutoCloseable {
       for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
         while (blocked.test(senderId, receiverId)) {
           Thread.sleep(10);
+        }
+        if (maxJitterMs > 0) {
+          Thread.sleep(random.nextInt(maxJitterMs + 1));
         }
         target.getOutputStream().write(buffer, 0, count);
       }

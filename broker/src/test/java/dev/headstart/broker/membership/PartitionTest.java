@@ -43,6 +43,26 @@ class PartitionTest extends ClusterTestBase {
     }
   }
 
+  @Test
+  void replicasAgreeWhenAppendsOvertakeEachOther() throws Exception {
+    try (FaultyNetwork network = new FaultyNetwork()) {
+      cluster.setRaftPorts(network::getRelayPort);
+      cluster.startAll(3);
+      network.setMaxJitterMs(10);
+      for (int round = 0; round < 3; round++) {
+        cluster.awaitReady();
+        for (int batch = 0; batch < 10; batch++) {
+          cluster.appendPipelined(16);
+        }
+        int leaderId = cluster.awaitLeader();
+        cluster.stopBroker(leaderId);
+        cluster.appendValues(5);
+        cluster.startBroker(leaderId);
+      }
+      cluster.assertConsistent(0, 1, 2);
+    }
+  }
+
   /** Ratis holds this monitor while a deposed leader waits up to 5 s for its appenders to end. */
   @Test
   void appenderThatSeesAHigherTermDoesNotWaitForTheServerMonitor() throws Exception {

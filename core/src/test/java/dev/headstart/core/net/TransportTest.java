@@ -8,9 +8,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +71,28 @@ class TransportTest {
         peer.reconnect();
       }
     }
+  }
+
+  @Test
+  void poolSpreadsRequestsOverAllItsConnections() throws InterruptedException {
+    MessageType counted = MessageType.fromBroker(3, "counted");
+    Set<Connection> senders = ConcurrentHashMap.newKeySet();
+    handlers.onMessage(counted, (peer, payload) -> senders.add(peer));
+    try (ConnectionPool pool = new ConnectionPool(transport, HOST, listener.getPort(), 3)) {
+      while (Stream.generate(pool::selectConnection)
+              .limit(3)
+              .filter(Connection::isOpen)
+              .distinct()
+              .count()
+          < 3) {
+        Thread.sleep(1);
+      }
+      for (int index = 0; index < 3; index++) {
+        assertThat(pool.selectConnection().request(counted, PAYLOAD, TIMEOUT))
+            .succeedsWithin(TIMEOUT);
+      }
+    }
+    assertThat(senders).hasSize(3);
   }
 
   @Test
