@@ -32,6 +32,8 @@ class ForeignClusterTest extends ClusterTestBase {
 
   @AfterEach
   void closeForeignCluster() throws IOException {
+    // Broker 2 may listen in the foreign port block, which a concurrent test can reserve next.
+    cluster.close();
     foreign.close();
     foreign.releasePorts();
   }

@@ -320,12 +320,26 @@ final class TestCluster implements AutoCloseable {
     for (int attempt = 1; ; attempt++) {
       int lastPort = 20_000 + ThreadLocalRandom.current().nextInt(1, 200) * PORT_BLOCK_SIZE - 1;
       try {
-        return new ServerSocket(lastPort, 1, InetAddress.getLoopbackAddress());
+        return reserveFreeBlock(lastPort);
       } catch (IOException e) {
         if (attempt == 1000) {
           throw new UncheckedIOException(e);
         }
       }
+    }
+  }
+
+  /** Throws if the block is reserved, or a process without a reservation listens in it. */
+  private static ServerSocket reserveFreeBlock(int lastPort) throws IOException {
+    ServerSocket reservation = new ServerSocket(lastPort, 1, InetAddress.getLoopbackAddress());
+    try {
+      for (int port = lastPort - (PORT_BLOCK_SIZE - 1); port < lastPort; port++) {
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      }
+      return reservation;
+    } catch (IOException e) {
+      reservation.close();
+      throw e;
     }
   }
 }
