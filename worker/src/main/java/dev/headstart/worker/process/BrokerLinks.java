@@ -227,7 +227,16 @@ public final class BrokerLinks implements AutoCloseable {
     countByClusterId.entrySet().stream()
         .max(Map.Entry.comparingByValue())
         .filter(cluster -> cluster.getValue() >= requiredCount)
-        .ifPresent(cluster -> clusterId = cluster.getKey());
+        .ifPresent(cluster -> followCluster(cluster.getKey()));
+  }
+
+  private void followCluster(String chosenId) {
+    if (!clusterId.isEmpty() && !clusterId.equals(chosenId)) {
+      System.err.printf(
+          "Serving cluster %s instead of %s: it has a majority of the brokers' addresses%n",
+          chosenId, clusterId);
+    }
+    clusterId = chosenId;
   }
 
   private void openLink(BrokerAddress broker) {
