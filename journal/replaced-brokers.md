@@ -42,7 +42,22 @@ A starting broker waits for a poll, and for each peer's next save of the topolog
 like one that is down. Requiring the save on only one peer was rejected on paper: the other could answer from memory, restart, and pass
 its own guard with the old process before the first had heard of the claim.
 
+The wait is short with real processes. One shared machine (16 cores, load average about 25), three brokers with almost no data, both builds
+at the same time. Each figure is the median of six, from the launch until `/readyz` stops waiting for the replicas:
+
+| Restart after SIGKILL | Without incarnations | With them |
+|---|---|---|
+| One broker, same disk | 2.53 s | 2.55 s |
+| One broker, empty disk | 2.46 s | 2.48 s |
+| All three | 3.81 s | 3.93 s |
+
+A peer whose writes fail already blocked the guard of every group with traffic, because a failed replica reports no log. Now it also blocks
+an idle group.
+
 ## Limits
 
 The simulations have no incarnations. A broker that joins a group after the replacement has passed its guard learns the incarnation
 from its polls, and not from the group's log.
+
+From reading the code: if a partition lets two processes with one id each reach a different peer, they keep superseding each other until it
+ends or one stops. Neither stays caught up meanwhile.
