@@ -57,6 +57,8 @@ whole transfer. Parallel connections gained nothing for the log on a fast link. 
 - **The leader now serves chunks.** With contention, the p99 reached 0.8 to 1.2 s in the first seconds of a transfer, against 0.8 s before.
   A plain bulk transfer from the leader to its *only* working follower raised the median to 1.5 s with one connection and 4 s with eight. Catch-up
   never shares that link in a group of three, but it is a reason to stop at four connections.
+- **A frozen source delays each file that it takes a chunk of.** It was first dropped after a timeout, but a review found that the timeout never comes:
+  a silent peer's connections are replaced after 2 s. It is now dropped after three files without an answer.
 - **Appends can overtake each other.** Raft is safe in any order, but each inversion would cost a resent window, so the follower defers early
   arrivals. A timeout or a flag in the request proved unnecessary: see `AppendSequencer`.
 - **Shards share the four log connections**, where each had its own. A cool shard's appends can wait behind a hot shard's catch-up on that follower.

@@ -1,11 +1,11 @@
 package dev.headstart.broker.replication.snapshot;
 
+import dev.headstart.core.net.RemoteException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BalancedSnapshotSource implements SnapshotSource {
   static final int MAX_REQUESTS_PER_SOURCE = 4;
+
+  /** A frozen source delays each file by seconds, but one failure may be a mere reconnection. */
+  static final int MAX_UNANSWERED_FILES = 3;
 
   private record Request(
       String name, long offsetBytes, int lengthBytes, CompletableFuture<byte[]> chunk) {
@@ -28,7 +31,7 @@ public final class BalancedSnapshotSource implements SnapshotSource {
     private final SnapshotSource source;
     private int requestCount;
     private @Nullable String failedName;
-    private boolean hasTimedOut;
+    private int unansweredFileCount;
 
     SourceState(SnapshotSource source) {
       this.source = source;
@@ -36,7 +39,7 @@ public final class BalancedSnapshotSource implements SnapshotSource {
 
     boolean acceptsRequest(Request request) {
       return requestCount < MAX_REQUESTS_PER_SOURCE
-          && !hasTimedOut
+          && unansweredFileCount < MAX_UNANSWERED_FILES
           && !request.name().equals(failedName);
     }
   }
@@ -95,8 +98,10 @@ public final class BalancedSnapshotSource implements SnapshotSource {
     } else if (state.source.equals(primary)) {
       request.chunk().completeExceptionally(failure);
     } else {
+      if (!(failure instanceof RemoteException) && !request.name().equals(state.failedName)) {
+        state.unansweredFileCount++;
+      }
       state.failedName = request.name();
-      state.hasTimedOut |= failure instanceof TimeoutException;
       queue.add(request);
     }
     sendQueuedRequests();

@@ -6,10 +6,12 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.net.RemoteException;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,14 +72,21 @@ class BalancedSnapshotSourceTest {
   }
 
   @Test
-  void anUnreachableSourceGetsNoFurtherRequest() {
-    RecordingSource unreachable = new RecordingSource(name -> failedFuture(new TimeoutException()));
-    SnapshotSource balanced = new BalancedSnapshotSource(List.of(slowPrimary, unreachable));
-    var chunks = new ArrayList<>(fetchChunks(balanced, "first"));
-    chunks.addAll(fetchChunks(balanced, "second"));
+  void anUnreachableSourceDelaysOnlyTheFirstFiles() {
+    RecordingSource unreachable =
+        new RecordingSource(name -> failedFuture(new IOException("closed")));
+    Map<String, CompletableFuture<byte[]>> responseByName = new HashMap<>();
+    SnapshotSource balanced =
+        new BalancedSnapshotSource(List.of(new RecordingSource(responseByName::get), unreachable));
+    for (int index = 0; index < 10; index++) {
+      String name = "file" + index;
+      responseByName.put(name, new CompletableFuture<>());
+      var chunks = fetchChunks(balanced, name);
+      responseByName.get(name).complete(CHUNK);
+      assertThat(chunks).allSatisfy(chunk -> assertThat(chunk).isCompletedWithValue(CHUNK));
+    }
 
-    assertCompleteWithPrimary(chunks);
-    assertThat(unreachable.requestedNames()).hasSize(1);
+    assertThat(unreachable.requestedNames()).hasSize(BalancedSnapshotSource.MAX_UNANSWERED_FILES);
   }
 
   @Test
