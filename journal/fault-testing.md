@@ -272,7 +272,7 @@ brokers of these two clusters averaged under 3%.
 ## The fifth run (cb13432)
 
 A verifier that wrote neither the system nor the checker repeated the fourth run after the last two fixes, with the same scenarios, limits and
-loads. Nothing was rerun. [docs/guarantees.md](../docs/guarantees.md#fault-results) has the figures, and what they do not cover.
+loads. Nothing was rerun.
 
 | Promise | Verdict |
 |---|---|
@@ -282,6 +282,70 @@ loads. Nothing was rerun. [docs/guarantees.md](../docs/guarantees.md#fault-resul
 | Explicit refusal | Held at twice the ceiling and with a full disk. |
 | Stall under 1 s | Held at 150,000/s. At 600,000/s the rolling restart stalled for **3.6 s**, and two partitions raised the median latency by **1.8 and 3.8 s**. |
 | Stall under 250 ms | At 150,000/s, moves held and **fleet growth took 531 ms** on one of four clusters. At 600,000/s, the median latency rose by **0.7 s** in the second of one move. |
+
+### Figures at 150,000/s
+
+Other windows without a fault stalled for up to 165 ms, and warm-ups for up to 1.5 s, with at least 97.4% on time.
+
+| Fault | Stall limit | Stall | On time | Also |
+|---|---|---|---|---|
+| SIGKILL of the hot shard's leader | 1 s | 549 ms | 100% | |
+| It is frozen for 15 s; for 90 s | 1 s | 642; 769 ms | 100% | |
+| It is partitioned for 15 s | 1 s | 854 ms | 99.66% | Latency reaches 2,344 ms. One broker then leads all three shards, and is 9% idle. |
+| Its packets to the other brokers are dropped; from them | 1 s | 845; 834 ms | 100% | |
+| Its disk does 20 operations/s and 2 MiB/s for 20 s | 1 s | 412 ms | 100% | |
+| It loses power | 1 s | 401 ms | 100% | |
+| All brokers lose power, and start 5 s later | | 13.1 s | 68% | |
+| A broker returns with an empty disk; an old copy | 1 s | 510; 749 ms | 100% | Ready after 9 s. |
+| The same, while the only other holder is down for 20 s | | 26; 26 s | | No broker is ready and nothing is acknowledged until the holder returns. |
+| Rolling restart | 1 s | 365 ms | 100% | |
+| One of four brokers restarts, early; late in the run | 1 s | 216; 102 ms | 100% | |
+| 10% of workers are killed; frozen | 2 s | 104; 311 ms | 100% | |
+| One worker is 20 times slower | 2 s | 393 ms | 100% | |
+| A message makes the scorer throw; ends its process | 2 s | 119; 941 ms | 100% | |
+| The controller is killed at the first warning; frozen | 1 s | 289; 660 ms | 100% | Its successor has the alert after 0.8 s. |
+| An agent is restarted; cut off for 130 s during its launches † | 2 s | 128; 219 ms | 100% | When cut off, it releases its seven unassigned workers after 115.1 s. |
+| Two of eight agents are killed † | | 225 ms | 100% | No worker process remains after 3 s. |
+| 16 s later, the controller dies during the launches † | 2 s | 400 ms | 100% | |
+| A backlog of 550,000 messages | | | | An event raises its alert in 142 ms and a text warning in 295 ms; without a backlog, 47 and 314 ms. |
+| Twice the ceiling through all brokers; through one | 2 s | 225; 110 ms | 100% of admitted | 106%; 99.7% of the ceiling is admitted over 25 s, and the rest gets 429. Latency reaches 1,855 ms. At most 1,827 MiB resident. |
+| One disk is filled to the watermark, then completely | | | 100% of admitted | Batches get 429 `disk` until space is freed. |
+| 20 consumers stop reading | 1 s | 92 ms | 100% | |
+| Clocks of brokers and agents step by ±5 minutes | 1 s | 175 ms | 100% | |
+| The load grows 15 times, from 7 to 89 workers, on four clusters | 250 ms | 131, 169, 181, **531 ms** | 100% | See below. |
+| Six moves of the hot shard's leadership, also to a broker without a replica | 250 ms | at most 197 ms | 100% | |
+| Twelve retention periods of 30 s | | | | From the third period on, a broker with the hot shard stores 430 to 544 MiB. The largest resident size is 1,906 MiB in the ninth period, 1,941 MiB in the eleventh and 1,942 MiB at the end. A restart takes 3.7 s early and 5.1 s late. |
+
+† At 60,000/s, with `admission.refuse_over_capacity: false`.
+
+**The 531 ms stall** began 6 s after the last 33 workers resumed, and the other two shards stalled for 325 and 389 ms within 3 s. Latency reached
+799 ms. Slow workers are the probable cause: one agent's only core had no idle time for 16 s, with 8% to 13% CPU steal. Acknowledgements were
+normal, the brokers were at least 39% idle, and none had a collection pause above 47 ms. Tasks were not traced.
+
+### Figures at 600,000/s
+
+| Scenario | Faults | On time, per minute | Also |
+|---|---|---|---|
+| `broker-processes` | SIGKILL, freezes of 15 s and 90 s, clock steps | 100% | |
+| | Rolling restart, from 60 s after the 90 s freeze | **87.9%** | The stall is **3.6 s**, against a limit of 1 s. 1,260,000 messages are refused. |
+| `broker-machines` | A partition, then an outbound and an inbound one | **81.3%, 85.8%** | The p99 of one second reaches 4.9 s. 1,656,000 messages are refused. |
+| | A slow disk, then power loss on one broker | No message is late | |
+| | All brokers lose power, and start 5 s later | 76%, 0% | The stall is 10.0 s, and the p99 reaches 18 s. No target applies for 69 s. |
+| | The last 20 s, from 74 s after that power loss | **12.3%** | 2,280,000 messages are refused. |
+
+**Both scenarios missed the 2 s promise.** CPU steal averaged about 2% on the brokers of `broker-processes`. On those of `broker-machines`
+it averaged 8%, 1% and 13% until their power losses, which also ended the sampling. `replay` reports only each shard's longest stall.
+
+- **Rolling restart: 4.4 million messages late or refused.** The frozen broker needed 77 s to fetch the hot shard's snapshot, while it was
+  75% idle. Three attempts failed because the source's snapshot no longer listed a file (`storage.retention` is 90 s here). The scenario
+  does not wait for `/readyz`, so its first restart left the shard without a majority. The second, 8 s after the fetch, made 123,000 of those messages late.
+- **Two-way partition: 5.1 million.** The p99 had reached 2.5 s after a leadership move 5 s earlier, and rose to 3.0 s. One remaining broker
+  had 12% to 20% steal.
+- **Outbound partition: 1.6 million.** The median latency rose by **1.8 s**. The remaining brokers had only 4% to 11% steal, and the cause was not isolated.
+- **Inbound partition: 5.1 million.** The median latency rose by **3.8 s**. Commits probably waited for the broker whose partition had healed 25 s earlier:
+  it reported a lagging hot shard 9 s before this fault, and its Raft and segment threads were still its busiest.
+- **After the power loss on all brokers**, one broker had the hot shard's snapshot only 74 s after its start. The median latency stayed at 14 to 17 s
+  for 45 s, while consumers alternated between the other two. The p99 fell below 2 s only in the run's last 2 s.
 
 ### Replicas catch up slowly at 600,000/s
 
@@ -297,7 +361,7 @@ clearest one, where steal averaged 1% to 3%:
 
 From reading the code, not from an experiment: `SnapshotFetcher` copies one file at a time with at most 4 MiB in flight, and repeats until a pass takes under
 3 s. The source serves only the files of its latest snapshot, so retention can remove one during a pass. A transfer that is little faster than the
-shard grows therefore converges slowly, and a slower one never does. The transfer rate was not measured. This is not fixed.
+shard grows therefore converges slowly, and a slower one never does. The transfer rate was not measured. [catch-up.md](catch-up.md) has the measured cause and the fix.
 
 ### The last two fixes
 
@@ -307,6 +371,91 @@ shard grows therefore converges slowly, and a slower one never does. The transfe
 - **Fewer early reissues (38153db): no safety defect found.** Overdue tasks are still reissued without a budget, and the worker faults met their limits.
   It may have contributed to the 531 ms stall: that began 6 s after the resume, when only the 0.2% share refills the budget, and 38153db was not
   compared with its parent under one saturated agent. No agent of the fourth run was saturated for more than 8 s of that window, against 16 s here.
+
+## The sixth run (976eeaa)
+
+A verifier that wrote neither the system nor the checker repeated the fifth run after incarnations, the cluster id on every message, the
+[faster catch-up](catch-up.md) and the [resident heap](resident-heap.md). Scenarios, limits and loads were the same, and nothing was rerun.
+
+| Promise | Verdict |
+|---|---|
+| On two machines, exactly once; per-key order | Held, over 241,208,611 messages with the checker and 401,054,880 with the audit. |
+| One controller per epoch; assigned or released in 2 minutes | Held on all 64 agents. The agent that was cut off released ten workers after 115.2 s. No command was stale. |
+| 99% within 2 s | Held at both loads: no acknowledged message was late in a window with a target. The minute of the power loss on all brokers, which has none, had **65.7% and 77.4%** of offered messages on time. |
+| Explicit refusal | Held at twice the ceiling and with a full disk. |
+| A broker with an empty or old disk catches up before it answers | Held. |
+| Stall under 1 s | Held at 150,000/s, with 941 ms at worst, and in `broker-processes` at 600,000/s, with 833 ms. In `broker-machines` it is inferred from a p99 of at most 895 ms per second. |
+| Stall under 250 ms | **One stall of 279 ms failed two windows**, fleet growth and the following leadership move, on one of four clusters. Not measurable with `replay`. |
+
+### Figures at 150,000/s
+
+Other windows without a fault stalled for up to 267 ms, and warm-ups for up to 1.5 s, with at least 97.0% on time.
+
+| Fault | Stall limit | Stall | On time | Also |
+|---|---|---|---|---|
+| SIGKILL of the hot shard's leader | 1 s | 626 ms | 100% | |
+| It is frozen for 15 s; for 90 s | 1 s | 651; 664 ms | 100% | |
+| It is partitioned for 15 s | 1 s | 641 ms | 100% | |
+| Its packets to the other brokers are dropped; from them | 1 s | 641; 941 ms | 100% | |
+| Its disk does 20 operations/s and 2 MiB/s for 20 s | 1 s | 402 ms | 100% | |
+| It loses power | 1 s | 454 ms | 100% | |
+| All brokers lose power, and start 5 s later | | 13.7 s | 65.7% | |
+| A broker returns with an empty disk; an old copy | 1 s | 471; 599 ms | 100% | Ready after 6; 8 s. |
+| The same, while the only other holder is down for 20 s | | 27; 27 s | | No broker is ready and nothing is acknowledged until the holder returns. |
+| Rolling restart | 1 s | 439 ms | 100% | |
+| One of four brokers restarts, early; late in the run | 1 s | 191; 117 ms | 100% | Ready after 4.4; 5.1 s. |
+| 10% of workers are killed; frozen | 2 s | 121; 471 ms | 100% of admitted | 156,750; 29,250 messages get 429 `capacity` during the replacements' cold start, so 98.4%; 99.5% of those offered are on time. |
+| One worker is 20 times slower | 2 s | 290 ms | 100% | Two workers are terminated, so the later faults leave 78 where the load needs 80. |
+| A message makes the scorer throw; ends its process | 2 s | 103; 959 ms | 100% | |
+| The controller is killed at the first warning; frozen | 1 s | 533; 645 ms | 100% | Its successor has the alert after 0.8 s. |
+| An agent is restarted; cut off for 130 s during its launches † | 2 s | 172; 242 ms | 100% | |
+| Two of eight agents are killed † | | 503 ms | 100% | No worker process remains after 3 s. |
+| 16 s later, the controller dies during the launches † | 2 s | 574 ms | 100% | |
+| A backlog of 550,000 messages | | | | An event raises its alert in 102 ms and a text warning in 274 ms; without a backlog, 186 and 293 ms. |
+| Twice the ceiling through all brokers; through one | 2 s | 219; 112 ms | 100% of admitted | 106%; 101% of the ceiling is admitted over 25 s, and the rest gets 429. Latency reaches 1,872 ms. |
+| One disk is filled to the watermark, then completely | | | 100% of admitted | Batches get 429 `disk` until space is freed. |
+| 20 consumers stop reading | 1 s | 296 ms | 100% | |
+| Clocks of brokers and agents step by ±5 minutes | 1 s | 143 ms | 100% | |
+| The load grows 15 times, from 7 to 89 workers, on four clusters | 250 ms | 126, 138, 140, **279 ms** | 100% | See below. |
+| Ten moves of the hot shard's leadership, two to a broker without a replica | 250 ms | at most 229 ms | 100% | One move's window **missed**, because it includes the end of the 279 ms stall. |
+| Twelve retention periods of 30 s | | | | From the third period on, a broker with the hot shard stores 386 to 562 MiB. At most 2,987 MiB resident. |
+
+† At 60,000/s, with `admission.refuse_over_capacity: false`.
+
+**The 279 ms stall** of the hot shard began at 64.8 s, 18 s after the fleet had reached 89 workers and 1.5 s before the move. Its leader had 12% to 15% CPU steal
+and was about 15% idle. Three agents had no idle time, with 8% to 12% steal. No collection pause exceeded 57 ms. The cause was not isolated.
+
+**Heap growth** is only weakly checked. The resident size no longer shows it, and the larger heap has few mixed collections. In `limits`, one broker
+completed two cycles without a restart: 435 MiB remained in the sixth period, and 338 MiB in the tenth. No broker of either load had a full collection.
+
+### Figures at 600,000/s
+
+| Scenario | Faults | On time, per minute | Also |
+|---|---|---|---|
+| `broker-processes` | SIGKILL, freezes of 15 s and 90 s, clock steps, rolling restart | 100% | The p99 is 631 ms, and 1,503 ms in the worst second. Ready 3.7 and 11.7 s after the freezes. |
+| `broker-machines` | Three partitions, a slow disk, power loss on one broker | No message is late or refused | Ready 3, 3 and 8 s after the partitions. |
+| | All brokers lose power, and start 5 s later | **77.4%**, 99.5% | The stall is 9.1 s. Over 16 s, 3,772,972 messages are late and 4,544,000 refused, so `replay` reports a **missed contract**. |
+
+The hot shard's snapshot took 10 s after the 90 s freeze, against 77 s in the fifth run, although one broker of that cluster averaged 16% steal. The partitions
+are weaker evidence: their brokers averaged 1% to 3% steal, against up to 13% in the fifth run.
+
+### What the faults hit
+
+At both loads, the SIGKILL, the freezes, the partitions, the slow disk and the single power loss hit the hot shard's leader. At 600,000/s this comes from the
+move logs, the packet rates and which broker's dispatcher was busy. The empty disk and the early restart hit it too; the old copy and the late restart hit a follower.
+
+A scheduled move does nothing if its target already leads. Ten of 12 were real at 150,000/s, and four of eight at 600,000/s, where the p99 stayed under 450 ms.
+
+### Reviewed changes
+
+- **Snapshots from every replica (28a3d7c): no safety defect, and one that delays catch-up.** A source was dropped only after a `TimeoutException`. But the 2 s
+  report poll replaces a frozen broker's connections first, which fails its requests with an `IOException`, so each large file could wait for it again. This was found by
+  reading; no scenario freezes a source during a transfer. 84077c8 changes it, after this run.
+- **Its edits leave `SnapshotTransferTest` as strict.** One byte count is tighter, and the corrupt file is still the one fetched second. Three mutants each failed
+  an edited test: no checksum, no resumption, and no reuse of unlisted files. A fourth survived that class: treating every `RemoteException` as an expired file.
+- **Parallel connections (66b0127): no defect found.** `AppendSequencer` needs Ratis to advance the log's next index before an append returns, so it
+  depends on `setAppendEntriesComposeEnabled(false)` in `RatisSettings`.
+- **The resident heap (ad4565d): no defect found.**
 
 ## A changed simulation test
 
