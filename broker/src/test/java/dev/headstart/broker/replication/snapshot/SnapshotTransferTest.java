@@ -25,6 +25,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class SnapshotTransferTest {
@@ -121,6 +122,16 @@ class SnapshotTransferTest {
     local.commitStaged(fetcher.stageSnapshot(source, 0, Set.of()));
     assertThat(fetchedBytes).hasValue(150);
     assertInstallsAfterCrash();
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void failsIfTheSourceCannotReadAFileThatItStillLists() throws IOException {
+    saveSnapshot(remote, 20, new FilePrefix("segment", 10));
+    Files.delete(remote.getStateDirectory().resolve("segment"));
+
+    assertThatThrownBy(() -> fetcher.stageSnapshot(source, 0, Set.of()))
+        .isInstanceOf(RemoteException.class);
   }
 
   @Test
