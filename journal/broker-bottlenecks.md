@@ -147,3 +147,28 @@ Zstandard and a retention of 60 s. The earlier run, with LZ4 and 20 s on a share
 | cb13432 | 379, 331, 269 | 7.05, 7.14, 6.64 | 4.32, 4.32, 4.08 | 32, 3, 2 |
 
 The two no longer differ. Three runs that held do not prove that the miss is gone. The plain burst and the limit were not repeated.
+
+## 9. The code or the host?
+
+Two questions were left open: whether the p99 at 1,600,000/s had doubled, and whether 38153db had removed the miss of section 6.
+The answer to both is no. `limit`, alternately, with at most 30 s of CPU wait on the host:
+
+| Commit | p99 at 1,600,000/s, ms | Peak cores |
+|---|---|---|
+| c5744b1, which published section 1 | 433, 439, 433, 427 | 11.46, 10.13, 9.95, 9.92 |
+| 976eeaa | 355, 357, 387, 401 | 9.68, 9.61, 10.06, 9.61 |
+
+So the current code has no such regression; 08045ad itself was not repeated. The plain `burst` ran in two alternating series, the first of which met a busy
+host. The later commits have [parallel connections](catch-up.md). Burst p99 in ms, with peak cores and the host's CPU wait in seconds:
+
+| Series | bfc0b96 | beaee74, then 84077c8 |
+|---|---|---|
+| First | 429 (7.85, 50) | 251 (6.83, 8) |
+| | 10,687 (6.46, 866), **13,913,763 late** | 4,031 (6.57, 1,233), **8,316,967 late** |
+| | 1,335 (7.25, 1,420) | 599 (7.26, 659) |
+| Second | 607 (7.98, 13) | 233 (5.91, 21) |
+| | 303 (6.36, 3) | 259 (6.46, 4) |
+| | 373 (6.67, 70) | 252 (6.25, 28) |
+
+Both versions have 38153db, and both missed when the host withheld about a third of the CPU time that they asked for. The wait is known only per run,
+not per second, which may be why one run held with more of it. The later commit had the lower p99 in all six pairs.

@@ -63,3 +63,9 @@ whole transfer. Parallel connections gained nothing for the log on a fast link. 
   arrivals. A timeout or a flag in the request proved unnecessary: see `AppendSequencer`.
 - **Shards share the four log connections**, where each had its own. A cool shard's appends can wait behind a hot shard's catch-up on that follower.
 - **Forwarding** on one connection had up to 670 kB queued. With four, the run's p99 was 1,375 and 1,351 ms, against 1,711 ms in one run. That is weak evidence.
+
+## In the fault scenario
+
+One development run of the unchanged `broker-machines` at 600,000/s (beaee74) had no late message before the power loss on all brokers, although one
+broker had 20% CPU steal during the first partition. Each partitioned broker was ready 4 to 6 s after the heal. [fault-testing.md](fault-testing.md) has
+the independent runs.
