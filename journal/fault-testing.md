@@ -457,6 +457,54 @@ A scheduled move does nothing if its target already leads. Ten of 12 were real a
   depends on `setAppendEntriesComposeEnabled(false)` in `RatisSettings`.
 - **The resident heap (ad4565d): no defect found.**
 
+## The seventh run (84077c8)
+
+A verifier that wrote neither the system nor the checker repeated the sixth run after its one fix. Scenarios, limits and loads were the same, and
+nothing was rerun. [guarantees.md](../docs/guarantees.md#fault-results) has each window's figures and the catch-up times.
+
+| Promise | Verdict |
+|---|---|
+| On two machines, exactly once; per-key order | Held, over 241,869,786 messages with the checker and 400,370,880 with the audit. |
+| One controller per epoch; assigned or released in 2 minutes | Held on all 64 agents, with 60.4 s at worst. No command was stale. The agent that was cut off had no launch pending, so the 115 s release did not run. |
+| 99% within 2 s | **Missed with frozen workers, with 40.25% of acknowledged messages on time.** Held in every other window with a target, at both loads. The power loss on all brokers, which has none, had **51.7% and 76.5%** of offered messages on time, and one warm-up **97.4%**. |
+| Explicit refusal | Held at twice the ceiling and with a full disk. |
+| A broker with an empty or old disk catches up before it answers | Held. |
+| Stall under 1 s | Held at 150,000/s, with 827 ms at worst, and in `broker-processes` at 600,000/s, with 777 ms. Not measured in `broker-machines`, where the outbound partition raised one second's median by 690 ms and its p99 by 1,030 ms. |
+| Stall under 250 ms | Held at 150,000/s, with 243 ms in fleet growth and 164 ms in a move. Nothing fixed the sixth run's **279 ms**, so that miss stands. |
+
+### The miss with frozen workers
+
+The first guess was that admission refused too little: only 23,550 messages got 429 while latency reached 8,442 ms. The backlog contradicts that.
+It peaked at 237,182 messages, which is 1.6 s for 78 workers and so the admission limit. The sixth run had the same 78 workers and a backlog of about 223,000,
+with a latency of 1.7 s.
+
+| Time | Worst latency | Unscored backlog | The recorder's CPU steal |
+|---|---|---|---|
+| 340 to 342 s; nine workers freeze at 341 s | 359 ms | 20,737 | 4% |
+| 348 to 350 s | 793 ms | 70,818 | 15% |
+| 350 to 352 s | 1,046 ms | 80,915 | 25% |
+| 352 to 354 s | **2,880 ms** | 92,095 | 55% |
+| 356 to 358 s | **6,981 ms** | 115,101 | 56% |
+| 364 to 366 s | **8,442 ms** | 162,595 | 42% |
+| 378 to 380 s | **6,110 ms** | 237,182 | 43% |
+
+From 354 s, the two brokers that served the recorder's streams had 3 to 4 MB queued on each, and were over 40% idle with at most 4% steal. So the delay
+was probably in delivery to a CPU-starved consumer. That is an inference: the history has no scoring times. The window counts as a miss.
+
+### What the faults hit
+
+At both loads, the SIGKILL, the freezes, the partitions, the slow disk and the single power loss hit the hot shard's leader. At 600,000/s this comes from the
+move logs, the packet rates and which broker's dispatcher was busy. The empty disk, the old copy and both restarts in `limits` hit a follower of it.
+
+Six of 12 scheduled moves were real at 150,000/s; neither `leader-move` window had one. Four of eight were real at 600,000/s, with a p99 of at most 555 ms.
+
+### Other findings
+
+- **Heap:** in `limits`, two brokers completed two cycles of mixed collections without a restart. 441 and then 386 MiB remained on one, and 400 and then 392 MiB on the other.
+- **84077c8: no defect found by reading.** No scenario freezes a source during a transfer, so these runs show only that transfers still complete: the hot shard's took
+  11 s after the 90 s freeze at 600,000/s.
+- In each rolling restart, one stopping broker logged Netty's `Failed to submit a listener notification task` as an error. No effect on clients was seen.
+
 ## A changed simulation test
 
 `ALERT_SURVIVES_FAILOVER` required an alert for 30 s after every goal, and failed when an identical goal within 15 s was merged
