@@ -1,6 +1,5 @@
 package dev.headstart.core.net;
 
-import dev.headstart.core.Json;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,7 +10,7 @@ import java.util.function.BiFunction;
  * Routes incoming messages by type. Handlers run on the connection's I/O thread, in arrival order,
  * and must not block. They may be registered while connections are open.
  */
-public final class MessageHandlers {
+public final class MessageHandlers implements HandlerRegistry {
   private static final CompletableFuture<byte[]> NO_RESPONSE =
       CompletableFuture.completedFuture(new byte[0]);
 
@@ -20,6 +19,7 @@ public final class MessageHandlers {
 
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
 
+  @Override
   public void onRequest(
       MessageType type, BiFunction<Connection, byte[], CompletableFuture<byte[]>> handler) {
     Route existing = routes.putIfAbsent(type.code(), new Route(type, handler));
@@ -28,6 +28,7 @@ public final class MessageHandlers {
     }
   }
 
+  @Override
   public void onMessage(MessageType type, BiConsumer<Connection, byte[]> handler) {
     onRequest(
         type,
@@ -35,23 +36,6 @@ public final class MessageHandlers {
           handler.accept(connection, payload);
           return NO_RESPONSE;
         });
-  }
-
-  public <T> void onJsonMessage(
-      MessageType type, Class<T> messageType, BiConsumer<Connection, T> handler) {
-    onMessage(
-        type,
-        (connection, payload) -> handler.accept(connection, Json.decode(payload, messageType)));
-  }
-
-  public <T> void onJsonRequest(
-      MessageType type,
-      Class<T> requestType,
-      BiFunction<Connection, T, CompletableFuture<?>> handler) {
-    onRequest(
-        type,
-        (connection, payload) ->
-            handler.apply(connection, Json.decode(payload, requestType)).thenApply(Json::encode));
   }
 
   boolean hasHandler(int code) {

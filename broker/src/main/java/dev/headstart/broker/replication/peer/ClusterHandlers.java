@@ -1,7 +1,7 @@
 package dev.headstart.broker.replication.peer;
 
-import dev.headstart.core.Json;
 import dev.headstart.core.net.Connection;
+import dev.headstart.core.net.HandlerRegistry;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +12,7 @@ import java.util.function.BiFunction;
  * Registers the handlers of messages that are sent with {@link ClusterScope#addClusterId}. Another
  * cluster's request fails, and its one-way message is dropped. Thread-safe.
  */
-public final class ClusterHandlers {
+public final class ClusterHandlers implements HandlerRegistry {
   private final MessageHandlers handlers;
   private final ClusterScope cluster;
 
@@ -21,22 +21,14 @@ public final class ClusterHandlers {
     this.cluster = cluster;
   }
 
+  @Override
   public void onRequest(
       MessageType type, BiFunction<Connection, byte[], CompletableFuture<byte[]>> handler) {
     handlers.onRequest(
         type, (connection, message) -> handler.apply(connection, cluster.removeClusterId(message)));
   }
 
-  public <T> void onJsonRequest(
-      MessageType type,
-      Class<T> requestType,
-      BiFunction<Connection, T, CompletableFuture<?>> handler) {
-    onRequest(
-        type,
-        (connection, json) ->
-            handler.apply(connection, Json.decode(json, requestType)).thenApply(Json::encode));
-  }
-
+  @Override
   public void onMessage(MessageType type, BiConsumer<Connection, byte[]> handler) {
     handlers.onMessage(
         type,
@@ -45,11 +37,5 @@ public final class ClusterHandlers {
             handler.accept(connection, cluster.removeClusterId(message));
           }
         });
-  }
-
-  public <T> void onJsonMessage(
-      MessageType type, Class<T> messageType, BiConsumer<Connection, T> handler) {
-    onMessage(
-        type, (connection, json) -> handler.accept(connection, Json.decode(json, messageType)));
   }
 }
