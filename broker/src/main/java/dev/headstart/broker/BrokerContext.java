@@ -1,11 +1,11 @@
 package dev.headstart.broker;
 
-import dev.headstart.broker.replication.peer.ClusterHandlers;
-import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.Transport;
+import dev.headstart.replication.peer.ClusterHandlers;
+import dev.headstart.replication.peer.ClusterScope;
 import io.micrometer.core.instrument.MeterRegistry;
 
 /**

@@ -20,6 +20,7 @@ class ArchitectureTest {
           "client",
           "autoscaler",
           "scorer",
+          "replication",
           "core");
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -47,7 +48,7 @@ class ArchitectureTest {
   void onlyReplicationDependsOnRatis() {
     noClasses()
         .that()
-        .resideOutsideOfPackage("dev.headstart.broker.replication..")
+        .resideOutsideOfPackage("dev.headstart.replication..")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.apache.ratis..")

@@ -2,10 +2,10 @@ package dev.headstart.broker.control;
 
 import dev.headstart.broker.control.state.ControlCodec;
 import dev.headstart.broker.control.state.ControlEntry;
-import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.Replication;
 import dev.headstart.core.Json;
 import dev.headstart.core.net.MessageType;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.Replication;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;

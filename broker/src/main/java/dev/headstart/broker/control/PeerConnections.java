@@ -1,12 +1,12 @@
 package dev.headstart.broker.control;
 
-import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
 import dev.headstart.core.net.PeerTable;
 import dev.headstart.core.net.ReconnectingConnection;
 import dev.headstart.core.net.Transport;
+import dev.headstart.replication.peer.ClusterScope;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.headstart.broker.membership;
 
-import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.peer.Incarnation;
-import dev.headstart.broker.replication.replica.ReplicaReport;
 import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.peer.Incarnation;
+import dev.headstart.replication.replica.ReplicaReport;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

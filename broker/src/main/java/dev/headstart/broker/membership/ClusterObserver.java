@@ -1,13 +1,13 @@
 package dev.headstart.broker.membership;
 
-import dev.headstart.broker.replication.peer.Incarnation;
-import dev.headstart.broker.replication.peer.IncarnationFence;
-import dev.headstart.broker.replication.replica.ReplicaReport;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.core.membership.ClusterLayout.BrokerView;
 import dev.headstart.core.membership.ClusterLayout.GroupView;
 import dev.headstart.core.membership.ClusterLayout.ReplicaView;
+import dev.headstart.replication.peer.Incarnation;
+import dev.headstart.replication.peer.IncarnationFence;
+import dev.headstart.replication.replica.ReplicaReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

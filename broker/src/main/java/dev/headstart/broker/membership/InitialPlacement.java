@@ -1,10 +1,10 @@
 package dev.headstart.broker.membership;
 
-import dev.headstart.broker.replication.EntryPosition;
-import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.replica.Recovery;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.replica.Recovery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,11 +2,11 @@ package dev.headstart.broker.membership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.headstart.broker.replication.peer.IncarnationFence;
-import dev.headstart.broker.replication.ratis.RaftNode;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.replication.peer.IncarnationFence;
+import dev.headstart.replication.ratis.RaftNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.headstart.broker.membership;
 
-import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.ratis.RaftNode;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.ratis.RaftNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

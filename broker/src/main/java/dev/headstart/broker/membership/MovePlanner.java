@@ -1,11 +1,11 @@
 package dev.headstart.broker.membership;
 
-import dev.headstart.broker.replication.GroupId;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.core.membership.ClusterLayout.BrokerView;
 import dev.headstart.core.membership.ClusterLayout.GroupView;
+import dev.headstart.replication.GroupId;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;

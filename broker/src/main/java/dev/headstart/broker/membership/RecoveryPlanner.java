@@ -1,11 +1,11 @@
 package dev.headstart.broker.membership;
 
-import dev.headstart.broker.replication.EntryPosition;
-import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.guard.LogState;
-import dev.headstart.broker.replication.replica.Recovery;
-import dev.headstart.broker.replication.replica.ReplicaReport;
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.guard.LogState;
+import dev.headstart.replication.replica.Recovery;
+import dev.headstart.replication.replica.ReplicaReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

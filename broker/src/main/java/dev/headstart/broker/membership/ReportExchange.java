@@ -1,18 +1,18 @@
 package dev.headstart.broker.membership;
 
-import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.guard.RejoinGuard;
-import dev.headstart.broker.replication.peer.IncarnationFence;
-import dev.headstart.broker.replication.peer.PeerLink;
-import dev.headstart.broker.replication.peer.PeerLinks;
-import dev.headstart.broker.replication.peer.ReplicationMessages;
-import dev.headstart.broker.replication.replica.GroupDirectory;
-import dev.headstart.broker.replication.replica.Recovery;
-import dev.headstart.broker.replication.replica.ReplicaReport;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.guard.RejoinGuard;
+import dev.headstart.replication.peer.IncarnationFence;
+import dev.headstart.replication.peer.PeerLink;
+import dev.headstart.replication.peer.PeerLinks;
+import dev.headstart.replication.peer.ReplicationMessages;
+import dev.headstart.replication.replica.GroupDirectory;
+import dev.headstart.replication.replica.Recovery;
+import dev.headstart.replication.replica.ReplicaReport;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

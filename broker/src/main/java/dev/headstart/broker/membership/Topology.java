@@ -1,10 +1,10 @@
 package dev.headstart.broker.membership;
 
-import dev.headstart.broker.replication.EntryPosition;
-import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.peer.Incarnation;
-import dev.headstart.broker.replication.replica.Recovery;
 import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.peer.Incarnation;
+import dev.headstart.replication.replica.Recovery;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

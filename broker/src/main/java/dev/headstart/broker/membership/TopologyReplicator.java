@@ -2,13 +2,13 @@ package dev.headstart.broker.membership;
 
 import dev.headstart.broker.membership.Topology.Member;
 import dev.headstart.broker.membership.Topology.MemberState;
-import dev.headstart.broker.replication.peer.ClusterHandlers;
-import dev.headstart.broker.replication.peer.PeerLink;
-import dev.headstart.broker.replication.peer.PeerLinks;
-import dev.headstart.broker.replication.peer.ReplicationMessages;
-import dev.headstart.broker.replication.ratis.SerialExecutor;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.replication.peer.ClusterHandlers;
+import dev.headstart.replication.peer.PeerLink;
+import dev.headstart.replication.peer.PeerLinks;
+import dev.headstart.replication.peer.ReplicationMessages;
+import dev.headstart.replication.ratis.SerialExecutor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.headstart.broker.membership;
 
-import dev.headstart.broker.replication.peer.Incarnation;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.replication.peer.Incarnation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

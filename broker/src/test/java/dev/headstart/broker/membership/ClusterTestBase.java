@@ -2,7 +2,7 @@ package dev.headstart.broker.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.headstart.broker.replication.GroupId;
+import dev.headstart.replication.GroupId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,6 @@ package dev.headstart.broker.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.headstart.broker.replication.peer.ClusterScope;
-import dev.headstart.broker.replication.peer.ReplicationMessages;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.SecurityConfig;
@@ -12,6 +10,8 @@ import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
 import dev.headstart.core.net.Transport;
+import dev.headstart.replication.peer.ClusterScope;
+import dev.headstart.replication.peer.ReplicationMessages;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

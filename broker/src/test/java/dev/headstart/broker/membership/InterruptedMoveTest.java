@@ -3,8 +3,8 @@ package dev.headstart.broker.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.headstart.broker.replication.ratis.LogEditor;
 import dev.headstart.core.io.FileTrees;
+import dev.headstart.replication.ratis.LogEditor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

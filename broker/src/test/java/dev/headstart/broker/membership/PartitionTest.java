@@ -3,8 +3,8 @@ package dev.headstart.broker.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.headstart.broker.replication.ReplicatedGroup;
-import dev.headstart.broker.replication.ratis.RaftNode;
+import dev.headstart.replication.ReplicatedGroup;
+import dev.headstart.replication.ratis.RaftNode;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.reflect.Field;

@@ -2,9 +2,9 @@ package dev.headstart.broker.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.headstart.broker.replication.ReplicatedGroup;
-import dev.headstart.broker.replication.ReplicatedStateMachine;
-import dev.headstart.broker.replication.StateSnapshot;
+import dev.headstart.replication.ReplicatedGroup;
+import dev.headstart.replication.ReplicatedStateMachine;
+import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -3,9 +3,9 @@ package dev.headstart.broker.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.headstart.broker.replication.GroupId;
 import dev.headstart.core.io.FileTrees;
 import dev.headstart.core.membership.RecoveryResult;
+import dev.headstart.replication.GroupId;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

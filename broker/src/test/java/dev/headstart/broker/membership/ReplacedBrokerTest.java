@@ -2,9 +2,9 @@ package dev.headstart.broker.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.headstart.broker.replication.peer.ReplicationMessages;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.io.FileTrees;
+import dev.headstart.replication.peer.ReplicationMessages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

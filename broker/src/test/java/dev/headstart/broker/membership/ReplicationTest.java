@@ -3,9 +3,9 @@ package dev.headstart.broker.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.headstart.broker.replication.NotLeaderException;
-import dev.headstart.broker.replication.ReplicatedGroup;
-import dev.headstart.broker.replication.ratis.RaftNode;
+import dev.headstart.replication.NotLeaderException;
+import dev.headstart.replication.ReplicatedGroup;
+import dev.headstart.replication.ratis.RaftNode;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;

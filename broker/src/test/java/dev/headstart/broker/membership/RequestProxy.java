@@ -2,7 +2,6 @@ package dev.headstart.broker.membership;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.headstart.broker.replication.peer.ReplicationMessages;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.SecurityConfig;
 import dev.headstart.core.net.Connection;
@@ -10,6 +9,7 @@ import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
 import dev.headstart.core.net.ReconnectingConnection;
 import dev.headstart.core.net.Transport;
+import dev.headstart.replication.peer.ReplicationMessages;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.headstart.broker.replication.EntryPosition;
-import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.peer.Incarnation;
-import dev.headstart.broker.replication.replica.Recovery;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.peer.Incarnation;
+import dev.headstart.replication.replica.Recovery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

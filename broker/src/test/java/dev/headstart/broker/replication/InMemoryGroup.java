@@ -1,5 +1,12 @@
 package dev.headstart.broker.replication;
 
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.NotLeaderException;
+import dev.headstart.replication.ReplicatedGroup;
+import dev.headstart.replication.ReplicatedStateMachine;
+import dev.headstart.replication.StateFiles;
+import dev.headstart.replication.StateMachineFactory;
+import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -1,6 +1,9 @@
 package dev.headstart.broker.replication;
 
 import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.Replication;
+import dev.headstart.replication.StateMachineFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.headstart.cli.membership;
 
-import dev.headstart.broker.replication.GroupId;
+import dev.headstart.replication.GroupId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

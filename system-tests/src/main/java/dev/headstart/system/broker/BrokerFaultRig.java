@@ -1,6 +1,5 @@
 package dev.headstart.system.broker;
 
-import dev.headstart.broker.replication.GroupId;
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.NodeProcess;
@@ -12,6 +11,7 @@ import dev.headstart.core.io.FileTrees;
 import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.core.membership.ClusterLayout.GroupView;
 import dev.headstart.core.message.ShardHash;
+import dev.headstart.replication.GroupId;
 import dev.headstart.workload.replay.ReplayResult;
 import dev.headstart.workload.replay.ReplaySettings;
 import dev.headstart.workload.replay.Replayer;

@@ -1,8 +1,8 @@
 package dev.headstart.broker.control.state;
 
-import dev.headstart.broker.replication.ReplicatedStateMachine;
-import dev.headstart.broker.replication.StateSnapshot;
 import dev.headstart.core.control.LogPosition;
+import dev.headstart.replication.ReplicatedStateMachine;
+import dev.headstart.replication.StateSnapshot;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;

@@ -2,9 +2,6 @@ package dev.headstart.broker.shard.leader;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.NotLeaderException;
-import dev.headstart.broker.replication.ReplicatedGroup;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.codec.BinaryReader;
@@ -12,6 +9,9 @@ import dev.headstart.broker.shard.state.BatchCodec;
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.config.StorageConfig;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.NotLeaderException;
+import dev.headstart.replication.ReplicatedGroup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

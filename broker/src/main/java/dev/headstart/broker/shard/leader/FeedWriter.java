@@ -1,12 +1,12 @@
 package dev.headstart.broker.shard.leader;
 
 import dev.headstart.broker.dispatch.Feed;
-import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentRecord;
 import dev.headstart.broker.shard.state.FileRepairer;
 import dev.headstart.broker.shard.state.MessageChunks;
 import dev.headstart.broker.shard.state.ShardState;
+import dev.headstart.replication.GroupId;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;

@@ -2,13 +2,13 @@ package dev.headstart.broker.shard.replica;
 
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
-import dev.headstart.broker.replication.ReplicatedGroup;
-import dev.headstart.broker.replication.ReplicatedStateMachine;
-import dev.headstart.broker.replication.StateMachineFactory;
-import dev.headstart.broker.replication.StateSnapshot;
 import dev.headstart.broker.shard.leader.ShardLeader;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.config.StorageConfig;
+import dev.headstart.replication.ReplicatedGroup;
+import dev.headstart.replication.ReplicatedStateMachine;
+import dev.headstart.replication.StateMachineFactory;
+import dev.headstart.replication.StateSnapshot;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,9 +1,9 @@
 package dev.headstart.broker.shard.replica;
 
-import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.state.FileRepairer;
+import dev.headstart.replication.GroupId;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;

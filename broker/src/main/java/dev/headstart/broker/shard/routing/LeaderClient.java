@@ -3,13 +3,13 @@ package dev.headstart.broker.shard.routing;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.headstart.broker.BrokerContext;
-import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.Replication;
-import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.Replication;
+import dev.headstart.replication.peer.ClusterScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -3,13 +3,13 @@ package dev.headstart.broker.shard.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.BrokerContext;
-import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageType;
+import dev.headstart.replication.peer.ClusterScope;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

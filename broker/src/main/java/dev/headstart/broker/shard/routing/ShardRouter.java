@@ -5,8 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
-import dev.headstart.broker.replication.GroupId;
-import dev.headstart.broker.replication.Replication;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
@@ -27,6 +25,8 @@ import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.message.ShardHash;
 import dev.headstart.core.message.ZstdBlocks;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.Replication;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package dev.headstart.broker.shard.segment;
 
-import dev.headstart.broker.replication.StateSnapshot;
 import dev.headstart.broker.shard.codec.BinaryReader;
 import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package dev.headstart.broker.shard.state;
 
-import dev.headstart.broker.replication.StateSnapshot;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,9 +4,7 @@ import static dev.headstart.broker.http.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.BrokerContext;
-import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.InMemoryReplication;
-import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.replica.LocalReplicas;
@@ -17,6 +15,8 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.Transport;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.peer.ClusterScope;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,17 +1,17 @@
 package dev.headstart.broker.shard.routing;
 
 import dev.headstart.broker.BrokerContext;
-import dev.headstart.broker.replication.GroupId;
 import dev.headstart.broker.replication.InMemoryGroup;
 import dev.headstart.broker.replication.InMemoryReplication;
-import dev.headstart.broker.replication.Replication;
-import dev.headstart.broker.replication.peer.ClusterScope;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.Transport;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.Replication;
+import dev.headstart.replication.peer.ClusterScope;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;

@@ -2,13 +2,13 @@ package dev.headstart.broker.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.headstart.broker.replication.StateSnapshot;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.ShardModel;
 import dev.headstart.core.io.FileTrees;
+import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

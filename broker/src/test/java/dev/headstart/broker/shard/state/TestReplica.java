@@ -3,13 +3,13 @@ package dev.headstart.broker.shard.state;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.headstart.broker.replication.StateFiles;
-import dev.headstart.broker.replication.StateSnapshot;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.codec.BinaryReader;
 import dev.headstart.broker.shard.codec.BinaryWriter;
 import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.replication.StateFiles;
+import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;

@@ -1,0 +1,48 @@
+package dev.headstart.replication.ratis;
+
+import dev.headstart.core.io.DurableFiles;
+import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.GroupMembers;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** Writes to the log of a stopped replica, to create the state that a crash leaves. */
+public final class LogEditor {
+  private LogEditor() {}
+
+  /** Creates a log of {@code entryCount} entries of term 0, and returns its only segment. */
+  public static Path createLog(Path replicaDirectory, GroupId group, int entryCount)
+      throws IOException {
+    RaftLogFiles files = new RaftLogFiles(replicaDirectory, group);
+    files.raiseTerm(0);
+    Path logDirectory =
+        files.getStorageDirectory().resolve(RatisTypes.toRaftGroupId(group).getUuid() + "/current");
+    Path segment = Files.writeString(logDirectory.resolve("log_inprogress_0"), "RaftLog1");
+    for (int index = 0; index < entryCount; index++) {
+      appendJointConfiguration(logDirectory, List.of(0, 1, 2), List.of(0, 1, 3));
+    }
+    return segment;
+  }
+
+  /** Appends the joint configuration entry with which the last leader would have begun a move. */
+  public static void appendJointConfiguration(
+      Path logDirectory, List<Integer> oldIds, List<Integer> newIds) throws IOException {
+    List<SegmentFile> segments = SegmentFile.listSegments(logDirectory);
+    SegmentFile segment = segments.get(segments.size() - 1);
+    SegmentFile.ValidPrefix prefix = segment.readValidPrefix();
+    segment.truncateTo(prefix);
+    var position = new EntryPosition(prefix.getLast().term(), prefix.getLast().index() + 1);
+    ByteArrayOutputStream entry = new ByteArrayOutputStream();
+    RatisTypes.toConfigurationEntry(new GroupMembers(position, newIds, oldIds))
+        .writeDelimitedTo(entry);
+    new DataOutputStream(entry)
+        .writeInt(DurableFiles.computeChecksum(entry.toByteArray(), 0, entry.size()));
+    Files.write(segment.path(), entry.toByteArray(), StandardOpenOption.APPEND);
+  }
+}

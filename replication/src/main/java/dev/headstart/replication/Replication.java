@@ -1,0 +1,40 @@
+package dev.headstart.replication;
+
+import dev.headstart.core.config.BrokerAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/** A broker's view of every replicated group, local or not. Thread-safe; no method blocks. */
+public interface Replication {
+  /**
+   * Starts this broker's replicas of {@code kind} in the background. {@code factory} is called
+   * whenever a replica starts here, which can be at any later time.
+   */
+  void register(GroupId.Kind kind, StateMachineFactory factory);
+
+  /** Returns the id of the broker that was last seen leading. A hint: it can be 100 ms stale. */
+  Optional<Integer> getLeaderId(GroupId group);
+
+  /** Returns the ids of the brokers that hold the group; empty before the cluster has formed. */
+  List<Integer> getReplicaIds(GroupId group);
+
+  /** Returns the current brokers by ascending id, including those added at run time. */
+  List<BrokerAddress> getBrokers();
+
+  /** True if the broker is this one or has answered within the last second. */
+  boolean isReachable(int brokerId);
+
+  /** True once the cluster has formed and every local replica is caught up and voting. */
+  boolean isReady();
+
+  /** Planned moves of leaders and replicas wait while {@code burstExpected} is true. */
+  void setBurstSignal(BooleanSupplier burstExpected);
+
+  /**
+   * Supplies the highest controller epoch that this broker or any agent connected to it has seen.
+   * {@code recover --accept-data-loss} raises the control group's term above it.
+   */
+  void setHighestEpochSource(LongSupplier highestEpoch);
+}

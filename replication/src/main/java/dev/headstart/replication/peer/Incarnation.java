@@ -1,0 +1,22 @@
+package dev.headstart.replication.peer;
+
+import java.util.Comparator;
+
+/**
+ * One process's claim to a broker id. The highest claim in {@link #ORDER} supersedes the others.
+ *
+ * @param generation one more than the highest that the process knew when it claimed the id
+ * @param nonce random, so that two processes never make the same claim
+ */
+public record Incarnation(int brokerId, long generation, long nonce) {
+  public static final Comparator<Incarnation> ORDER =
+      Comparator.comparingLong(Incarnation::generation).thenComparingLong(Incarnation::nonce);
+
+  static Incarnation createUnclaimed(int brokerId) {
+    return new Incarnation(brokerId, 0, 0);
+  }
+
+  boolean isClaimed() {
+    return generation > 0;
+  }
+}

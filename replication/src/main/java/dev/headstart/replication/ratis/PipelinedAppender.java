@@ -1,0 +1,313 @@
+package dev.headstart.replication.ratis;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.headstart.core.net.Connection;
+import dev.headstart.core.net.MessageType;
+import dev.headstart.replication.peer.PeerLink;
+import dev.headstart.replication.peer.ReplicationMessages;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a leader's log to one follower. All state belongs to the appender's own thread, which
+ * sleeps until there is an entry, a reply or a heartbeat to handle.
+ *
+ * <p>Entries are pipelined within a window, so the network and the follower's disk work at the same
+ * time, and a slow follower costs bounded memory. After a failure the appender probes with empty
+ * appends until the logs match. At most one heartbeat is unanswered: a leader that can send but not
+ * receive falls silent, and its followers elect another.
+ */
+final class PipelinedAppender extends LogAppenderBase {
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final int MAX_APPENDS_IN_FLIGHT = 16;
+  private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(50);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
+
+  /**
+   * A request that covers the log indexes from {@code firstIndex} up to, excluding, {@code
+   * endIndex}.
+   */
+  private record Call(
+      long firstIndex, long endIndex, long sentAtNs, CompletableFuture<byte[]> reply) {}
+
+  private final RaftNodeContext context;
+  private final QuorumTracker quorum;
+  private final Consumer<Throwable> failureHandler;
+  private final int followerId;
+  private final long term;
+  private final long heartbeatIntervalNs;
+  private final Semaphore wakeUps = new Semaphore(0);
+  private final AtomicBoolean heartbeatRequested = new AtomicBoolean(true);
+  private final Deque<Call> appends = new ArrayDeque<>();
+  private @Nullable Call heartbeat;
+  private long heartbeatDueAtNs = System.nanoTime();
+  private long retryAtNs = System.nanoTime();
+  private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
+  private boolean probing;
+
+  PipelinedAppender(
+      RaftServer.Division division,
+      LeaderState leader,
+      FollowerInfo follower,
+      RaftNodeContext context,
+      QuorumTracker quorum,
+      Consumer<Throwable> failureHandler) {
+    super(division, leader, follower);
+    this.context = context;
+    this.quorum = quorum;
+    this.failureHandler = failureHandler;
+    this.followerId = RatisTypes.toBrokerId(follower.getId());
+    this.term = division.getInfo().getCurrentTerm();
+    this.heartbeatIntervalNs = context.getElectionTimeoutNs() / 3;
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+      getFollower().setAttemptedToInstallSnapshot();
+      restartFrom(getRaftLog().getNextIndex(), 0);
+    }
+    quorum.addAppender(this);
+    try {
+      while (isRunning()) {
+        handleReplies();
+        sendHeartbeatIfDue();
+        if (!sendAppendIfDue()) {
+          long sleepNs =
+              heartbeat == null ? heartbeatDueAtNs - System.nanoTime() : heartbeatIntervalNs;
+          if (wakeUps.tryAcquire(sleepNs, NANOSECONDS)) {
+            wakeUps.drainPermits();
+          }
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      // Ratis's accessors throw once leadership has ended, which is no failure of the log.
+      if (isRunning()) {
+        failureHandler.accept(e);
+      }
+    } finally {
+      quorum.removeAppender(this);
+    }
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    wakeUps.release();
+  }
+
+  @Override
+  public void triggerHeartbeat() {
+    heartbeatRequested.set(true);
+    wakeUps.release();
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+
+  private void sendHeartbeatIfDue() {
+    if (heartbeat == null
+        && (heartbeatRequested.getAndSet(false) || System.nanoTime() - heartbeatDueAtNs >= 0)) {
+      heartbeatDueAtNs = System.nanoTime() + heartbeatIntervalNs;
+      heartbeat =
+          sendRequest(
+              ReplicationMessages.HEARTBEAT,
+              PeerLink::getPriorityConnection,
+              0,
+              createRequest(null, List.of()));
+    }
+  }
+
+  /** Sends new entries, or an empty append that probes or announces a new commit index. */
+  private boolean sendAppendIfDue() throws IOException {
+    long nextIndex = getFollower().getNextIndex();
+    boolean hasEntries = !probing && nextIndex < getRaftLog().getNextIndex();
+    boolean isDue =
+        hasEntries
+            ? appends.size() < MAX_APPENDS_IN_FLIGHT
+            : appends.isEmpty()
+                && (probing || sentCommitIndex < getRaftLog().getLastCommittedIndex());
+    if (!isDue || System.nanoTime() - retryAtNs < 0) {
+      return false;
+    }
+    List<LogEntryProto> entries = hasEntries ? readBatch(nextIndex) : List.of();
+    TermIndex previous = getPrevious(nextIndex);
+    if (nextIndex < getRaftLog().getStartIndex() || (previous == null && nextIndex > 0)) {
+      requireSnapshot();
+      return false;
+    }
+    AppendEntriesRequestProto request = createRequest(previous, entries);
+    sentCommitIndex =
+        previous == null ? getRaftLog().getLastCommittedIndex() - 1 : request.getLeaderCommit();
+    appends.add(
+        sendRequest(
+            ReplicationMessages.APPEND,
+            link -> link.getLogConnection(context.group()),
+            nextIndex,
+            request));
+    getFollower().updateNextIndex(nextIndex + entries.size());
+    return true;
+  }
+
+  private List<LogEntryProto> readBatch(long firstIndex) throws IOException {
+    List<LogEntryProto> entries = new ArrayList<>();
+    long endIndex = getRaftLog().getNextIndex();
+    try {
+      for (long index = firstIndex, sizeBytes = 0;
+          index < endIndex && sizeBytes < MAX_BATCH_BYTES;
+          index++) {
+        LogEntryProto entry = getRaftLog().get(index);
+        if (entry == null) {
+          break;
+        }
+        entries.add(entry);
+        sizeBytes += entry.getSerializedSize();
+      }
+    } catch (RaftLogIOException e) {
+      boolean wasPurged = firstIndex < getRaftLog().getStartIndex();
+      if (!wasPurged) {
+        throw e;
+      }
+    }
+    return entries;
+  }
+
+  private void requireSnapshot() {
+    long minIndex =
+        Math.min(getRaftLog().getStartIndex(), context.snapshots().getPosition().index());
+    context
+        .links()
+        .sendJson(
+            followerId,
+            ReplicationMessages.REQUIRE_SNAPSHOT,
+            new ReplicationMessages.SnapshotRequirement(context.group(), minIndex));
+    restartFrom(getRaftLog().getNextIndex(), RETRY_DELAY_NS);
+  }
+
+  private AppendEntriesRequestProto createRequest(
+      @Nullable TermIndex previous, List<LogEntryProto> entries) {
+    AppendEntriesRequestProto request =
+        getLeaderState()
+            .newAppendEntriesRequestProto(
+                getFollower(), entries, previous, CallId.getAndIncrement());
+    // Without a previous entry to compare, a Ratis follower would commit its index 0 unchecked.
+    return previous == null
+        ? request.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build()
+        : request;
+  }
+
+  private Call sendRequest(
+      MessageType type,
+      Function<PeerLink, Connection> selector,
+      long firstIndex,
+      AppendEntriesRequestProto request) {
+    long sentAtNs = System.nanoTime();
+    byte[] payload = RaftEnvelope.create(context.links(), followerId, request).encode();
+    CompletableFuture<byte[]> reply =
+        context.links().requestWithoutPrefix(followerId, selector, type, payload, REQUEST_TIMEOUT);
+    var unused = reply.whenComplete((result, failure) -> wakeUps.release());
+    return new Call(firstIndex, firstIndex + request.getEntriesCount(), sentAtNs, reply);
+  }
+
+  private void handleReplies() {
+    if (heartbeat != null && heartbeat.reply().isDone()) {
+      AppendEntriesReplyProto reply = readReply(heartbeat);
+      if (reply != null) {
+        // A restarted follower has forgotten the commit index, and no new entry may come to carry
+        // it.
+        sentCommitIndex = Math.min(sentCommitIndex, reply.getFollowerCommit());
+      }
+      heartbeat = null;
+    }
+    while (!appends.isEmpty() && appends.element().reply().isDone()) {
+      Call call = appends.remove();
+      AppendEntriesReplyProto reply = readReply(call);
+      if (reply == null) {
+        restartFrom(call.firstIndex(), RETRY_DELAY_NS);
+      } else if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+        handleMatch(call, reply);
+      } else {
+        handleMismatch(reply);
+      }
+    }
+  }
+
+  /** Returns the reply if the follower recognized this leader, and records that contact. */
+  private @Nullable AppendEntriesReplyProto readReply(Call call) {
+    if (call.reply().isCompletedExceptionally()) {
+      return null;
+    }
+    AppendEntriesReplyProto reply =
+        RatisTypes.parseMessage(AppendEntriesReplyProto.parser(), call.reply().join());
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+      // The inherited onFollowerTerm takes the server's monitor, which a leader that steps down
+      // holds for up to 5 s while it waits for this thread. This call only queues an event.
+      getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
+      return null;
+    }
+    getFollower().updateLastRpcResponseTime();
+    quorum.recordContact(term, followerId, call.sentAtNs());
+    if (call.sentAtNs() + heartbeatIntervalNs - heartbeatDueAtNs > 0) {
+      heartbeatDueAtNs = call.sentAtNs() + heartbeatIntervalNs;
+    }
+    return reply;
+  }
+
+  private void handleMatch(Call call, AppendEntriesReplyProto reply) {
+    probing = false;
+    // An empty append shows that the logs match, but only committed entries are surely synced.
+    long syncedIndex =
+        call.endIndex() > call.firstIndex()
+            ? call.endIndex() - 1
+            : Math.min(call.endIndex() - 1, reply.getFollowerCommit());
+    if (getFollower().updateMatchIndex(syncedIndex)) {
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    }
+  }
+
+  private void handleMismatch(AppendEntriesReplyProto reply) {
+    long nextIndex = Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1);
+    if (nextIndex <= getFollower().getMatchIndex()) {
+      // The follower has lost entries. This is the only setter that lowers the match index.
+      getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    }
+    restartFrom(Math.min(nextIndex, getRaftLog().getNextIndex()), 0);
+  }
+
+  private void restartFrom(long nextIndex, long delayNs) {
+    appends.clear();
+    probing = true;
+    retryAtNs = System.nanoTime() + delayNs;
+    getFollower().setNextIndex(nextIndex);
+  }
+}

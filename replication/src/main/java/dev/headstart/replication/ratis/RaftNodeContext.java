@@ -1,0 +1,33 @@
+package dev.headstart.replication.ratis;
+
+import dev.headstart.core.config.ReplicationConfig;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.guard.RejoinGuard;
+import dev.headstart.replication.peer.PeerLinks;
+import dev.headstart.replication.snapshot.SnapshotStore;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
+
+/**
+ * What a {@link RaftNode} needs from its replica. All of it outlives the node.
+ *
+ * @param timer runs short periodic checks
+ * @param fileRepairer implements {@link ReplicatedGroup#repairFile}
+ * @param leadershipListener runs when the node gains or loses leadership, and must not block
+ */
+public record RaftNodeContext(
+    GroupId group,
+    int brokerId,
+    ReplicationConfig config,
+    PeerLinks links,
+    RejoinGuard guard,
+    RaftLogFiles logFiles,
+    SnapshotStore snapshots,
+    ScheduledExecutorService timer,
+    Function<String, CompletableFuture<Void>> fileRepairer,
+    Runnable leadershipListener) {
+  long getElectionTimeoutNs() {
+    return config.electionTimeout().toNanos();
+  }
+}

@@ -1,0 +1,59 @@
+package dev.headstart.replication.ratis;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Function;
+
+/** One thread with a bounded queue, for calls into Ratis that can block on its locks. */
+public final class SerialExecutor implements AutoCloseable {
+  private static final int MAX_QUEUED_TASKS = 4096;
+
+  private final ExecutorService executor;
+
+  public SerialExecutor(String threadName) {
+    executor =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            SECONDS,
+            new LinkedBlockingQueue<>(MAX_QUEUED_TASKS),
+            new DefaultThreadFactory(threadName, true));
+  }
+
+  /** Runs {@code task} after all earlier ones. Fails if the queue is full or closed. */
+  public <T> CompletableFuture<T> submit(Callable<T> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    try {
+      executor.execute(
+          () -> {
+            try {
+              result.complete(task.call());
+            } catch (Exception e) {
+              result.completeExceptionally(e);
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      result.completeExceptionally(e);
+    }
+    return result;
+  }
+
+  /** Like {@link #submit}, but the next task does not wait for the future of this one. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The nested future is flattened.
+  <T> CompletableFuture<T> submitAsync(Callable<CompletableFuture<T>> task) {
+    return submit(task).thenCompose(Function.identity());
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+}

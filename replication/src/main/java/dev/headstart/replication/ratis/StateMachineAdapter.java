@@ -1,0 +1,241 @@
+package dev.headstart.replication.ratis;
+
+import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.GroupMembers;
+import dev.headstart.replication.ReplicatedStateMachine;
+import dev.headstart.replication.snapshot.CapturedState;
+import dev.headstart.replication.snapshot.SnapshotManifest;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Presents a {@link ReplicatedStateMachine} to Ratis. This object's monitor serializes every call
+ * to it. Ratis's election threads never take that monitor, so a slow {@code apply} delays no vote.
+ */
+final class StateMachineAdapter extends BaseStateMachine {
+  static final long NOT_LEADER = -1;
+
+  private record AwaitedIndex(long index, CompletableFuture<Void> applied) {}
+
+  private final RaftNodeContext context;
+  private final Consumer<Throwable> failureHandler;
+  private final SerialExecutor callbackExecutor;
+  private final Set<AwaitedIndex> awaitedIndexes = ConcurrentHashMap.newKeySet();
+  private @Nullable ReplicatedStateMachine stateMachine;
+  private @Nullable DivisionInfo division;
+  private volatile @Nullable GroupMembers members;
+  private volatile long leaderTerm = NOT_LEADER;
+  private final AtomicLong appliedBytes = new AtomicLong();
+
+  StateMachineAdapter(RaftNodeContext context, Consumer<Throwable> failureHandler) {
+    this.context = context;
+    this.failureHandler = failureHandler;
+    this.callbackExecutor = new SerialExecutor(context.group() + "-leadership");
+    this.members = context.snapshots().getLatest().map(SnapshotManifest::members).orElse(null);
+    EntryPosition position = context.snapshots().getPosition();
+    setLastAppliedTermIndex(TermIndex.valueOf(position.term(), position.index()));
+  }
+
+  /** Must be called before the node exchanges any message, so before any entry commits. */
+  synchronized void attach(ReplicatedStateMachine stateMachine, DivisionInfo division) {
+    this.stateMachine = stateMachine;
+    this.division = division;
+  }
+
+  /** Returns the term in which the state machine was told that it leads, or {@link #NOT_LEADER}. */
+  long getLeaderTerm() {
+    return leaderTerm;
+  }
+
+  long getAppliedBytes() {
+    return appliedBytes.get();
+  }
+
+  EntryPosition getAppliedPosition() {
+    return RatisTypes.toPosition(getLastAppliedTermIndex());
+  }
+
+  Optional<GroupMembers> getCommittedMembers() {
+    return Optional.ofNullable(members);
+  }
+
+  /** Completes {@code future}, which must have a timeout, once {@code index} is applied. */
+  void completeWhenApplied(long index, CompletableFuture<Void> future) {
+    AwaitedIndex awaited = new AwaitedIndex(index, future);
+    awaitedIndexes.add(awaited);
+    var unused = future.whenComplete((result, failure) -> awaitedIndexes.remove(awaited));
+    completeAwaitedIndexes();
+  }
+
+  /**
+   * Captures the state between two entries. Never blocks, because {@code apply} can wait for the
+   * caller.
+   */
+  CompletableFuture<CapturedState> captureState() {
+    return callbackExecutor.submitAsync(this::takeCapturedState);
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    ByteString data = entry.getStateMachineLogEntry().getLogData();
+    byte[] result;
+    synchronized (this) {
+      announceLeadership();
+      try {
+        result =
+            getOpenStateMachine()
+                .apply(entry.getTerm(), entry.getIndex(), data.asReadOnlyByteBuffer().slice());
+      } catch (IOException | RuntimeException | Error e) {
+        // The entry may be half applied, so no snapshot may capture this state.
+        failureHandler.accept(e);
+        close();
+        throw new IllegalStateException(
+            "cannot apply index " + entry.getIndex() + " of " + context.group(), e);
+      }
+      updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    }
+    appliedBytes.addAndGet(data.size());
+    completeAwaitedIndexes();
+    return CompletableFuture.completedFuture(
+        Message.valueOf(UnsafeByteOperations.unsafeWrap(result)));
+  }
+
+  @Override
+  public synchronized void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto configuration) {
+    members =
+        new GroupMembers(
+            new EntryPosition(term, index),
+            RatisTypes.toBrokerIds(ProtoUtils.toRaftPeers(configuration.getPeersList())),
+            RatisTypes.toBrokerIds(ProtoUtils.toRaftPeers(configuration.getOldPeersList())));
+    updateLastAppliedTermIndex(term, index);
+    completeAwaitedIndexes();
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    announceLeadership();
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+    var unused = callbackExecutor.submit(Executors.callable(this::announceLeadership));
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    failureHandler.accept(cause);
+  }
+
+  /** Ratis calls this before each fsync of the log. */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      context.logFiles().syncNewSegmentName();
+      return CompletableFuture.allOf();
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    EntryPosition position = context.snapshots().getPosition();
+    return position.equals(EntryPosition.NONE)
+        ? null
+        : new FileListSnapshotInfo(List.of(), position.term(), position.index());
+  }
+
+  @Override
+  public synchronized void close() {
+    division = null;
+    announceLeadership();
+    callbackExecutor.close();
+    ReplicatedStateMachine closing = stateMachine;
+    stateMachine = null;
+    try {
+      if (closing != null) {
+        closing.close();
+      }
+    } catch (IOException | RuntimeException e) {
+      failureHandler.accept(e);
+    }
+  }
+
+  private synchronized CompletableFuture<CapturedState> takeCapturedState() throws IOException {
+    EntryPosition position = getAppliedPosition();
+    GroupMembers voters = getCommittedMembers().orElseThrow();
+    return getOpenStateMachine()
+        .takeSnapshot()
+        .thenApply(state -> new CapturedState(position, voters, state));
+  }
+
+  private synchronized void announceLeadership() {
+    long term = readReadyTerm();
+    if (term == leaderTerm || stateMachine == null) {
+      return;
+    }
+    try {
+      if (leaderTerm != NOT_LEADER) {
+        leaderTerm = NOT_LEADER;
+        stateMachine.onLeadershipLost();
+      }
+      if (term != NOT_LEADER) {
+        leaderTerm = term;
+        stateMachine.onLeadershipGained(term);
+      }
+    } catch (RuntimeException e) {
+      failureHandler.accept(e);
+    }
+    context.leadershipListener().run();
+  }
+
+  private long readReadyTerm() {
+    if (division == null) {
+      return NOT_LEADER;
+    }
+    long term = division.getCurrentTerm();
+    return division.isAlive() && division.isLeaderReady() && term == division.getCurrentTerm()
+        ? term
+        : NOT_LEADER;
+  }
+
+  private ReplicatedStateMachine getOpenStateMachine() throws IOException {
+    if (stateMachine == null) {
+      throw new IOException("the state machine of " + context.group() + " is closed");
+    }
+    return stateMachine;
+  }
+
+  private void completeAwaitedIndexes() {
+    long appliedIndex = getLastAppliedTermIndex().getIndex();
+    awaitedIndexes.forEach(
+        awaited -> {
+          if (awaited.index() <= appliedIndex) {
+            awaited.applied().complete(null);
+          }
+        });
+  }
+}

@@ -1,0 +1,129 @@
+package dev.headstart.replication.replica;
+
+import dev.headstart.core.Json;
+import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.io.FileTrees;
+import dev.headstart.core.net.MessageType;
+import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.peer.PeerLink;
+import dev.headstart.replication.peer.PeerLinks;
+import dev.headstart.replication.peer.ReplicationMessages;
+import dev.headstart.replication.peer.ReplicationMessages.ChunkRequest;
+import dev.headstart.replication.ratis.RaftLogFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Replaces a replica's log with another replica's, after an {@link InterruptedMove}. The copy is
+ * verified first and committed by one rename, so a crash leaves one complete log. Methods block.
+ * The public ones serve other replicas and are thread-safe; the others run on the replica's thread.
+ */
+public final class LogTransfer {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private final GroupId group;
+  private final PeerLinks links;
+  private final BooleanSupplier cancelled;
+  private final Path replicaDirectory;
+  private final Path downloadDirectory;
+  private final Path stagedStorage;
+  private final RaftLogFiles localLog;
+  private final RaftLogFiles downloadedLog;
+
+  LogTransfer(ReplicaContext context, GroupId group, BooleanSupplier cancelled) {
+    this.group = group;
+    this.links = context.links();
+    this.cancelled = cancelled;
+    replicaDirectory = context.getDirectory(group);
+    downloadDirectory = replicaDirectory.resolve("raft.download");
+    stagedStorage = replicaDirectory.resolve("raft.staged");
+    localLog = new RaftLogFiles(replicaDirectory, group);
+    downloadedLog = new RaftLogFiles(downloadDirectory, group);
+  }
+
+  public List<String> listSegmentNames() throws IOException {
+    return localLog.listSegmentNames();
+  }
+
+  /** Returns fewer bytes than requested at the end of the segment. */
+  public byte[] readChunk(ChunkRequest chunk) throws IOException {
+    try (InputStream input = Files.newInputStream(localLog.resolveSegment(chunk.name()))) {
+      input.skipNBytes(chunk.offsetBytes());
+      return input.readNBytes(Math.min(chunk.lengthBytes(), CHUNK_BYTES));
+    }
+  }
+
+  /** Copies the segments of broker {@code sourceId}. The local node can keep running. */
+  void downloadLog(int sourceId) throws IOException {
+    deleteDownload();
+    downloadedLog.raiseTerm(0);
+    byte[] names = sendRequest(sourceId, ReplicationMessages.LIST_LOG_SEGMENTS, group);
+    for (String name : Json.decode(names, String[].class)) {
+      try (OutputStream output = Files.newOutputStream(downloadedLog.resolveSegment(name))) {
+        int receivedBytes = CHUNK_BYTES;
+        for (long offsetBytes = 0; receivedBytes == CHUNK_BYTES; offsetBytes += receivedBytes) {
+          ChunkRequest request = new ChunkRequest(group, name, offsetBytes, CHUNK_BYTES);
+          byte[] chunk = sendRequest(sourceId, ReplicationMessages.FETCH_LOG_CHUNK, request);
+          output.write(chunk);
+          receivedBytes = chunk.length;
+        }
+      }
+    }
+  }
+
+  /**
+   * Verifies, syncs, commits and installs the download. The replica keeps its own term and vote,
+   * unless the new log ends in a higher term. No node may be open.
+   *
+   * @throws IOException unless the download is intact from {@code snapshot} to {@code lastEntry}
+   */
+  void commitDownload(EntryPosition snapshot, EntryPosition lastEntry) throws IOException {
+    downloadedLog.copyTermAndVote(localLog);
+    downloadedLog.truncateAtDamage(snapshot);
+    downloadedLog.discardUnlessContains(lastEntry);
+    if (downloadedLog.listSegmentNames().isEmpty()) {
+      throw new IOException(
+          "the copy is not intact from log index " + snapshot.index() + " to " + lastEntry.index());
+    }
+    Files.move(downloadedLog.getStorageDirectory(), stagedStorage);
+    DurableFiles.syncDirectory(replicaDirectory);
+    installStaged();
+  }
+
+  /** Completes a committed replacement. Repeatable after a crash. No node may be open. */
+  void installStaged() throws IOException {
+    deleteDownload();
+    if (Files.exists(stagedStorage)) {
+      Path storage = localLog.getStorageDirectory();
+      FileTrees.deleteRecursively(storage);
+      Files.move(stagedStorage, storage);
+      DurableFiles.syncDirectory(replicaDirectory);
+    }
+  }
+
+  void deleteDownload() throws IOException {
+    FileTrees.deleteRecursively(downloadDirectory);
+  }
+
+  private byte[] sendRequest(int sourceId, MessageType type, Object request) throws IOException {
+    if (cancelled.getAsBoolean()) {
+      throw new InterruptedIOException("the transfer of the log was cancelled");
+    }
+    return PeerLinks.awaitResponse(
+        links.request(
+            sourceId,
+            PeerLink::getSnapshotConnection,
+            type,
+            Json.encode(request),
+            REQUEST_TIMEOUT));
+  }
+}

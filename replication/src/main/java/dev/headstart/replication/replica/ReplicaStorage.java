@@ -1,0 +1,202 @@
+package dev.headstart.replication.replica;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.io.DurableFiles;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.ratis.RaftLogFiles;
+import dev.headstart.replication.snapshot.BalancedSnapshotSource;
+import dev.headstart.replication.snapshot.RemoteSnapshotSource;
+import dev.headstart.replication.snapshot.SnapshotFetcher;
+import dev.headstart.replication.snapshot.SnapshotManifest;
+import dev.headstart.replication.snapshot.SnapshotManifest.StoredFile;
+import dev.headstart.replication.snapshot.SnapshotSource;
+import dev.headstart.replication.snapshot.SnapshotStore;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's directory, and its repair from the other replicas. Methods block, and run on the
+ * replica's thread; the getters are thread-safe.
+ */
+final class ReplicaStorage {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
+  private static final int MARKER_FORMAT_VERSION = 1;
+  private static final long MAX_REPORT_AGE_NS = SECONDS.toNanos(2);
+
+  private final ReplicaContext context;
+  private final GroupId group;
+  private final Path directory;
+  private final Path caughtUpMarker;
+  private final RaftLogFiles logFiles;
+  private final SnapshotStore snapshots;
+  private final SnapshotFetcher fetcher;
+  private final LogTransfer logTransfer;
+  private volatile boolean blank = true;
+
+  ReplicaStorage(ReplicaContext context, GroupId group, BooleanSupplier cancelled) {
+    this.context = context;
+    this.group = group;
+    directory = context.getDirectory(group);
+    caughtUpMarker = directory.resolve("caught-up");
+    logFiles = new RaftLogFiles(directory, group);
+    snapshots = new SnapshotStore(directory);
+    logTransfer = new LogTransfer(context, group, cancelled);
+    Counter fetchedBytes = context.getCounter("fetched.bytes", group);
+    fetcher =
+        new SnapshotFetcher(
+            snapshots, cancelled, byteCount -> fetchedBytes.increment((double) byteCount));
+  }
+
+  RaftLogFiles getLogFiles() {
+    return logFiles;
+  }
+
+  LogTransfer getLogTransfer() {
+    return logTransfer;
+  }
+
+  SnapshotStore getSnapshots() {
+    return snapshots;
+  }
+
+  /** True from the creation or the loss of this storage until {@link #markCaughtUp}. */
+  boolean isBlank() {
+    return blank;
+  }
+
+  void markCaughtUp() throws IOException {
+    if (blank) {
+      DurableFiles.write(caughtUpMarker, MARKER_FORMAT_VERSION, new byte[0]);
+      blank = false;
+    }
+  }
+
+  /** Completes a committed snapshot installation and loads the manifest. No node may be open. */
+  void load() throws IOException {
+    DurableFiles.createDirectories(snapshots.getStateDirectory());
+    logTransfer.installStaged();
+    try {
+      Optional<SnapshotManifest> staged = snapshots.readStaged();
+      if (staged.isPresent()) {
+        logFiles.discardUnlessContains(staged.get().position());
+        snapshots.installStaged(staged.get());
+        context.getCounter("snapshots.installed", group).increment();
+      }
+      snapshots.load();
+    } catch (CorruptDataException e) {
+      LOG.warn("Rebuilding {} from the other replicas: {}", group, e.getMessage());
+      Files.deleteIfExists(caughtUpMarker);
+      DurableFiles.syncDirectory(directory);
+      snapshots.deleteManifests();
+    }
+    blank = !Files.exists(caughtUpMarker);
+  }
+
+  /**
+   * Repairs the snapshot's damaged files, and returns the names of those that no replica could
+   * supply.
+   *
+   * @param verifyContent whether to read every file, or only to compare lengths
+   */
+  Set<String> repairFiles(boolean verifyContent) throws IOException {
+    Set<String> damagedNames = new HashSet<>();
+    for (StoredFile file : snapshots.getFiles()) {
+      boolean intact = verifyContent ? snapshots.isIntact(file) : snapshots.hasListedLength(file);
+      if (!intact && !repairInPlace(file)) {
+        damagedNames.add(file.name());
+      }
+    }
+    return damagedNames;
+  }
+
+  /** Returns false if no other replica has the bytes that {@code file} describes. */
+  boolean repairInPlace(StoredFile file) {
+    for (SnapshotSource source : listSources(0)) {
+      try {
+        fetcher.repairInPlace(source, file);
+        LOG.warn("Repaired {} of {} from {}", file.name(), group, source);
+        context.getCounter("files.repaired", group).increment();
+        return true;
+      } catch (IOException e) {
+        LOG.warn("Cannot repair {} of {} from {}: {}", file.name(), group, source, e.getMessage());
+      }
+    }
+    return false;
+  }
+
+  /** Stages another replica's snapshot that is not older than the local one or {@code minIndex}. */
+  Optional<SnapshotManifest> stageSnapshot(long minIndex, Set<String> damagedNames) {
+    long requiredIndex = Math.max(Math.max(0, minIndex), snapshots.getPosition().index());
+    List<SnapshotSource> sources = new ArrayList<>(listSources(requiredIndex));
+    if (!damagedNames.isEmpty()) {
+      // Bytes damaged before their first snapshot pass its checksum, so a source can share the
+      // damage.
+      Collections.shuffle(sources);
+    } else if (!sources.isEmpty()) {
+      // The single sources remain, for the case that one of them serves damaged bytes.
+      sources.add(0, createBalancedSource(sources.get(0)));
+    }
+    for (SnapshotSource source : sources) {
+      try {
+        SnapshotManifest manifest = fetcher.stageSnapshot(source, requiredIndex, damagedNames);
+        LOG.info(
+            "Fetched the snapshot of {} at index {} from {}",
+            group,
+            manifest.position().index(),
+            source);
+        return Optional.of(manifest);
+      } catch (IOException e) {
+        LOG.warn("Cannot fetch the snapshot of {} from {}: {}", group, source, e.getMessage());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Renames the directory, which leaves this replica blank. */
+  Path moveAside(String suffix) throws IOException {
+    Path target = Files.move(directory, directory.resolveSibling(group + "." + suffix));
+    DurableFiles.syncDirectory(context.directory());
+    return target;
+  }
+
+  /** Includes the replicas whose report has not arrived yet, as is usual just after an outage. */
+  private SnapshotSource createBalancedSource(SnapshotSource primary) {
+    Stream<SnapshotSource> peers =
+        context.groups().getReplicaIds(group).stream()
+            .filter(brokerId -> brokerId != context.brokerId())
+            .map(brokerId -> new RemoteSnapshotSource(context.links(), brokerId, group));
+    return new BalancedSnapshotSource(Stream.concat(Stream.of(primary), peers).distinct().toList());
+  }
+
+  /** Caught-up followers come first, because the leader has the busiest disk and link. */
+  private List<? extends SnapshotSource> listSources(long minIndex) {
+    return context
+        .groups()
+        .getPeerReports(group, System.nanoTime() - MAX_REPORT_AGE_NS)
+        .entrySet()
+        .stream()
+        .filter(peer -> peer.getValue().snapshotIndex() >= minIndex)
+        .sorted(
+            Map.Entry.comparingByValue(
+                Comparator.comparing((ReplicaReport report) -> !report.isCaughtUp())
+                    .thenComparing(ReplicaReport::leader)))
+        .map(peer -> new RemoteSnapshotSource(context.links(), peer.getKey(), group))
+        .toList();
+  }
+}

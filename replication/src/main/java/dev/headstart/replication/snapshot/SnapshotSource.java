@@ -1,0 +1,11 @@
+package dev.headstart.replication.snapshot;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Another replica's latest snapshot. Every future completes or times out. */
+public interface SnapshotSource {
+  /** Returns the encoded {@link SnapshotManifest}. */
+  CompletableFuture<byte[]> fetchManifest();
+
+  CompletableFuture<byte[]> fetchChunk(String name, long offsetBytes, int lengthBytes);
+}
