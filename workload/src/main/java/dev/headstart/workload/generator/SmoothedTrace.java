@@ -1,6 +1,9 @@
 package dev.headstart.workload.generator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.workload.trace.LineSource;
@@ -11,18 +14,21 @@ import dev.headstart.workload.trace.TraceSummary;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A recorded trace with its rate smoothed and scaled. Scaling a few messages per second to
  * thousands would scale the sampling noise too, so each match's rate first passes through a centred
- * triangular filter. Texts and events keep their times and only weights change, so no text arrives
- * earlier than it was recorded. Not thread-safe.
+ * triangular filter. Every text is kept, and none arrives earlier than it was recorded. Not
+ * thread-safe.
  */
 public final class SmoothedTrace implements LineSource {
   private static final int STEP_MS = 250;
@@ -34,7 +40,7 @@ public final class SmoothedTrace implements LineSource {
   private final Map<String, MessageLine> latestLines = new LinkedHashMap<>();
   private final ArrayDeque<TraceLine> output = new ArrayDeque<>();
   private @Nullable TraceLine nextInput;
-  private long stepStartMs;
+  private long secondStartMs;
 
   /**
    * Opens {@code file}, scaled so that its median rate over all matches is {@code baselineRate}.
@@ -94,46 +100,68 @@ public final class SmoothedTrace implements LineSource {
 
   @Override
   public @Nullable TraceLine readLine() {
-    while (output.isEmpty() && stepStartMs < endMs) {
-      emitStep();
-      stepStartMs += STEP_MS;
+    while (output.isEmpty() && secondStartMs < endMs) {
+      emitSecond();
+      secondStartMs += 1000;
     }
     return output.pollFirst();
   }
 
-  /**
-   * Repeats each match's latest line at the step's start, so that the rate is followed across gaps.
-   */
-  private void emitStep() {
-    List<TraceLine> lines = new ArrayList<>(latestLines.values());
-    while (nextInput != null && nextInput.timeMs() < stepStartMs + STEP_MS) {
-      lines.add(nextInput);
+  private void emitSecond() {
+    List<TraceLine> lines = new ArrayList<>();
+    Map<String, List<MessageLine>> messagesByMatch = new LinkedHashMap<>();
+    latestLines.keySet().forEach(match -> messagesByMatch.put(match, new ArrayList<>()));
+    while (nextInput != null && nextInput.timeMs() < secondStartMs + 1000) {
       if (nextInput instanceof MessageLine message) {
-        latestLines.put(message.match(), message);
+        messagesByMatch.computeIfAbsent(message.match(), match -> new ArrayList<>()).add(message);
+      } else {
+        lines.add(nextInput);
       }
       nextInput = reader.readLine();
     }
-    Map<String, Long> nextTimesMs = new HashMap<>();
-    for (int index = lines.size() - 1; index >= 0; index--) {
-      if (lines.get(index) instanceof MessageLine message) {
-        long timeMs = Math.max(stepStartMs, message.timeMs());
-        long durationMs = nextTimesMs.getOrDefault(message.match(), stepStartMs + STEP_MS) - timeMs;
-        nextTimesMs.put(message.match(), timeMs);
-        double rate =
-            scale * requireNonNull(ratesByMatch.get(message.match()))[(int) (timeMs / 1000)];
-        if (durationMs > 0) {
-          output.addFirst(
-              new MessageLine(
-                  timeMs,
-                  message.match(),
-                  message.player(),
-                  message.text(),
-                  Math.rint(rate * durationMs) / 1000));
-        }
-      } else {
-        output.addFirst(lines.get(index));
-      }
+    messagesByMatch.forEach((match, messages) -> addMessages(match, messages, lines));
+    lines.sort(Comparator.comparingLong(TraceLine::timeMs));
+    output.addAll(lines);
+  }
+
+  /** Repeats the match's latest text at each step's start, so the rate is followed across gaps. */
+  private void addMessages(String match, List<MessageLine> messages, List<TraceLine> lines) {
+    NavigableMap<Long, List<MessageLine>> messagesByTimeMs = spreadEqualTimes(messages);
+    for (long timeMs = secondStartMs; timeMs < secondStartMs + 1000; timeMs += STEP_MS) {
+      messagesByTimeMs.putIfAbsent(timeMs, new ArrayList<>());
     }
+    double rate = scale * requireNonNull(ratesByMatch.get(match))[(int) (secondStartMs / 1000)];
+    messagesByTimeMs.forEach(
+        (timeMs, group) -> {
+          if (group.isEmpty() && latestLines.containsKey(match)) {
+            group.add(latestLines.get(match));
+          }
+          long durationMs =
+              requireNonNullElse(messagesByTimeMs.higherKey(timeMs), secondStartMs + 1000) - timeMs;
+          for (MessageLine message : group) {
+            double weight = Math.rint(rate * durationMs / group.size()) / 1000;
+            lines.add(new MessageLine(timeMs, match, message.player(), message.text(), weight));
+            latestLines.put(match, message);
+          }
+        });
+  }
+
+  /** Spreads messages that share a time until the next message or the end of the second. */
+  private NavigableMap<Long, List<MessageLine>> spreadEqualTimes(List<MessageLine> messages) {
+    NavigableMap<Long, List<MessageLine>> recorded =
+        messages.stream().collect(groupingBy(MessageLine::timeMs, TreeMap::new, toList()));
+    NavigableMap<Long, List<MessageLine>> spread = new TreeMap<>();
+    recorded.forEach(
+        (timeMs, group) -> {
+          long gapMs =
+              requireNonNullElse(recorded.higherKey(timeMs), secondStartMs + 1000) - timeMs;
+          for (int index = 0; index < group.size(); index++) {
+            spread
+                .computeIfAbsent(timeMs + gapMs * index / group.size(), unused -> new ArrayList<>())
+                .add(group.get(index));
+          }
+        });
+    return spread;
   }
 
   @Override
