@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler.forecast;
 
+import java.util.stream.Stream;
 import dev.headstart.autoscaler.feedback.SignalStatistics;
 import dev.headstart.autoscaler.signal.SignalKind;
 import dev.headstart.autoscaler.signal.SignalReading;
@@ -28,6 +29,7 @@ final class MatchAlert {
   private static final int MAX_WARNING_COUNT = 16;
   private static final long DUPLICATE_WINDOW_MS = 15_000;
   private static final long REVIEW_WINDOW_MS = 30_000;
+  private static final long REVERSAL_WINDOW_MS = 300_000;
   private static final long SAME_INCIDENT_MS = 5000;
   private static final long ONSET_DETECTION_MS = 3000;
 
@@ -49,6 +51,7 @@ final class MatchAlert {
   private final long minLeadMs;
   private final SignalStatistics statistics;
   private final List<OpenWarning> warnings = new ArrayList<>();
+  private final List<Warning> recentGoals = new ArrayList<>();
   private final Trigger sentiment = new Trigger();
   private final Trigger keyword = new Trigger();
   private final Trigger keywordStep = new Trigger();
@@ -65,9 +68,7 @@ final class MatchAlert {
   void addCredibleWarning(Warning added, long nowMs) {
     for (OpenWarning open : warnings) {
       Warning warning = open.getWarning();
-      if (warning.signal() == added.signal()
-          && Objects.equals(warning.event(), added.event())
-          && Math.abs(added.startMs() - warning.startMs()) <= DUPLICATE_WINDOW_MS) {
+      if (isDuplicate(warning, added)) {
         if (added.event() != null) {
           open.renewAt(Math.max(warning.renewedMs(), added.renewedMs()));
         }
@@ -79,8 +80,11 @@ final class MatchAlert {
   }
 
   void addEvent(MatchEvent event, long nowMs) {
+    recentGoals.removeIf(goal -> nowMs - goal.startMs() > REVERSAL_WINDOW_MS);
     if (event.event() == MatchEventType.GOAL_DISALLOWED) {
-      reverseGoal();
+      reverseGoal(event.player());
+    } else if (event.event() == MatchEventType.GOAL) {
+      recordGoal(new Warning(SignalKind.EVENT, event, nowMs, nowMs));
     }
     // A review of an event that is already hedged announces no further burst.
     boolean reviewsOpenEvent =
@@ -173,26 +177,69 @@ final class MatchAlert {
     }
   }
 
+  private void recordGoal(Warning goal) {
+    if (recentGoals.stream().noneMatch(recent -> isDuplicate(recent, goal))) {
+      if (recentGoals.size() == MAX_WARNING_COUNT) {
+        recentGoals.remove(0);
+      }
+      recentGoals.add(goal);
+    }
+  }
+
   /**
-   * Closes a goal's warning, and the text warnings that began with it, if only one goal is open.
+   * Closes the warning of the goal that a {@code goal_disallowed} for {@code player} refers to, and
+   * the text warnings that only this goal explains. An ambiguous reversal closes nothing, because
+   * the feed may delay or repeat the reversal of an earlier goal.
    */
-  private void reverseGoal() {
-    List<Warning> goals =
-        warnings.stream()
-            .map(OpenWarning::getWarning)
-            .filter(
-                warning ->
-                    warning.event() != null && warning.event().event() == MatchEventType.GOAL)
+  private void reverseGoal(@Nullable String player) {
+    List<Warning> openEvents =
+        warnings.stream().map(OpenWarning::getWarning).filter(open -> open.event() != null).toList();
+    List<Warning> candidates =
+        Stream.concat(recentGoals.stream(), openEvents.stream())
+            .filter(warning -> isGoalOf(warning, player) || isUnnamedGoal(warning))
             .toList();
-    if (goals.size() == 1) {
-      Warning goal = goals.get(0);
+    if (candidates.isEmpty()) {
+      return;
+    }
+    Warning goal = candidates.get(0);
+    // A goal that only another controller saw may have had predecessors.
+    if (recentGoals.contains(goal)
+        && isGoalOf(goal, player)
+        && candidates.stream().allMatch(candidate -> isDuplicate(candidate, goal))) {
       closeAsFalseAlarms(
           open ->
-              open.getWarning().equals(goal)
-                  || (open.getWarning().event() == null
-                      && Math.abs(open.getWarning().renewedMs() - goal.startMs())
-                          <= SAME_INCIDENT_MS));
+              isCausedBy(open.getWarning(), goal)
+                  && openEvents.stream()
+                      .filter(other -> !isDuplicate(other, goal))
+                      .noneMatch(other -> isCausedBy(open.getWarning(), other)));
     }
+  }
+
+  /** Returns whether {@code warning} is a goal of {@code player}; null matches every player. */
+  private static boolean isGoalOf(Warning warning, @Nullable String player) {
+    MatchEvent event = warning.event();
+    return event != null
+        && event.event() == MatchEventType.GOAL
+        && (player == null || player.isEmpty() || player.equals(event.player()));
+  }
+
+  private static boolean isUnnamedGoal(Warning warning) {
+    MatchEvent event = warning.event();
+    return event != null
+        && event.event() == MatchEventType.GOAL
+        && (event.player() == null || event.player().isEmpty());
+  }
+
+  private static boolean isCausedBy(Warning warning, Warning event) {
+    return warning.event() == null
+        ? Math.abs(warning.renewedMs() - event.startMs()) <= SAME_INCIDENT_MS
+        : isDuplicate(warning, event);
+  }
+
+  private static boolean isDuplicate(Warning first, Warning second) {
+    return first.signal() == second.signal()
+        && Objects.equals(first.event(), second.event())
+        && Math.abs(first.startMs() - second.startMs()) <= DUPLICATE_WINDOW_MS;
   }
 
   private boolean isFiring(OpenWarning open) {
