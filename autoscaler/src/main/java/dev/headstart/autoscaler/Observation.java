@@ -16,6 +16,7 @@ import java.util.List;
  * @param coldSlotCount how many more workers can be launched
  * @param throughput worker reports received since the previous decision
  * @param capacityRefusedCount messages refused for {@code capacity} since the previous decision
+ * @param maxWaitMs longest predicted wait for a worker at which the admission gates admit a batch
  * @param wallClockMs Unix time, used only for the times in {@code settings}
  */
 public record Observation(
@@ -26,5 +27,6 @@ public record Observation(
     List<WorkerThroughput> throughput,
     BacklogReading backlog,
     double capacityRefusedCount,
+    long maxWaitMs,
     RuntimeSettings settings,
     long wallClockMs) {}

@@ -100,6 +100,7 @@ final class AutoscalerDriver {
                   List.of(),
                   backlog,
                   0,
+                  1600,
                   settings,
                   nowMs),
               nowMs);

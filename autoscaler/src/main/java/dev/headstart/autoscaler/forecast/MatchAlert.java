@@ -1,6 +1,5 @@
 package dev.headstart.autoscaler.forecast;
 
-import java.util.stream.Stream;
 import dev.headstart.autoscaler.feedback.SignalStatistics;
 import dev.headstart.autoscaler.signal.SignalKind;
 import dev.headstart.autoscaler.signal.SignalReading;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,7 +193,10 @@ final class MatchAlert {
    */
   private void reverseGoal(@Nullable String player) {
     List<Warning> openEvents =
-        warnings.stream().map(OpenWarning::getWarning).filter(open -> open.event() != null).toList();
+        warnings.stream()
+            .map(OpenWarning::getWarning)
+            .filter(open -> open.event() != null)
+            .toList();
     List<Warning> candidates =
         Stream.concat(recentGoals.stream(), openEvents.stream())
             .filter(warning -> isGoalOf(warning, player) || isUnnamedGoal(warning))

@@ -50,7 +50,9 @@ public final class Fleet {
   public List<PoolWorker> getWorkers(PoolState state) {
     return getCount(state) == 0
         ? List.of()
-        : workers.stream().filter(worker -> worker.state() == state).toList();
+        : workers.stream()
+            .filter(worker -> getPool(worker.state()).equals(getPool(state)))
+            .toList();
   }
 
   int getTotalCount() {
@@ -73,7 +75,7 @@ public final class Fleet {
     return switch (state) {
       case STARTING -> starting;
       case HOT -> hot;
-      case WARM -> warm;
+      case SUSPENDING, WARM -> warm;
       case RESUMING -> resuming;
     };
   }

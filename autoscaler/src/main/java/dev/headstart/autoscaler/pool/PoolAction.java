@@ -7,8 +7,13 @@ import java.util.List;
  *
  * @param count number of workers affected
  * @param workerIds the affected workers; empty for a launch, whose ids the caller assigns
+ * @param tier name of the warm tier that a suspension enters; empty means the first tier
  */
-public record PoolAction(Type type, int count, List<String> workerIds, String reason) {
+public record PoolAction(Type type, int count, List<String> workerIds, String reason, String tier) {
+  public PoolAction(Type type, int count, List<String> workerIds, String reason) {
+    this(type, count, workerIds, reason, "");
+  }
+
   /** The provisioner operation. */
   public enum Type {
     LAUNCH,

@@ -76,6 +76,7 @@ public final class PoolPlanner {
     List<String> workerIds = new ArrayList<>();
     List<PoolWorker> candidates = sortSlowestFirst(fleet, PoolState.WARM);
     Collections.reverse(candidates);
+    candidates.sort(Comparator.comparing(worker -> worker.state() == PoolState.SUSPENDING));
     for (PoolWorker worker : candidates) {
       if (missingCapacity <= EPSILON && workerIds.size() >= missingCount) {
         break;

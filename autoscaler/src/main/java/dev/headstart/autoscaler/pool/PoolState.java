@@ -6,6 +6,8 @@ public enum PoolState {
   STARTING,
   /** Scoring. */
   HOT,
+  /** Entering a warm tier. A resume first waits for the suspension to complete. */
+  SUSPENDING,
   /** Suspended, and available for a resume. */
   WARM,
   /** Resumed and not yet scoring. */

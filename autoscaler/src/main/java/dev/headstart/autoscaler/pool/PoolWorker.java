@@ -5,5 +5,14 @@ package dev.headstart.autoscaler.pool;
  *
  * @param state the state after every action already issued, even if no agent has confirmed it
  * @param stateSinceMs when the worker entered {@code state}, on the clock of {@code nowMs}
+ * @param tier name of the warm tier that the worker is in, enters or resumes from; an empty or
+ *     unknown name means the first tier
+ * @param machineId the failure domain: workers with the same value can be lost together
  */
-public record PoolWorker(String id, PoolState state, long stateSinceMs) {}
+public record PoolWorker(
+    String id, PoolState state, long stateSinceMs, String tier, String machineId) {
+  /** Creates a worker of the first tier that has a machine to itself. */
+  public PoolWorker(String id, PoolState state, long stateSinceMs) {
+    this(id, state, stateSinceMs, "", id);
+  }
+}

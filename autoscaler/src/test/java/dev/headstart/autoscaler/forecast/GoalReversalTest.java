@@ -14,7 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class GoalReversalTest {
-  private final MatchAlert alert = new MatchAlert(AutoscalerConfig.DEFAULTS, new SignalStatistics());
+  private final MatchAlert alert =
+      new MatchAlert(AutoscalerConfig.DEFAULTS, new SignalStatistics());
 
   private void addEvent(MatchEventType type, @Nullable String player, long nowMs) {
     alert.addEvent(new MatchEvent("m1", type, player), nowMs);

@@ -6,6 +6,7 @@ import dev.headstart.autoscaler.Decision;
 import dev.headstart.autoscaler.FleetSizing;
 import dev.headstart.autoscaler.Observation;
 import dev.headstart.autoscaler.RuntimeSettings;
+import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
@@ -48,6 +49,7 @@ final class ProductionPolicy implements ScalingPolicy {
 
   private final Autoscaler autoscaler;
   private final FleetSizing sizing;
+  private final long maxWaitMs;
   private double unreportedBusyMs;
 
   ProductionPolicy(PolicyContext context, AutoscalerConfig.Policy mode) {
@@ -68,6 +70,7 @@ final class ProductionPolicy implements ScalingPolicy {
               Parameter.formatValue(entry.getValue()) + unit);
     }
     autoscaler = new Autoscaler(config.autoscaler(), config.admission(), AutoscalerState.INITIAL);
+    maxWaitMs = AdmissionGate.getMaxWaitMs(config.admission());
     sizing =
         FleetSizing.compute(
             config.autoscaler(),
@@ -99,6 +102,7 @@ final class ProductionPolicy implements ScalingPolicy {
             throughput,
             metrics.backlog(),
             metrics.capacityRefusedCount(),
+            maxWaitMs,
             RuntimeSettings.NONE,
             nowMs);
     Decision decision = autoscaler.decide(observation, nowMs);

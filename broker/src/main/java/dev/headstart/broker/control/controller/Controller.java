@@ -4,6 +4,7 @@ import dev.headstart.autoscaler.Autoscaler;
 import dev.headstart.autoscaler.AutoscalerState;
 import dev.headstart.autoscaler.Decision;
 import dev.headstart.autoscaler.Observation;
+import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.ControllerCheckpoint;
 import dev.headstart.broker.control.state.RecordedEvent;
@@ -37,6 +38,7 @@ public final class Controller {
   private final int brokerId;
   private final int shardCount;
   private final int maxWorkers;
+  private final long maxWaitMs;
   private final ControllerOutput output;
   private final Autoscaler autoscaler;
   private final CostMeter cost;
@@ -60,6 +62,7 @@ public final class Controller {
     shardCount = config.cluster().shards();
     maxWorkers = config.autoscaler().maxWorkers();
     autoscaler = new Autoscaler(config.autoscaler(), config.admission(), AutoscalerState.INITIAL);
+    maxWaitMs = AdmissionGate.getMaxWaitMs(config.admission());
     cost = new CostMeter(config.prices());
     status = new StatusCalculator(config.autoscaler());
     lastDecisionMs = nowMs;
@@ -219,6 +222,7 @@ public final class Controller {
             newReports.stream()
                 .mapToDouble(report -> report.admission().capacityRefusedCount())
                 .sum(),
+            maxWaitMs,
             state.settings(),
             wallClockMs);
     newReports.clear();
