@@ -8,6 +8,7 @@ import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.message.MatchEvent;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,13 +55,11 @@ public final class Forecaster {
     merger
         .mergeDigests(pendingDigests, nowMs)
         .forEach(
-            (match, traffic) ->
-                trafficByMatch.merge(
-                    getMatch(match, nowMs),
-                    traffic,
-                    (first, second) ->
-                        new DigestMerger.MatchTraffic(
-                            first.rate() + second.rate(), first.samples())));
+            (match, traffic) -> {
+              evictSmallerMatch(match, traffic.rate(), nowMs);
+              trafficByMatch.merge(
+                  getMatch(match, nowMs), traffic, DigestMerger.MatchTraffic::addRates);
+            });
     pendingDigests.clear();
     if (merger.hasFreshDigest(nowMs)) {
       for (MatchForecaster match : matches.values()) {
@@ -134,6 +133,21 @@ public final class Forecaster {
   /** Reports another controller's burst until this instance has the rate history to see it. */
   public void restoreBurst(long nowMs) {
     restoredBurstEndMs = nowMs + RESTORED_BURST_MS;
+  }
+
+  /** Frees an entry for a new {@code match} if a quiet one has less than half of its rate. */
+  private void evictSmallerMatch(String match, double rate, long nowMs) {
+    if (matches.size() >= MAX_MATCH_COUNT && !matches.containsKey(match)) {
+      matches.values().stream()
+          // A match that was added in this interval has no load yet.
+          .filter(other -> other.getLastActivityMs() < nowMs)
+          .filter(other -> other.getAlert().getActiveWarnings().isEmpty())
+          .filter(other -> other.getBurst().getLoad() < rate / 2)
+          .sorted(Comparator.comparingDouble(other -> other.getBurst().getLoad()))
+          .limit(matches.size() - MAX_MATCH_COUNT + 1L)
+          .toList()
+          .forEach(matches.values()::remove);
+    }
   }
 
   private MatchForecaster getMatch(String match, long nowMs) {

@@ -1,11 +1,13 @@
 package dev.headstart.autoscaler.signal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.headstart.scorer.Lexicon;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -15,20 +17,18 @@ import java.util.SplittableRandom;
  * outside the lock. Memory and digest size are bounded for any traffic.
  */
 public final class TrafficSampler {
-  /** Matches beyond this count are tracked together as {@link #OVERFLOW_MATCH}. */
+  /** The largest matches are reported separately, and the others as {@link #OVERFLOW_MATCH}. */
   public static final int MAX_MATCH_COUNT = 64;
 
   /** The name under which the matches beyond {@link #MAX_MATCH_COUNT} are reported. */
   public static final String OVERFLOW_MATCH = "(other matches)";
 
   static final int MAX_SAMPLES_PER_DIGEST = 400;
-  private static final long MATCH_IDLE_TIMEOUT_MS = 10_000;
 
   private final String brokerId;
   private final Lexicon lexicon = Lexicon.getDefault();
   private final SplittableRandom random;
-  // A match keeps its entry across intervals, so that it does not alternate with OVERFLOW_MATCH.
-  private final Map<String, Long> idleMsByMatch = new HashMap<>();
+  private final MatchRanking ranking = new MatchRanking();
   private Map<String, TextReservoir> reservoirs = new LinkedHashMap<>();
 
   public TrafficSampler(String brokerId) {
@@ -38,36 +38,63 @@ public final class TrafficSampler {
 
   /** Records {@code weight} offered messages of {@code match}, represented by one UTF-8 text. */
   public synchronized void offer(String match, byte[] utf8, int offset, int length, double weight) {
-    if (weight <= 0) {
-      return;
+    if (weight > 0) {
+      getReservoir(match).offerText(utf8, offset, length, weight);
     }
-    TextReservoir reservoir = reservoirs.get(match);
-    if (reservoir == null) {
-      boolean tracked = idleMsByMatch.size() < MAX_MATCH_COUNT || idleMsByMatch.containsKey(match);
-      if (tracked) {
-        idleMsByMatch.put(match, 0L);
-      }
-      reservoir =
-          reservoirs.computeIfAbsent(
-              tracked ? match : OVERFLOW_MATCH, unused -> new TextReservoir(random.split()));
+  }
+
+  /** Records {@code weight} offered messages whose texts have {@code length} bytes each. */
+  public synchronized void offerUnsampled(String match, int length, double weight) {
+    if (weight > 0) {
+      getReservoir(match).addCount(weight, weight * length);
     }
-    reservoir.offerText(utf8, offset, length, weight);
   }
 
   /** Returns the digest of the {@code durationMs} since the previous call, and starts a new one. */
   public TrafficDigest drain(long durationMs) {
-    Map<String, TextReservoir> drained;
-    synchronized (this) {
-      drained = reservoirs;
-      reservoirs = new LinkedHashMap<>();
-      idleMsByMatch.replaceAll((match, idleMs) -> idleMs + durationMs);
-      idleMsByMatch.values().removeIf(idleMs -> idleMs > MATCH_IDLE_TIMEOUT_MS);
-    }
+    Map<String, TextReservoir> drained = takeReservoirs(durationMs);
+    // Shares by square root keep both many small matches and one burst from using up the samples.
+    double samplesPerShare =
+        (MAX_SAMPLES_PER_DIGEST - drained.size())
+            / drained.values().stream().mapToDouble(TrafficSampler::computeSampleShare).sum();
     List<MatchDigest> matches = new ArrayList<>();
     drained.forEach(
-        (match, reservoir) ->
-            matches.add(
-                reservoir.createDigest(match, MAX_SAMPLES_PER_DIGEST / drained.size(), lexicon)));
+        (match, reservoir) -> {
+          int maxSampleCount = 1 + (int) (samplesPerShare * computeSampleShare(reservoir));
+          matches.add(reservoir.createDigest(match, maxSampleCount, lexicon));
+        });
     return new TrafficDigest(brokerId, durationMs, matches);
+  }
+
+  private static double computeSampleShare(TextReservoir reservoir) {
+    return Math.sqrt(reservoir.getMessageCount());
+  }
+
+  private synchronized Map<String, TextReservoir> takeReservoirs(long durationMs) {
+    Map<String, TextReservoir> taken = reservoirs;
+    reservoirs = new LinkedHashMap<>();
+    Set<String> selectedMatches = ranking.selectLargest(taken, durationMs);
+    for (String match : List.copyOf(taken.keySet())) {
+      if (!selectedMatches.contains(match) && !match.equals(OVERFLOW_MATCH)) {
+        TextReservoir removed = requireNonNull(taken.remove(match));
+        taken.computeIfAbsent(OVERFLOW_MATCH, unused -> createReservoir()).addAll(removed);
+      }
+    }
+    return taken;
+  }
+
+  private TextReservoir getReservoir(String match) {
+    TextReservoir reservoir = reservoirs.get(match);
+    if (reservoir != null) {
+      return reservoir;
+    }
+    boolean separate =
+        reservoirs.size() < MatchRanking.MAX_CANDIDATE_COUNT || ranking.isSelected(match);
+    return reservoirs.computeIfAbsent(
+        separate ? match : OVERFLOW_MATCH, unused -> createReservoir());
+  }
+
+  private TextReservoir createReservoir() {
+    return new TextReservoir(random.split());
   }
 }

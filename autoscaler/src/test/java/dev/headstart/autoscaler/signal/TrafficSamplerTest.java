@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.headstart.core.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -35,6 +38,46 @@ class TrafficSamplerTest {
         .isEqualTo(3.0 * offerCount);
     assertThat(samples.stream().mapToDouble(TextSample::weight).sum()).isEqualTo(3.0 * offerCount);
     assertThat(sampler.drain(250).matches()).isEmpty();
+  }
+
+  @Test
+  void givesALargeMatchAFullSampleAmongSmallOnesThatStartedFirst() {
+    TrafficSampler sampler = new TrafficSampler("b1");
+    for (int interval = 0; interval < 40; interval++) {
+      sampler.drain(250);
+      for (int index = 0; index < 300; index++) {
+        offerText(sampler, "small" + index, "watching", 1);
+      }
+    }
+    for (int index = 0; index < 40; index++) {
+      offerText(sampler, "large", "text " + index, 100);
+    }
+    assertThat(sampler.drain(250).matches())
+        .filteredOn(match -> match.match().equals("large"))
+        .singleElement()
+        .satisfies(match -> assertThat(match.samples()).hasSize(40));
+  }
+
+  @Test
+  void keepsTheSameMatchesAmongManyOfSimilarSize() {
+    TrafficSampler sampler = new TrafficSampler("b1");
+    Random random = new Random(5);
+    Set<String> reportedMatches = new HashSet<>();
+    for (int interval = 0; interval < 200; interval++) {
+      for (int index = 0; index < 100; index++) {
+        offerText(sampler, "m" + index, "watching", random.nextInt(80, 120));
+      }
+      sampler.drain(250).matches().forEach(match -> reportedMatches.add(match.match()));
+    }
+    assertThat(reportedMatches).hasSize(TrafficSampler.MAX_MATCH_COUNT + 1);
+  }
+
+  @Test
+  void countsTheBytesOfLongAndUnsampledTexts() {
+    TrafficSampler sampler = new TrafficSampler("b1");
+    offerText(sampler, "m1", "x".repeat(1000), 2);
+    sampler.offerUnsampled("m1", 10, 3);
+    assertThat(sampler.drain(250).matches().get(0).textByteCount()).isEqualTo(2030);
   }
 
   @Test

@@ -77,7 +77,11 @@ final class ControllerHarness implements ControllerOutput {
                   "0", 250, Map.of("m1", offeredPerInterval), offeredPerInterval, 0, 0, 0),
               producersDelayed,
               new TrafficDigest(
-                  "0", 250, List.of(new MatchDigest("m1", offeredPerInterval, List.of()))),
+                  "0",
+                  250,
+                  List.of(
+                      new MatchDigest(
+                          "m1", offeredPerInterval, 70 * offeredPerInterval, List.of()))),
               null),
           nowMs);
       controller.makeDecision(
