@@ -1,8 +1,8 @@
 package dev.headstart.broker.membership;
 
 import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.net.Incarnation;
 import dev.headstart.replication.GroupId;
-import dev.headstart.replication.peer.Incarnation;
 import dev.headstart.replication.replica.ReplicaReport;
 import java.util.List;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package dev.headstart.broker.membership;
 
 import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.net.Incarnation;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
-import dev.headstart.replication.peer.Incarnation;
 import dev.headstart.replication.replica.Recovery;
 import java.util.Collections;
 import java.util.Comparator;

@@ -4,7 +4,7 @@ import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
-import dev.headstart.replication.peer.Incarnation;
+import dev.headstart.core.net.Incarnation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

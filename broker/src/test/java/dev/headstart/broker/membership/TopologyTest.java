@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.net.Incarnation;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
-import dev.headstart.replication.peer.Incarnation;
 import dev.headstart.replication.replica.Recovery;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,5 @@
 package dev.headstart.core.net;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.headstart.core.io.CorruptDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -17,7 +15,6 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -202,9 +199,7 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
               if (failure == null) {
                 writeFrame(RESPONSE, code, requestId, response);
               } else {
-                Throwable cause =
-                    failure instanceof CompletionException ? failure.getCause() : failure;
-                writeFrame(FAILURE, code, requestId, String.valueOf(cause).getBytes(UTF_8));
+                writeFrame(FAILURE, code, requestId, RemoteException.encodeFailure(failure));
               }
             });
   }
@@ -217,7 +212,7 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
     if (kind == RESPONSE) {
       response.complete(payload);
     } else {
-      response.completeExceptionally(new RemoteException(new String(payload, UTF_8)));
+      response.completeExceptionally(RemoteException.decodeFailure(payload));
     }
   }
 

@@ -47,11 +47,12 @@ public final class MessageHandlers implements HandlerRegistry {
     Route route = routes.get(code);
     if (route == null) {
       return CompletableFuture.failedFuture(
-          new IllegalStateException("no handler for message type " + code));
+          new RemoteException(ErrorCode.UNKNOWN_MESSAGE, "no handler for message type " + code));
     }
     if (route.type().brokerOnly() && !fromBroker) {
       return CompletableFuture.failedFuture(
-          new SecurityException(route.type().name() + " requires a broker certificate"));
+          new RemoteException(
+              ErrorCode.UNAUTHORIZED, route.type().name() + " requires a broker certificate"));
     }
     try {
       return route.handler().apply(connection, payload);

@@ -1,7 +1,5 @@
 package dev.headstart.core.net;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -134,7 +132,7 @@ final class SocketConnection implements Connection {
     if (response != null && kind == ChannelConnection.RESPONSE) {
       response.complete(payload);
     } else if (response != null) {
-      response.completeExceptionally(new RemoteException(new String(payload, UTF_8)));
+      response.completeExceptionally(RemoteException.decodeFailure(payload));
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.headstart.replication.guard;
 
+import dev.headstart.core.net.Incarnation;
 import dev.headstart.replication.EntryPosition;
-import dev.headstart.replication.peer.Incarnation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

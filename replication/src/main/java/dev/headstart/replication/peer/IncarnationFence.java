@@ -1,5 +1,6 @@
 package dev.headstart.replication.peer;
 
+import dev.headstart.core.net.Incarnation;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package dev.headstart.replication.ratis;
 
 import dev.headstart.core.io.CorruptDataException;
-import dev.headstart.replication.peer.Incarnation;
+import dev.headstart.core.net.Incarnation;
 import dev.headstart.replication.peer.PeerLinks;
 import java.io.IOException;
 import java.io.UncheckedIOException;

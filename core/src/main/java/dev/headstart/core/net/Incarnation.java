@@ -1,4 +1,4 @@
-package dev.headstart.replication.peer;
+package dev.headstart.core.net;
 
 import java.util.Comparator;
 
@@ -12,11 +12,11 @@ public record Incarnation(int brokerId, long generation, long nonce) {
   public static final Comparator<Incarnation> ORDER =
       Comparator.comparingLong(Incarnation::generation).thenComparingLong(Incarnation::nonce);
 
-  static Incarnation createUnclaimed(int brokerId) {
+  public static Incarnation createUnclaimed(int brokerId) {
     return new Incarnation(brokerId, 0, 0);
   }
 
-  boolean isClaimed() {
+  public boolean isClaimed() {
     return generation > 0;
   }
 }

@@ -1,0 +1,33 @@
+package dev.headstart.broker.rpc;
+
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.net.Incarnation;
+import dev.headstart.core.net.PeerIdentity;
+import java.util.List;
+
+/**
+ * This broker's identity, and the brokers that it connects to.
+ *
+ * @param clusterId empty until this broker has joined a cluster
+ * @param latestIncarnations at most one for each broker id
+ * @param brokers may include this broker
+ */
+public record PeerMembership(
+    String clusterId,
+    Incarnation ownIncarnation,
+    List<Incarnation> latestIncarnations,
+    List<BrokerAddress> brokers) {
+
+  PeerIdentity getOwnIdentity() {
+    return new PeerIdentity(clusterId, ownIncarnation);
+  }
+
+  boolean isLatest(Incarnation incarnation) {
+    for (Incarnation latest : latestIncarnations) {
+      if (latest.brokerId() == incarnation.brokerId()) {
+        return latest.equals(incarnation);
+      }
+    }
+    return !incarnation.isClaimed();
+  }
+}
