@@ -1,5 +1,9 @@
 package dev.headstart.core.config;
 
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+
 /** The whole configuration file: one component for each section. */
 public record HeadstartConfig(
     ClusterConfig cluster,
@@ -7,6 +11,7 @@ public record HeadstartConfig(
     NodeConfig node,
     ReplicationConfig replication,
     AutoscalerConfig autoscaler,
+    WarmPoolConfig warmPool,
     AdmissionConfig admission,
     PricesConfig prices,
     SimulationConfig simulation,
@@ -16,6 +21,26 @@ public record HeadstartConfig(
     StorageConfig storage,
     SecurityConfig security) {
   public static final HeadstartConfig DEFAULTS = SectionDefaults.collect(HeadstartConfig.class);
+
+  /**
+   * Returns the warm tiers, in ascending order of resume delay. Without {@code warm_pool.tiers}, it
+   * is one tier named "warm", with {@code autoscaler.resume} and {@code prices.warm}.
+   */
+  public List<WarmTier> listWarmTiers() {
+    if (!warmPool.tiers().isEmpty()) {
+      return warmPool.tiers().stream().sorted(Comparator.comparing(WarmTier::resume)).toList();
+    }
+    return List.of(
+        new WarmTier(
+            "warm",
+            provisioner.hasCommands() ? WarmTier.Kind.HIBERNATED : WarmTier.Kind.FROZEN,
+            autoscaler.resume(),
+            prices.warm(),
+            Duration.ZERO,
+            Duration.ZERO,
+            Duration.ZERO,
+            autoscaler.maxWarmWorkers()));
+  }
 
   /** Returns a copy in which the dotted {@code key} has {@code value}. */
   public HeadstartConfig with(String key, String value) {

@@ -58,6 +58,9 @@ final class RecordBinder {
                   prefix + keys.get(i));
         } else if (baseValue != null) {
           values[i] = baseValue;
+        } else if (components[i].isAnnotationPresent(DefaultValue.class)) {
+          String text = components[i].getAnnotation(DefaultValue.class).value();
+          values[i] = ScalarParser.parseScalar(text, components[i].getType());
         } else if (components[i].getType() == Optional.class) {
           values[i] = Optional.empty();
         } else {

@@ -50,6 +50,8 @@ class ConfigLoaderTest {
       cluster:~  shards: many | line 2: cluster.shards: expected a whole number, found 'many'
       cluster:~  shards: 2~  shards: 3 | line 3: duplicate key 'shards'
       cluster:~  brokers:~  - {id: 0, host: a} | line 3: cluster.brokers.port is required
+      warm_pool:~  tiers:~  - {name: a, kind: frozen, resume: 1s} | line 3: warm_pool.tiers.price is required
+      warm_pool:~  tiers: [&a {name: a, kind: frozen, resume: 1s, price: 0}, *a] | line 2: warm_pool.tiers must have unique names
       cluster:~\tshards: 2 | line 2: invalid YAML
       """)
   void namesLineOfError(String yaml, String expectedMessage) {
@@ -57,6 +59,30 @@ class ConfigLoaderTest {
             () -> ConfigLoader.parseYaml(yaml.replace('~', '\n'), HeadstartConfig.DEFAULTS))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageStartingWith(expectedMessage);
+  }
+
+  @Test
+  void listsConfiguredTiersByResumeDelay() {
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS.with(
+            "warm_pool.tiers",
+            "[{name: disk, kind: stopped, resume: 36s, price: 1%, min_billing: 1m},"
+                + " {name: memory, kind: frozen, resume: 1s, price: 35%}]");
+    assertThat(config.listWarmTiers())
+        .extracting(WarmTier::minBilling)
+        .containsExactly(Duration.ZERO, Duration.ofMinutes(1));
+    assertThat(ConfigLoader.parseYaml(ConfigWriter.toYaml(config), HeadstartConfig.DEFAULTS))
+        .isEqualTo(config);
+  }
+
+  @Test
+  void derivesOneTierWithoutTierList() {
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS.with("autoscaler.resume", "5s").with("prices.warm", "0.2");
+    assertThat(config.listWarmTiers())
+        .singleElement()
+        .returns(Duration.ofSeconds(5), WarmTier::resume)
+        .returns(0.2, WarmTier::price);
   }
 
   @Test
