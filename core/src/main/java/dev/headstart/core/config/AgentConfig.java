@@ -44,15 +44,21 @@ public record AgentConfig(
     require(
         assignmentTimeout.compareTo(MAX_ASSIGNMENT_TIMEOUT) <= 0,
         "assignment_timeout",
-        "must be at most 115s");
+        "must be at most 115s, because of the two-minute rule");
     require(
         coldStartDelay.compareTo(assignmentTimeout) < 0,
-        "cold_start_delay",
-        "must be shorter than assignment_timeout");
+        "cold_start_delay", "must be shorter than assignment_timeout, because of the two-minute rule");
     require(
         resumeDelay.compareTo(assignmentTimeout) < 0,
-        "resume_delay",
-        "must be shorter than assignment_timeout");
+        "resume_delay", "must be shorter than assignment_timeout, because of the two-minute rule");
+  }
+
+  /** Refuses an expected launch or resume delay at which agents would terminate every worker. */
+  static void requireAssignableDelay(Duration delay, String key) {
+    require(
+        !delay.isNegative() && delay.compareTo(MAX_ASSIGNMENT_TIMEOUT) <= 0,
+        key,
+        "must be between 0s and 115s: under the two-minute rule, a worker that takes no tasks within 115s is terminated");
   }
 
   public int getSlotCount() {

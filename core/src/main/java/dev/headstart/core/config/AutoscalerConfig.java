@@ -88,8 +88,8 @@ public record AutoscalerConfig(
         alertHedge >= 0 && alertHedge <= 2, "alert_hedge", "must be between 0 and 2");
     ConfigChecks.require(
         standingHedge >= 0 && standingHedge <= 2, "standing_hedge", "must be between 0 and 2");
-    ConfigChecks.require(!coldStart.isNegative(), "cold_start", "must not be negative");
-    ConfigChecks.require(!resume.isNegative(), "resume", "must not be negative");
+    AgentConfig.requireAssignableDelay(coldStart, "cold_start");
+    AgentConfig.requireAssignableDelay(resume, "resume");
     ConfigChecks.requirePositive(minRamp, "min_ramp");
     ConfigChecks.requirePositive(minLead, "min_lead");
     ConfigChecks.require(

@@ -109,6 +109,13 @@ class ConfigLoaderTest {
         .hasMessageContainingAll(key, expectedMessage);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"autoscaler.cold_start", "autoscaler.resume", "agent.cold_start_delay"})
+  void rejectsDelayBeyondTheTwoMinuteRule(String key) {
+    assertThatThrownBy(() -> HeadstartConfig.DEFAULTS.with(key, "116s"))
+        .hasMessageContainingAll(key, "two-minute rule");
+  }
+
   @Test
   void namesNoBreakSpace() throws IOException {
     Path file = Files.writeString(directory.resolve("a.yaml"), "cluster:\n  shards:\u00A06\n");
