@@ -23,7 +23,11 @@ final class AgentConnections {
   /** Closing a silent connection makes its agent dial again, without waiting for TCP. */
   private static final long IDLE_TIMEOUT_MS = 20_000;
 
-  private record Session(Connection connection, AgentReport report, long receivedMs) {}
+  private record Session(Connection connection, AgentReport report, long receivedMs) {
+    boolean isLive(long nowMs) {
+      return connection.isOpen() && nowMs - receivedMs < OWNERSHIP_TIMEOUT_MS;
+    }
+  }
 
   private record Conflict(String agentId, long timeMs) {}
 
@@ -40,8 +44,7 @@ final class AgentConnections {
     }
     if (current != null
         && current.report().incarnation() != report.incarnation()
-        && current.connection().isOpen()
-        && nowMs - current.receivedMs() < OWNERSHIP_TIMEOUT_MS) {
+        && current.isLive(nowMs)) {
       lastConflict = new Conflict(report.agentId(), nowMs);
       return false;
     }
@@ -63,6 +66,11 @@ final class AgentConnections {
             session.connection().close();
           }
         });
+  }
+
+  /** Returns the number of agents that have reported to this broker in the last 3 s. */
+  int countReachableAgents(long nowMs) {
+    return (int) sessions.values().stream().filter(session -> session.isLive(nowMs)).count();
   }
 
   /** Returns an id that two running agents have recently claimed. */

@@ -4,7 +4,7 @@ import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.admission.AdmissionReport;
 import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.autoscaler.signal.TrafficSampler;
-import dev.headstart.broker.control.controller.BrokerReport;
+import dev.headstart.broker.control.controller.LoadReport;
 import dev.headstart.broker.dispatch.WorkerStatistics;
 import dev.headstart.broker.shard.ShardStatistics;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class BrokerReporter {
     lastDispatchMs = nowMs;
   }
 
-  public BrokerReport createReport(
+  public LoadReport createReport(
       List<ShardStatistics> shards,
       List<WorkerStatistics> workers,
       boolean producersDelayed,
@@ -46,11 +46,11 @@ public final class BrokerReporter {
             .toList();
     AdmissionReport admissionReport =
         admission.createReport((double) localBacklog, workers.size() - failingIds.size(), nowMs);
-    BrokerReport.Dispatch dispatch = null;
+    LoadReport.Dispatch dispatch = null;
     if (nowMs - lastDispatchMs >= DISPATCH_INTERVAL_MS) {
       lastDispatchMs = nowMs;
       dispatch =
-          new BrokerReport.Dispatch(
+          new LoadReport.Dispatch(
               workers.stream().map(this::measureThroughput).toList(), failingIds);
       previousWorkers =
           workers.stream()
@@ -58,7 +58,7 @@ public final class BrokerReporter {
                   Collectors.toMap(
                       WorkerStatistics::workerId, worker -> worker, (first, second) -> second));
     }
-    return new BrokerReport(
+    return new LoadReport(
         brokerId,
         pid,
         admissionReport,

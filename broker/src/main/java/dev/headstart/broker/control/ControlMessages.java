@@ -4,7 +4,7 @@ import dev.headstart.core.net.MessageType;
 
 /** The control plane's messages between brokers. */
 final class ControlMessages {
-  /** Carries a {@code BrokerReport}. */
+  /** Carries a {@code LoadReport}. */
   static final MessageType BROKER_REPORT = MessageType.fromBroker(410, "broker_report");
 
   /** Carries a {@code ControllerUpdate}. */

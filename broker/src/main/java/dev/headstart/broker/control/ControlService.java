@@ -5,8 +5,8 @@ import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.BrokerContext;
-import dev.headstart.broker.control.controller.BrokerReport;
 import dev.headstart.broker.control.controller.ControllerUpdate;
+import dev.headstart.broker.control.controller.LoadReport;
 import dev.headstart.broker.control.state.ControlCodec;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
@@ -124,6 +124,11 @@ public final class ControlService implements AutoCloseable {
     return gate;
   }
 
+  /** Returns the number of agents that are reporting to this broker. Thread-safe. */
+  public int countReachableAgents() {
+    return agents.countReachableAgents(IntervalTimer.getNowMs());
+  }
+
   public ClusterStatus getStatus() {
     return status.getStatus();
   }
@@ -166,7 +171,7 @@ public final class ControlService implements AutoCloseable {
             });
     handlers.onJsonMessage(
         ControlMessages.BROKER_REPORT,
-        BrokerReport.class,
+        LoadReport.class,
         (connection, report) -> {
           admission.acceptPeerReport(report.admission(), IntervalTimer.getNowMs());
           status.recordPid(report.brokerId(), report.pid());
@@ -210,14 +215,14 @@ public final class ControlService implements AutoCloseable {
     long nowMs = IntervalTimer.getNowMs();
     peers.updatePeers(replication.getBrokers(), nowMs);
     List<WorkerStatistics> workers = dispatcher.getStatistics().workers();
-    BrokerReport report =
+    LoadReport report =
         reporter.createReport(
             shards.getStatistics(), workers, gate.pollProducersDelayed(nowMs), nowMs);
     workerConnected = !workers.stream().allMatch(WorkerStatistics::needsReplacement);
     byte[] complete = Json.encode(report);
     byte[] admissionOnly =
         Json.encode(
-            new BrokerReport(
+            new LoadReport(
                 report.brokerId(),
                 report.pid(),
                 report.admission(),

@@ -1,10 +1,10 @@
 package dev.headstart.broker.control;
 
 import dev.headstart.broker.BrokerContext;
-import dev.headstart.broker.control.controller.BrokerReport;
 import dev.headstart.broker.control.controller.Controller;
 import dev.headstart.broker.control.controller.ControllerOutput;
 import dev.headstart.broker.control.controller.ControllerUpdate;
+import dev.headstart.broker.control.controller.LoadReport;
 import dev.headstart.broker.control.state.ControlCodec;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
@@ -52,7 +52,7 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
   private final Supplier<List<ShardStatistics>> shardStatistics;
   private final IntervalTimer timer = new IntervalTimer("controller");
   private final Map<String, AgentReport> agentReports = new ConcurrentHashMap<>();
-  private final BlockingQueue<BrokerReport> brokerReports =
+  private final BlockingQueue<LoadReport> brokerReports =
       new ArrayBlockingQueue<>(MAX_QUEUED_BROKER_REPORTS);
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private volatile ReplicaView replica =
@@ -103,7 +103,7 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
     }
   }
 
-  void acceptBrokerReport(BrokerReport report) {
+  void acceptBrokerReport(LoadReport report) {
     while (!brokerReports.offer(report)) {
       brokerReports.poll();
     }
@@ -179,7 +179,7 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
           agentReports.remove(agentId, report);
           controller.acceptAgentReport(report, IntervalTimer.getNowMs());
         });
-    List<BrokerReport> reports = new ArrayList<>();
+    List<LoadReport> reports = new ArrayList<>();
     brokerReports.drainTo(reports);
     reports.forEach(report -> controller.acceptBrokerReport(report, nowMs));
     controller.acceptReplica(view.state(), view.epoch(), nowMs);

@@ -156,6 +156,7 @@ class ControlServiceTest {
         () -> control.getStatus().warnings().toString().contains("Two agents have the id a1"));
 
     assertThat(secondCommands).isEmpty();
+    assertThat(control.countReachableAgents()).isOne();
   }
 
   @Test

@@ -47,10 +47,12 @@ public record AgentConfig(
         "must be at most 115s, because of the two-minute rule");
     require(
         coldStartDelay.compareTo(assignmentTimeout) < 0,
-        "cold_start_delay", "must be shorter than assignment_timeout, because of the two-minute rule");
+        "cold_start_delay",
+        "must be shorter than assignment_timeout, because of the two-minute rule");
     require(
         resumeDelay.compareTo(assignmentTimeout) < 0,
-        "resume_delay", "must be shorter than assignment_timeout, because of the two-minute rule");
+        "resume_delay",
+        "must be shorter than assignment_timeout, because of the two-minute rule");
   }
 
   /** Refuses an expected launch or resume delay at which agents would terminate every worker. */

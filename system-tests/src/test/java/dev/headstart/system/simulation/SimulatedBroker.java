@@ -5,10 +5,10 @@ import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.control.BrokerReporter;
-import dev.headstart.broker.control.controller.BrokerReport;
 import dev.headstart.broker.control.controller.Controller;
 import dev.headstart.broker.control.controller.ControllerOutput;
 import dev.headstart.broker.control.controller.ControllerUpdate;
+import dev.headstart.broker.control.controller.LoadReport;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.RecentItems;
@@ -149,7 +149,7 @@ final class SimulatedBroker implements ControllerOutput {
                         0,
                         0))
             .toList();
-    BrokerReport report =
+    LoadReport report =
         reporter.createReport(
             statistics,
             scheduler.getStatistics().workers(),

@@ -47,9 +47,9 @@ public final class Controller {
   private final FleetTracker fleetTracker = new FleetTracker(agents);
   private final WorkerHealth workerHealth = new WorkerHealth();
   private final LoadMeter load = new LoadMeter();
-  private final List<BrokerReport> newReports = new ArrayList<>();
+  private final List<LoadReport> newReports = new ArrayList<>();
   private ControlState state = ControlState.INITIAL;
-  private @Nullable Leadership leadership;
+  private @Nullable ControllerTerm term;
   private long handledEventCount;
   private long lastDecisionMs;
 
@@ -75,12 +75,12 @@ public final class Controller {
    * @param leaderTerm present while the replica leads and has applied every entry of earlier terms
    */
   public void acceptReplica(ControlState next, OptionalLong leaderTerm, long nowMs) {
-    if (leadership != null && !leaderTerm.equals(OptionalLong.of(leadership.epoch))) {
-      LOG.info("Broker {} is no longer the controller of epoch {}", brokerId, leadership.epoch);
-      leadership = null;
+    if (term != null && !leaderTerm.equals(OptionalLong.of(term.epoch))) {
+      LOG.info("Broker {} is no longer the controller of epoch {}", brokerId, term.epoch);
+      term = null;
     }
     acceptState(next, nowMs);
-    if (leadership == null && leaderTerm.isPresent()) {
+    if (term == null && leaderTerm.isPresent()) {
       gainLeadership(leaderTerm.getAsLong(), nowMs);
     }
   }
@@ -91,7 +91,7 @@ public final class Controller {
         brokerId,
         epoch,
         state.fleet().workers().size());
-    leadership = new Leadership(epoch, new AgentCommander(epoch, state, agents, output, nowMs));
+    term = new ControllerTerm(epoch, new AgentCommander(epoch, state, agents, output, nowMs));
     autoscaler.adoptState(state.checkpoint().autoscaler(), nowMs);
     handledEventCount = state.checkpoint().handledEventCount();
     listeningSinceMs = nowMs;
@@ -103,11 +103,11 @@ public final class Controller {
     if (next.version() == previous.version()) {
       return;
     }
-    if (leadership == null) {
+    if (term == null) {
       cost.setTotal(next.checkpoint().cost());
       return;
     }
-    leadership.acceptCommit(next, nowMs);
+    term.acceptCommit(next, nowMs);
     DecisionLogger.logDecisions(
         next.decisions()
             .getLastItems(next.decisions().totalCount() - previous.decisions().totalCount()));
@@ -115,12 +115,12 @@ public final class Controller {
 
   public void acceptAgentReport(AgentReport report, long nowMs) {
     agents.acceptReport(report, nowMs);
-    if (leadership != null) {
-      leadership.commander.acceptReport(report, nowMs);
+    if (term != null) {
+      term.commander.acceptReport(report, nowMs);
     }
   }
 
-  public void acceptBrokerReport(BrokerReport report, long nowMs) {
+  public void acceptBrokerReport(LoadReport report, long nowMs) {
     newReports.add(report);
     load.acceptReport(report, nowMs);
     if (report.dispatch() != null) {
@@ -130,7 +130,7 @@ public final class Controller {
 
   /** Returns whether a match event awaits a decision, which should then be made at once. */
   public boolean hasUnhandledEvents() {
-    return leadership != null && state.events().totalCount() > handledEventCount;
+    return term != null && state.events().totalCount() > handledEventCount;
   }
 
   /** Makes one decision. Call it at least every {@link TrafficDigest#INTERVAL_MS}. */
@@ -141,7 +141,7 @@ public final class Controller {
       listeningSinceMs = nowMs;
     }
     agents.removeExpired(nowMs);
-    Leadership acting = leadership;
+    ControllerTerm acting = term;
     FleetView fleet =
         fleetTracker.createView(
             state.fleet(),
@@ -209,12 +209,12 @@ public final class Controller {
     int allowedLaunchCount = Math.max(0, maxWorkers - state.fleet().workers().size());
     Observation observation =
         new Observation(
-            newReports.stream().map(BrokerReport::digest).filter(Objects::nonNull).toList(),
+            newReports.stream().map(LoadReport::digest).filter(Objects::nonNull).toList(),
             events,
             fleet.workers(),
             Math.min(fleet.countFreeSlots(), allowedLaunchCount),
             newReports.stream()
-                .map(BrokerReport::dispatch)
+                .map(LoadReport::dispatch)
                 .filter(Objects::nonNull)
                 .flatMap(dispatch -> dispatch.workers().stream())
                 .toList(),
@@ -230,7 +230,7 @@ public final class Controller {
   }
 
   private void proposeChange(
-      Leadership acting,
+      ControllerTerm acting,
       ProposalBuilder proposal,
       FleetView fleet,
       List<String> unhealthyIds,

@@ -6,7 +6,7 @@ import dev.headstart.broker.control.state.ControlState;
  * The state of an acting controller during one epoch. At most one proposal is outstanding, so the
  * fleet behind each proposal includes every earlier one. Not thread-safe.
  */
-final class Leadership {
+final class ControllerTerm {
   private static final long COMMIT_TIMEOUT_MS = 1000;
   private static final long CHECKPOINT_INTERVAL_MS = 5000;
 
@@ -19,7 +19,7 @@ final class Leadership {
   // The first proposal also moves the log position past any that a forced recovery has lost.
   private boolean checkpointRequested = true;
 
-  Leadership(long epoch, AgentCommander commander) {
+  ControllerTerm(long epoch, AgentCommander commander) {
     this.epoch = epoch;
     this.commander = commander;
   }

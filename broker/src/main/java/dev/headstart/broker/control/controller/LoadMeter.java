@@ -40,7 +40,7 @@ final class LoadMeter {
             : shards.stream().mapToLong(ShardStatistics::ageMs).max().orElse(0));
   }
 
-  void acceptReport(BrokerReport report, long nowMs) {
+  void acceptReport(LoadReport report, long nowMs) {
     intervals.addLast(new Interval(report.admission(), nowMs));
     if (report.producersDelayed()) {
       producersDelayedUntilMs = nowMs + PRODUCER_DELAY_HOLD_MS;

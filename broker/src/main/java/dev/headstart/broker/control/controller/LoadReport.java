@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param digest omitted for a receiver that holds no replica of the control group
  * @param dispatch omitted like {@code digest}, and present only about once per second
  */
-public record BrokerReport(
+public record LoadReport(
     int brokerId,
     long pid,
     AdmissionReport admission,

@@ -30,7 +30,7 @@ final class WorkerHealth {
   private final Map<String, Long> replacedAtMs = new HashMap<>();
   private Map<String, Long> suspectSinceMs = Map.of();
 
-  void acceptReport(int brokerId, BrokerReport.Dispatch report, long nowMs) {
+  void acceptReport(int brokerId, LoadReport.Dispatch report, long nowMs) {
     Map<String, Double> scoredCounts = new HashMap<>();
     report.workers().forEach(worker -> scoredCounts.put(worker.workerId(), worker.messageCount()));
     dispatchers.put(

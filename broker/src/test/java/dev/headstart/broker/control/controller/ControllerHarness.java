@@ -70,7 +70,7 @@ final class ControllerHarness implements ControllerOutput {
       nowMs += TrafficDigest.INTERVAL_MS;
       reportingAgents.forEach(this::sendAgentReport);
       controller.acceptBrokerReport(
-          new BrokerReport(
+          new LoadReport(
               0,
               1,
               new AdmissionReport(

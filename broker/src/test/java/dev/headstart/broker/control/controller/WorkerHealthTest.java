@@ -16,8 +16,8 @@ class WorkerHealthTest {
       IntStream.range(0, 20).mapToObj(index -> "w" + index).toList();
   private static final List<PoolWorker> WORKERS =
       WORKER_IDS.stream().map(id -> new PoolWorker(id, PoolState.HOT, 0)).toList();
-  private static final BrokerReport.Dispatch IDLE = createReport(WORKER_IDS, 0, List.of());
-  private static final BrokerReport.Dispatch BUSY = createReport(WORKER_IDS, 100, List.of());
+  private static final LoadReport.Dispatch IDLE = createReport(WORKER_IDS, 0, List.of());
+  private static final LoadReport.Dispatch BUSY = createReport(WORKER_IDS, 100, List.of());
 
   private final WorkerHealth health = new WorkerHealth();
   private long nowMs;
@@ -35,7 +35,7 @@ class WorkerHealthTest {
 
   @Test
   void replacesAFailingFleetLateAndAQuarterAtATime() {
-    BrokerReport.Dispatch allFailing = createReport(WORKER_IDS, 0, WORKER_IDS);
+    LoadReport.Dispatch allFailing = createReport(WORKER_IDS, 0, WORKER_IDS);
 
     assertThat(reportFor(15_000, allFailing, allFailing, allFailing)).isEmpty();
     assertThat(reportFor(10_000, allFailing, allFailing, allFailing)).hasSize(5);
@@ -43,7 +43,7 @@ class WorkerHealthTest {
 
   @Test
   void replacesAHotWorkerThatNoDispatcherLists() {
-    BrokerReport.Dispatch withoutFirst = createReport(WORKER_IDS.subList(1, 20), 100, List.of());
+    LoadReport.Dispatch withoutFirst = createReport(WORKER_IDS.subList(1, 20), 100, List.of());
 
     assertThat(reportFor(25_000, withoutFirst, withoutFirst)).containsExactly("w0");
   }
@@ -53,7 +53,7 @@ class WorkerHealthTest {
     assertThat(reportFor(60_000)).isEmpty();
   }
 
-  private Set<String> reportFor(long durationMs, BrokerReport.Dispatch... reports) {
+  private Set<String> reportFor(long durationMs, LoadReport.Dispatch... reports) {
     Set<String> replacedIds = new HashSet<>();
     for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs += 1000) {
       for (int brokerId = 0; brokerId < reports.length; brokerId++) {
@@ -64,9 +64,9 @@ class WorkerHealthTest {
     return replacedIds;
   }
 
-  private static BrokerReport.Dispatch createReport(
+  private static LoadReport.Dispatch createReport(
       List<String> connectedIds, int scoredCount, List<String> failingIds) {
-    return new BrokerReport.Dispatch(
+    return new LoadReport.Dispatch(
         connectedIds.stream()
             .map(id -> new WorkerThroughput(id, scoredCount, scoredCount))
             .toList(),
