@@ -67,6 +67,11 @@ paths:
           schema: {type: string, default: 0/1}
           example: 0/2
         - {name: follow, in: query, schema: {type: boolean, default: true}, example: false}
+        - name: positions
+          in: query
+          description: 'Adds lines such as {"position":"0:18,1:43"} after records that a filter dropped.'
+          schema: {type: boolean, default: false}
+          example: false
         - {name: Last-Event-ID, in: header, description: Replaces from., schema: {type: string}}
       responses:
         "200":
@@ -429,6 +434,8 @@ components:
         reason: {enum: [ceiling, capacity, disk]}
         retry_after_ms: {type: integer}
         latest_sequence: {type: integer}
+        lines: {type: array, items: {type: integer}, description: "The lines that caused a 400 or 413, from 1."}
+        limit: {type: string, description: The storage setting that caused a 413.}
         shard: {type: integer}
         earliest_offset: {type: integer}
     Health:

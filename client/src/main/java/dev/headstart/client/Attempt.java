@@ -9,14 +9,11 @@ import java.io.InputStream;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.hc.client5.http.classic.HttpClient;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -35,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt implements Closeable {
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
-  private static final Pattern OFFSET_ENTRY = Pattern.compile("(\\d{1,9}):(\\d{1,18})");
 
   private final Endpoint endpoint;
   private final HttpUriRequestBase httpRequest;
@@ -101,11 +97,8 @@ final class Attempt implements Closeable {
 
   /** Parses a response header such as {@code 0:18,1:43} into offsets by shard. */
   Map<Integer, Long> parseOffsets(String header) throws IOException {
-    Map<Integer, Long> offsets = new HashMap<>();
-    Matcher entry = OFFSET_ENTRY.matcher(Objects.toString(findHeader(header), ""));
-    while (entry.find()) {
-      offsets.put(Integer.valueOf(entry.group(1)), Long.valueOf(entry.group(2)));
-    }
+    Map<Integer, Long> offsets =
+        ScoreDecoder.parsePosition(Objects.toString(findHeader(header), ""));
     if (offsets.isEmpty()) {
       throw new IOException("the response has no valid " + header + " header");
     }

@@ -69,10 +69,13 @@ public final class BatchSender {
         return new Outcome(accepted.intValue(), null);
       }
       if (response.status != 429) {
-        // A 400 depends on the bytes alone, so no earlier attempt saved anything either. A 413
-        // can also come from a limit on keys or producers that was reached since.
-        outcomeUnknown &= response.status != 400;
-        throw response.toException();
+        // An invalid body or line depends on the bytes alone, so no earlier attempt saved anything
+        // either. A limit on keys or producers may have been reached since.
+        RequestRejectedException rejection = response.toException();
+        boolean hasInvalidLine =
+            !rejection.getLineNumbers().isEmpty() && response.getField("limit").isMissingNode();
+        outcomeUnknown &= response.status != 400 && !hasInvalidLine;
+        throw rejection;
       }
       if (policy == RefusalPolicy.ABANDON && !outcomeUnknown) {
         return new Outcome(0, response.getField("reason").asText("unknown"));

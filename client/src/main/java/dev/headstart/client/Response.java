@@ -3,6 +3,8 @@ package dev.headstart.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A complete HTTP response. */
 final class Response {
@@ -35,7 +37,14 @@ final class Response {
   }
 
   RequestRejectedException toException() {
+    Set<Integer> lineNumbers =
+        getField("lines")
+            .valueStream()
+            .map(JsonNode::intValue)
+            .collect(Collectors.toUnmodifiableSet());
     return new RequestRejectedException(
-        status, getField("detail").asText("the response is not from a Headstart broker"));
+        status,
+        getField("detail").asText("the response is not from a Headstart broker"),
+        lineNumbers);
   }
 }

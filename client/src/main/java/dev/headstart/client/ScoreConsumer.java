@@ -100,7 +100,7 @@ public final class ScoreConsumer implements AutoCloseable {
         if (subscription.follow() && !messages.isEmpty()) {
           reopenStreamIfSlow(current.attempt().getEndpoint(), messages.get(messages.size() - 1));
         }
-        return advanceOffsets(messages);
+        return advanceOffsets(messages, current.decoder().getPosition());
       }
       nextOffsets.putAll(endOffsets);
       finished = true;
@@ -114,7 +114,7 @@ public final class ScoreConsumer implements AutoCloseable {
     return finished;
   }
 
-  /** Returns each shard's offset after the records returned so far. */
+  /** Returns each shard's offset after the records returned or filtered out so far. */
   public Map<Integer, Long> getNextOffsets() {
     return new TreeMap<>(nextOffsets);
   }
@@ -126,7 +126,8 @@ public final class ScoreConsumer implements AutoCloseable {
         .collect(Collectors.joining(","));
   }
 
-  private List<ScoredMessage> advanceOffsets(List<ScoredMessage> messages) throws IOException {
+  private List<ScoredMessage> advanceOffsets(
+      List<ScoredMessage> messages, Map<Integer, Long> position) throws IOException {
     if (!endOffsets.isEmpty()) {
       // A stream that was reopened ends later than the first one would have.
       messages.removeIf(
@@ -142,6 +143,10 @@ public final class ScoreConsumer implements AutoCloseable {
         throw new OffsetSequenceException(message, expected);
       }
     }
+    position.forEach(
+        (shard, offset) ->
+            nextOffsets.merge(
+                shard, Math.min(offset, endOffsets.getOrDefault(shard, offset)), Math::max));
     return messages;
   }
 

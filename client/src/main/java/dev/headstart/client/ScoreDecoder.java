@@ -8,7 +8,11 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScoreDecoder {
   private static final int MAX_LINE_BYTES = 8 << 20;
+  private static final Pattern OFFSET_ENTRY = Pattern.compile("(\\d{1,9}):(\\d{1,18})");
   private static final JsonFactory FACTORY =
       JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
 
@@ -29,9 +34,25 @@ final class ScoreDecoder {
   private final ByteSource source;
   private byte[] buffer = new byte[128 << 10];
   private int bufferedCount;
+  private Map<Integer, Long> position = Map.of();
 
   ScoreDecoder(ByteSource source) {
     this.source = source;
+  }
+
+  /** Parses offsets by shard, such as {@code 0:18,1:43}. */
+  static Map<Integer, Long> parsePosition(String text) {
+    Map<Integer, Long> offsets = new HashMap<>();
+    Matcher entry = OFFSET_ENTRY.matcher(text);
+    while (entry.find()) {
+      offsets.put(Integer.valueOf(entry.group(1)), Long.valueOf(entry.group(2)));
+    }
+    return offsets;
+  }
+
+  /** Returns the latest position line. The broker has sent every selected record before it. */
+  Map<Integer, Long> getPosition() {
+    return position;
   }
 
   /** Reads once and returns the records that this completed, or null at the end of the stream. */
@@ -57,7 +78,7 @@ final class ScoreDecoder {
     List<ScoredMessage> messages = new ArrayList<>(end / 128);
     try (JsonParser parser = FACTORY.createParser(buffer, 0, end)) {
       while (parser.nextToken() != null) {
-        messages.add(parseMessage(parser));
+        parseLine(parser, messages);
       }
     }
     bufferedCount -= end;
@@ -65,7 +86,8 @@ final class ScoreDecoder {
     return messages;
   }
 
-  private static ScoredMessage parseMessage(JsonParser parser) throws IOException {
+  private void parseLine(JsonParser parser, List<ScoredMessage> messages) throws IOException {
+    String positionText = null;
     int shard = -1;
     long offset = -1;
     long keySequence = -1;
@@ -91,15 +113,21 @@ final class ScoreDecoder {
         case "error" -> error = parser.getValueAsString();
         case "key_sequence" -> keySequence = parser.getLongValue();
         case "key_score" -> keyScore = parser.getDoubleValue();
+        case "position" -> positionText = parser.getValueAsString();
         default -> {}
       }
       parser.skipChildren();
+    }
+    if (positionText != null) {
+      position = parsePosition(positionText);
+      return;
     }
     if (shard < 0 || offset < 0 || keySequence < 0 || match == null || text == null) {
       throw new JsonParseException(
           parser, "a record needs shard, offset, match, text and key_sequence");
     }
-    return new ScoredMessage(
-        shard, offset, match, player, id, timeMs, text, score, error, keySequence, keyScore);
+    messages.add(
+        new ScoredMessage(
+            shard, offset, match, player, id, timeMs, text, score, error, keySequence, keyScore));
   }
 }

@@ -54,6 +54,9 @@ public record Subscription(
     if (stripe.count() > 1) {
       target.append("&stripe=").append(stripe.index()).append('/').append(stripe.count());
     }
+    if (match != null || stripe.count() > 1) {
+      target.append("&positions=true");
+    }
     return follow ? target.toString() : target + "&follow=false";
   }
 }

@@ -271,4 +271,20 @@ class ScoreConsumerTest {
     }
     return offsets;
   }
+
+  @Test
+  void resumesAfterTheRecordsThatItsFilterDropped() throws IOException {
+    String body = formatRecords(5) + "{\"position\":\"0:40,1:70\"}\n" + formatRecords(50);
+    try (StubBroker broker =
+            new StubBroker(
+                streamBody("0:0,1:0", "", body, END),
+                streamBody("0:51,1:70", "", formatRecords(60), StubBroker.SILENCE));
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker));
+        ScoreConsumer consumer = client.openConsumer(EARLIEST.withMatch("m"))) {
+      assertThat(readOffsets(consumer, 3)).containsExactly(5L, 50L, 60L);
+      assertThat(broker.requests)
+          .last()
+          .isEqualTo("/v1/scores?from=0:51,1:70&match=m&positions=true ");
+    }
+  }
 }

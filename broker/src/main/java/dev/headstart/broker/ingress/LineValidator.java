@@ -3,12 +3,15 @@ package dev.headstart.broker.ingress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.broker.http.ApiException;
+import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.ByteSearch;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 
 /** Checks what Jackson does not: the length of each line, and strict UTF-8. */
 final class LineValidator {
@@ -31,16 +34,16 @@ final class LineValidator {
         start < body.length;
         start = line.limit() + 1, lineNumber++) {
       line.limit(ByteSearch.findNewline(body, start, body.length)).position(start);
-      if (line.remaining() > maxLineBytes) {
-        throw new ApiException(
+      boolean hasByteOrderMark = hasPrefix(body, start, BYTE_ORDER_MARK);
+      int contentBytes =
+          line.remaining()
+              - (hasByteOrderMark ? BYTE_ORDER_MARK.length : 0)
+              - (line.hasRemaining() && body[line.limit() - 1] == '\r' ? 1 : 0);
+      if (contentBytes > maxLineBytes) {
+        throw createLineError(
             413,
-            "line "
-                + lineNumber
-                + ": "
-                + line.remaining()
-                + " bytes exceed limits.max_line_size of "
-                + maxLineBytes
-                + " bytes");
+            lineNumber,
+            contentBytes + " bytes exceed limits.max_line_size of " + maxLineBytes + " bytes");
       }
       CoderResult result;
       do {
@@ -49,7 +52,7 @@ final class LineValidator {
       if (result.isError()) {
         throw createEncodingError(body, lineNumber);
       }
-      if (hasPrefix(body, start, BYTE_ORDER_MARK)) {
+      if (hasByteOrderMark) {
         cleaned = cleaned == null ? body.clone() : cleaned;
         Arrays.fill(cleaned, start, start + BYTE_ORDER_MARK.length, (byte) ' ');
       }
@@ -57,12 +60,18 @@ final class LineValidator {
     return cleaned == null ? body : cleaned;
   }
 
+  static ApiException createLineError(int status, int lineNumber, String problem) {
+    String detail = "line " + lineNumber + ": " + problem;
+    return new ApiException(
+        detail, ApiResponse.ofProblem(status, detail, Map.of("lines", List.of(lineNumber))));
+  }
+
   private static ApiException createEncodingError(byte[] body, int lineNumber) {
     String advice =
         hasPrefix(body, 0, GZIP_MAGIC)
             ? "a gzip body needs the header \"Content-Encoding: gzip\""
             : "encode the body as UTF-8";
-    return new ApiException(400, "line " + lineNumber + ": invalid UTF-8; " + advice);
+    return createLineError(400, lineNumber, "invalid UTF-8; " + advice);
   }
 
   private static boolean hasPrefix(byte[] body, int start, byte[] prefix) {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ByteSearch;
 import dev.headstart.core.config.LimitsConfig;
+import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.Utf8Slice;
 import java.io.Closeable;
@@ -107,8 +108,8 @@ final class MessageReader implements Closeable {
         continue;
       }
       switch (name) {
-        case "match" -> readIdentifier(name, fields.match);
-        case "player" -> readIdentifier(name, fields.player);
+        case "match" -> Identifiers.normalize(readIdentifier(name, fields.match));
+        case "player" -> Identifiers.normalize(readIdentifier(name, fields.player));
         case "id" -> readIdentifier(name, fields.id);
         case "text" -> readText(fields.text);
         case "time_ms" -> fields.timeMs = readTime();
@@ -137,7 +138,7 @@ final class MessageReader implements Closeable {
     }
   }
 
-  private void readIdentifier(String name, Utf8Slice target) throws IOException {
+  private Utf8Slice readIdentifier(String name, Utf8Slice target) throws IOException {
     JsonToken token = parser.currentToken();
     if (token == JsonToken.VALUE_STRING) {
       readString(name, target);
@@ -154,6 +155,7 @@ final class MessageReader implements Closeable {
       throw createFieldError(
           name, "exceeds limits.max_identifier_size of " + maxIdentifierBytes + " bytes");
     }
+    return target;
   }
 
   private void readText(Utf8Slice target) throws IOException {
@@ -223,7 +225,7 @@ final class MessageReader implements Closeable {
   }
 
   private ApiException createError(String problem) {
-    return new ApiException(400, "line " + lineNumber + ": " + problem);
+    return LineValidator.createLineError(400, lineNumber, problem);
   }
 
   private static int getFieldBit(String name) {

@@ -9,6 +9,7 @@ import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.LimitsConfig;
+import dev.headstart.core.message.Identifiers;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -66,7 +67,7 @@ public final class OutputRoutes {
             shards,
             start,
             end,
-            query.filter(),
+            query,
             format,
             new ReadBudget(largeReadPermits),
             consumerPermits::release);
@@ -83,7 +84,7 @@ public final class OutputRoutes {
   }
 
   private CompletableFuture<ApiResponse> getMatch(ApiRequest request) {
-    String match = request.getPathParameter("match");
+    String match = Identifiers.normalize(request.getPathParameter("match"));
     return shards
         .getMatchSummary(match)
         .thenApply(

@@ -3,18 +3,22 @@ package dev.headstart.broker.output;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.shard.ScoredCursor;
+import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.Utf8Slice;
 import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The {@code match} and {@code stripe} parameters. Stripes divide a shard's offsets into runs, so
  * that several connections can share a shard whose output is more than one can carry.
  *
- * @param match absent to select every match
+ * @param matchSpellings empty to select every match. Besides its NFC, it holds the match as it was
+ *     requested, because release 0.1 stored matches without normalizing them.
  */
-record RecordFilter(Utf8Slice match, int stripeIndex, int stripeCount) {
+record RecordFilter(List<Utf8Slice> matchSpellings, int stripeIndex, int stripeCount) {
   private static final int STRIPE_LENGTH = 1024;
   private static final int MAX_STRIPE_COUNT = 16;
   private static final Pattern STRIPE = Pattern.compile("([0-9]{1,2})/([0-9]{1,2})");
@@ -27,7 +31,13 @@ record RecordFilter(Utf8Slice match, int stripeIndex, int stripeCount) {
       int count = Integer.parseInt(parts.group(2));
       if (index < count && count <= MAX_STRIPE_COUNT) {
         return new RecordFilter(
-            Utf8Slice.of(request.getQueryParameter("match").orElse(null)), index, count);
+            request.getQueryParameter("match").stream()
+                .flatMap(match -> Stream.of(Identifiers.normalize(match), match))
+                .distinct()
+                .map(Utf8Slice::of)
+                .toList(),
+            index,
+            count);
       }
     }
     throw new ApiException(
@@ -41,10 +51,19 @@ record RecordFilter(Utf8Slice match, int stripeIndex, int stripeCount) {
 
   boolean acceptsRecord(ScoredCursor record) {
     return (stripeCount == 1 || record.getOffset() / STRIPE_LENGTH % stripeCount == stripeIndex)
-        && (!match.isPresent() || equalsMatch(record.getMessage().getMatch()));
+        && (matchSpellings.isEmpty() || isRequestedMatch(record.getMessage().getMatch()));
   }
 
-  private boolean equalsMatch(Utf8Slice other) {
+  private boolean isRequestedMatch(Utf8Slice match) {
+    for (int index = 0; index < matchSpellings.size(); index++) {
+      if (hasEqualBytes(matchSpellings.get(index), match)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasEqualBytes(Utf8Slice match, Utf8Slice other) {
     return Arrays.equals(
         match.getBytes(),
         0,

@@ -44,6 +44,7 @@ final class ScoreStream implements BodyStream {
   private final OffsetList nextOffsets;
   private final OffsetList endOffsets;
   private final RecordFilter filter;
+  private final boolean writesPositions;
   private final StreamFormat format;
   private final ReadBudget budget;
   private final Runnable closeListener;
@@ -54,18 +55,22 @@ final class ScoreStream implements BodyStream {
   private long lastFlushNs;
   private boolean isStallCheckScheduled;
 
+  /** Whether the filter has dropped a record since the last position was written. */
+  private boolean isPositionDue;
+
   ScoreStream(
       ShardService shards,
       OffsetList startOffsets,
       OffsetList endOffsets,
-      RecordFilter filter,
+      ScoresQuery query,
       StreamFormat format,
       ReadBudget budget,
       Runnable closeListener) {
     this.shards = shards;
     this.nextOffsets = startOffsets;
     this.endOffsets = endOffsets;
-    this.filter = filter;
+    this.filter = query.filter();
+    this.writesPositions = query.positions() || format.serverSentEvents();
     this.format = format;
     this.budget = budget;
     this.closeListener = closeListener;
@@ -180,6 +185,7 @@ final class ScoreStream implements BodyStream {
         }
       }
       if (output != null && !hasUnwrittenResult() && readStartNsByShard.isEmpty()) {
+        writePositionIfDue(current.writer());
         closeWriter();
         current.sink().finishBody();
       }
@@ -216,6 +222,8 @@ final class ScoreStream implements BodyStream {
       if (filter.acceptsRecord(cursor)) {
         current.writer().writeRecord(shard, cursor, nextOffsets);
         writtenCount++;
+      } else {
+        isPositionDue = writesPositions;
       }
     }
     return writtenCount;
@@ -227,7 +235,15 @@ final class ScoreStream implements BodyStream {
         .anyMatch(startNs -> nowNs - startNs > READ_OVERDUE_AFTER.toNanos());
   }
 
+  private void writePositionIfDue(ScoreWriter writer) {
+    if (isPositionDue) {
+      writer.writePosition(nextOffsets);
+      isPositionDue = false;
+    }
+  }
+
   private void flushWriter(ScoreWriter writer) throws IOException {
+    writePositionIfDue(writer);
     writer.flush();
     lastFlushNs = System.nanoTime();
   }

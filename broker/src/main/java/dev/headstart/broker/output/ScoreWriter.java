@@ -16,6 +16,9 @@ public final class ScoreWriter implements Closeable {
   private static final byte[] EVENT_RETRY = "retry: 250\n".getBytes(UTF_8);
   private static final byte[] EVENT_ID = "id: ".getBytes(UTF_8);
   private static final byte[] EVENT_DATA = "\ndata: ".getBytes(UTF_8);
+  private static final byte[] EVENT_END = "\n\n".getBytes(UTF_8);
+  private static final byte[] POSITION_START = "{\"position\":\"".getBytes(UTF_8);
+  private static final byte[] POSITION_END = "\"}\n".getBytes(UTF_8);
   private static final byte[] RECORD_START = "{\"shard\":".getBytes(UTF_8);
   private static final byte[] OFFSET = encodeFieldName("offset");
   private static final byte[] MATCH = encodeFieldName("match");
@@ -40,9 +43,15 @@ public final class ScoreWriter implements Closeable {
   /** Gives an event stream its position, so that a reconnect before any record skips nothing. */
   void writePreamble(OffsetList nextOffsets) {
     if (serverSentEvents) {
-      nextOffsets.appendTo(json.appendRaw(EVENT_RETRY).appendRaw(EVENT_ID));
-      json.appendRaw('\n').appendRaw('\n');
+      json.appendRaw(EVENT_RETRY);
+      writePosition(nextOffsets);
     }
+  }
+
+  /** Writes where to resume: an event without data, or a line that is not a record. */
+  void writePosition(OffsetList nextOffsets) {
+    nextOffsets.appendTo(json.appendRaw(serverSentEvents ? EVENT_ID : POSITION_START));
+    json.appendRaw(serverSentEvents ? EVENT_END : POSITION_END);
   }
 
   /** Writes the cursor's current record; {@code nextOffsets} is where to resume after it. */

@@ -15,8 +15,15 @@ import java.util.stream.IntStream;
  * The validated parameters of {@code GET /v1/scores}.
  *
  * @param shards the requested shards, ascending
+ * @param positions whether a JSON Lines response also says how far it has read past filtered
+ *     records
  */
-record ScoresQuery(List<Integer> shards, StartSelector start, RecordFilter filter, boolean follow) {
+record ScoresQuery(
+    List<Integer> shards,
+    StartSelector start,
+    RecordFilter filter,
+    boolean follow,
+    boolean positions) {
   private static final String LAST_EVENT_ID = "Last-Event-ID";
 
   /** The meaning of {@code from}. */
@@ -27,7 +34,8 @@ record ScoresQuery(List<Integer> shards, StartSelector start, RecordFilter filte
   }
 
   static ScoresQuery parse(ApiRequest request, int shardCount) {
-    request.rejectUnknownQueryParameters(List.of("from", "match", "shard", "stripe", "follow"));
+    request.rejectUnknownQueryParameters(
+        List.of("from", "match", "shard", "stripe", "follow", "positions"));
     List<Integer> shards = parseShards(request.getQueryParameter("shard"), shardCount);
     // EventSource reconnects to the original URL, so its header takes precedence over from.
     Optional<String> lastEventId = request.getHeader(LAST_EVENT_ID).filter(id -> !id.isEmpty());
@@ -36,7 +44,8 @@ record ScoresQuery(List<Integer> shards, StartSelector start, RecordFilter filte
         shards,
         parseStart(lastEventId.isPresent() ? LAST_EVENT_ID : "from", from, shards, shardCount),
         RecordFilter.parse(request),
-        parseFollow(request.getQueryParameter("follow").orElse("true")));
+        parseFlag(request, "follow", true),
+        parseFlag(request, "positions", false));
   }
 
   private static List<Integer> parseShards(Optional<String> parameter, int shardCount) {
@@ -84,12 +93,13 @@ record ScoresQuery(List<Integer> shards, StartSelector start, RecordFilter filte
     return offset;
   }
 
-  private static boolean parseFollow(String text) {
+  private static boolean parseFlag(ApiRequest request, String name, boolean defaultValue) {
+    String text = request.getQueryParameter(name).orElse(String.valueOf(defaultValue));
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "true" -> true;
       case "false" -> false;
       default ->
-          throw new ApiException(400, "follow must be true or false, found \"" + text + "\"");
+          throw new ApiException(400, name + " must be true or false, found \"" + text + "\"");
     };
   }
 }

@@ -18,6 +18,7 @@ import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.ShardHash;
 import java.io.IOException;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -43,7 +44,16 @@ class ParsedBatchTest {
       Comparator.comparingInt(
           message -> ShardHash.getShard(message.match(), message.player(), SHARD_COUNT));
 
-  record Message(String match, String player, String id, String text, Long timeMs) {}
+  record Message(String match, String player, String id, String text, Long timeMs) {
+    Message composeKey() {
+      return new Message(
+          Normalizer.normalize(match, Normalizer.Form.NFC),
+          player == null ? null : Normalizer.normalize(player, Normalizer.Form.NFC),
+          id,
+          text,
+          timeMs);
+    }
+  }
 
   private static ParsedBatch parseBody(byte[] body) {
     return ParsedBatch.parseBody(body, LimitsConfig.DEFAULTS, SHARD_COUNT);
@@ -149,6 +159,7 @@ class ParsedBatchTest {
     assertThat(parseMessages(longest + "\n"))
         .extracting(Message::text)
         .containsExactly("😀".repeat(16378));
+    assertThat(parseMessages("\uFEFF" + longest + "\r\n" + longest + "\r\n")).hasSize(2);
     assertThatThrownBy(() -> parseMessages(longest + " "))
         .hasMessageContaining("limits.max_line_size")
         .isInstanceOfSatisfying(
@@ -193,9 +204,10 @@ class ParsedBatchTest {
       body.append(writer.writeValueAsString(message)).append('\n');
     }
     ParsedBatch batch = parseBody(body.toString().getBytes(UTF_8));
-    assertThat(listMessages(batch)).isEqualTo(messages.stream().sorted(SHARD_ORDER).toList());
+    List<Message> expected = messages.stream().map(Message::composeKey).toList();
+    assertThat(listMessages(batch)).isEqualTo(expected.stream().sorted(SHARD_ORDER).toList());
     assertThat(batch.getMessageCountsByMatch())
-        .isEqualTo(messages.stream().collect(toMap(Message::match, message -> 1, Integer::sum)));
+        .isEqualTo(expected.stream().collect(toMap(Message::match, message -> 1, Integer::sum)));
   }
 
   @Property(seed = "12", tries = 20_000)
@@ -223,5 +235,16 @@ class ParsedBatchTest {
                 .map(line -> Json.decode(line.getBytes(UTF_8), Message.class))
                 .sorted(SHARD_ORDER)
                 .toList());
+  }
+
+  @Test
+  void composesTheKeyAndEchoesOtherFieldsUnchanged() {
+    String decomposed = Normalizer.normalize("Mbappé 손흥민", Normalizer.Form.NFD);
+    assertThat(
+            parseMessages(
+                "{'match':'@','player':'@','id':'@','text':'@'}"
+                    .replace('\'', '"')
+                    .replace("@", decomposed)))
+        .containsExactly(new Message("Mbappé 손흥민", "Mbappé 손흥민", decomposed, decomposed, null));
   }
 }

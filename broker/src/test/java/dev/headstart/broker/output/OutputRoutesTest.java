@@ -296,4 +296,22 @@ class OutputRoutesTest {
             "{\"match\":\"m1\",\"players\":[{\"player\":\"p9\",\"count\":2,\"key_score\":0.5}]}\n");
     assertThat(server.sendGet("/v1/matches/other").statusCode()).isEqualTo(404);
   }
+
+  @Test
+  void reportsThePositionAfterFilteredRecords() throws Exception {
+    assertThat(server.sendGet("/v1/scores?follow=false&match=m1&positions=true").body())
+        .isEqualTo(SCORED + "\n{\"position\":\"0:4,1:2\"}\n");
+    assertThat(
+            server
+                .sendGet("/v1/scores?follow=false&match=none", "Accept", "text/event-stream")
+                .body()
+                .lines())
+        .filteredOn(line -> !line.isEmpty())
+        .containsExactly("retry: 250", "id: 0:2,1:2", "id: 0:4,1:2");
+    try (BufferedReader lines = openLines("/v1/scores?from=latest&match=none&positions=true")) {
+      shards.endOffsets.set(1, 9);
+      assertThat(lines.lines().dropWhile(String::isEmpty).findFirst())
+          .contains("{\"position\":\"0:4,1:9\"}");
+    }
+  }
 }

@@ -33,7 +33,9 @@ import picocli.CommandLine.Spec;
     description = "Sends a file of messages in order, and says how much of it was saved.")
 public final class ProduceCommand implements Callable<Integer> {
   /** Above the largest value of limits.max_line_size. */
-  private static final int MAX_LINE_BYTES = (1 << 20) + 2;
+
+  /** A byte order mark and a carriage return do not count towards a line's size. */
+  private static final int MAX_LINE_OVERHEAD_BYTES = 4;
 
   private static final Pattern BATCH_LINE = Pattern.compile("^line (\\d+)");
 
@@ -116,7 +118,7 @@ public final class ProduceCommand implements Callable<Integer> {
       }
       producer.sendLines(lines);
       line.write(chunk, start, count - start);
-      if (line.size() > MAX_LINE_BYTES) {
+      if (line.size() > Producer.MAX_LINE_BYTES + MAX_LINE_OVERHEAD_BYTES) {
         producer.flush();
         throw new InvalidInputException(
             getInputName()

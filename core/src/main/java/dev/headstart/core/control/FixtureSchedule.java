@@ -3,6 +3,7 @@ package dev.headstart.core.control;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ConfigChecks;
 import dev.headstart.core.config.ConfigLoader;
+import dev.headstart.core.message.Identifiers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.OffsetDateTime;
@@ -28,6 +29,7 @@ public record FixtureSchedule(List<Fixture> fixtures) {
     private static final int MAX_MATCH_LENGTH = 256;
 
     public Fixture {
+      match = Identifiers.normalize(match);
       ConfigChecks.require(
           !match.isBlank() && match.length() <= MAX_MATCH_LENGTH,
           "match",

@@ -3,6 +3,10 @@ package dev.headstart.system.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.client.HeadstartClient;
+import dev.headstart.client.Message;
+import dev.headstart.client.Producer;
+import dev.headstart.client.RequestRejectedException;
 import dev.headstart.client.ScoredMessage;
 import dev.headstart.core.Json;
 import dev.headstart.core.message.MatchEventType;
@@ -19,8 +23,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -152,5 +158,42 @@ class ClientCommandsTest {
         Stream.concat(Arrays.stream(arguments), Stream.of("--url", cluster.getUrl(0)))
             .map(String::valueOf)
             .toArray(String[]::new));
+  }
+
+  @Test
+  void aProducerRejectsOnlyTheInvalidMessages() throws Exception {
+    List<Message> invalidMessages =
+        List.of(
+            Message.of("mixed", null, "goal 😀".substring(0, 6)),
+            Message.of("mixed", null, null),
+            Message.of("", null, "goal"),
+            Message.of("mixed", "p".repeat(257), "goal"),
+            Message.of("mixed", null, "x".repeat(70_000)),
+            Message.of("mixed", null, "é".repeat(5 << 20)));
+    List<String> validTexts = IntStream.range(0, 200).mapToObj(index -> "goal " + index).toList();
+    List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
+    List<CompletableFuture<Void>> rejections = new ArrayList<>();
+    try (HeadstartClient client = cluster.connectClient();
+        Producer producer = client.createProducer()) {
+      for (int index = 0; index < validTexts.size(); index++) {
+        if (index % 35 == 0) {
+          rejections.add(producer.sendMessage(invalidMessages.get(index / 35)));
+        }
+        acknowledgements.add(
+            producer.sendMessage(Message.of("mixed", null, validTexts.get(index))));
+      }
+      producer.flush();
+      assertThat(producer.getRejectedCount()).isEqualTo(invalidMessages.size());
+    }
+
+    for (CompletableFuture<Void> rejection : rejections) {
+      assertThat(rejection)
+          .failsWithin(TestCluster.TIMEOUT)
+          .withThrowableThat()
+          .withCauseInstanceOf(RequestRejectedException.class);
+    }
+    acknowledgements.forEach(result -> assertThat(result).succeedsWithin(TestCluster.TIMEOUT));
+    TestCluster.waitUntil("the last message is scored", () -> consumeMatch("mixed").size() >= 200);
+    assertThat(consumeMatch("mixed")).extracting(ScoredMessage::text).isEqualTo(validTexts);
   }
 }

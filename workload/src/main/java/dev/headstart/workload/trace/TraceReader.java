@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.io.UserFiles;
+import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.MatchEventType;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -161,7 +162,9 @@ public final class TraceReader implements LineSource {
   }
 
   private String parseIdentifier(String field) throws IOException {
-    return parser.currentToken().isNumeric() ? parser.getText() : parseString(field);
+    return parser.currentToken().isNumeric()
+        ? parser.getText()
+        : Identifiers.normalize(parseString(field));
   }
 
   private String parseString(String field) throws IOException {
