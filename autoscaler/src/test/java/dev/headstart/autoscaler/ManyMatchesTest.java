@@ -39,6 +39,7 @@ class ManyMatchesTest {
             List.of(),
             new BacklogReading(0, 0, 0),
             0,
+            0,
             RuntimeSettings.NONE,
             nowMs);
     return autoscaler.decide(observation, nowMs).matches().stream()
