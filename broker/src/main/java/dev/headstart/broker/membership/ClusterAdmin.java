@@ -14,6 +14,7 @@ import dev.headstart.core.membership.ClusterLayout.GroupView;
 import dev.headstart.core.membership.RecoveryResult;
 import dev.headstart.core.net.MessageType;
 import dev.headstart.replication.GroupId;
+import dev.headstart.replication.ReplicaTransport;
 import dev.headstart.replication.peer.ClusterHandlers;
 import dev.headstart.replication.peer.PeerLink;
 import dev.headstart.replication.peer.PeerLinks;
@@ -246,7 +247,7 @@ public final class ClusterAdmin {
       T command,
       Function<T, CompletableFuture<Boolean>> localHandler)
       throws IOException {
-    PeerLinks.awaitResponse(
+    ReplicaTransport.awaitResponse(
         brokerId == selfId
             ? localHandler
                 .apply(command)

@@ -67,8 +67,7 @@ final class ClusterObserver {
             .map(replica -> replica.getValue().createReport(moves.getIncomingId(replica.getKey())))
             .toList();
     boolean wasSlow =
-        replicas.getNodes().stream()
-            .anyMatch(node -> node.getLeadership().wasSlowWithin(SLOW_BROKER_QUARANTINE));
+        replicas.getNodes().stream().anyMatch(node -> node.wasSlowWithin(SLOW_BROKER_QUARANTINE));
     replicas.publishMembers();
     return new BrokerReport(
         brokerId,

@@ -13,6 +13,7 @@ import dev.headstart.replication.Replication;
 import dev.headstart.replication.StateMachineFactory;
 import dev.headstart.replication.peer.ClusterScope;
 import dev.headstart.replication.peer.IncarnationFence;
+import dev.headstart.replication.peer.PeerLinkTransport;
 import dev.headstart.replication.peer.PeerLinks;
 import dev.headstart.replication.ratis.RaftNode;
 import dev.headstart.replication.ratis.SerialExecutor;
@@ -78,6 +79,7 @@ public final class ClusterReplication implements Replication, AutoCloseable {
     ScheduledExecutorService timer = startScheduler("replication-timer", resources);
     SerialExecutor reportExecutor = resources.add(new SerialExecutor("replication-report"));
     exchange = new ReportExchange(address, config.cluster().brokers(), topology, links);
+    MessageHandlers handlers = new MessageHandlers();
     replicas =
         resources.add(
             new LocalReplicas(
@@ -85,7 +87,7 @@ public final class ClusterReplication implements Replication, AutoCloseable {
                     brokerId,
                     config.replication(),
                     directory,
-                    links,
+                    new PeerLinkTransport(links, handlers),
                     exchange,
                     timer,
                     meters,
@@ -109,9 +111,7 @@ public final class ClusterReplication implements Replication, AutoCloseable {
             moves,
             resources.add(new SerialExecutor("replication-admin")));
 
-    MessageHandlers handlers = new MessageHandlers();
     exchange.registerHandlers(handlers, () -> reportExecutor.submit(observer::createOwnReport));
-    replicas.registerHandlers(handlers);
     replicator.registerHandlers(
         cluster.restrictHandlers(handlers), resources.add(new SerialExecutor("topology-save")));
     admin.registerHandlers(cluster.restrictHandlers(handlers));
@@ -214,7 +214,7 @@ public final class ClusterReplication implements Replication, AutoCloseable {
     CompletableFuture<?>[] handovers =
         replicas.getNodes().stream()
             .filter(RaftNode::isLeader)
-            .map(node -> node.getLeadership().resign())
+            .map(node -> node.getLeaderOperations().resign())
             .toArray(CompletableFuture<?>[]::new);
     try {
       CompletableFuture.allOf(handovers).orTimeout(HANDOVER_TIMEOUT_MS, MILLISECONDS).join();

@@ -1,21 +1,16 @@
 package dev.headstart.broker.membership;
 
-import dev.headstart.core.Json;
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.io.FileTrees;
-import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.StateMachineFactory;
-import dev.headstart.replication.peer.ClusterHandlers;
-import dev.headstart.replication.peer.ReplicationMessages;
-import dev.headstart.replication.ratis.InboundRpc;
 import dev.headstart.replication.ratis.RaftNode;
-import dev.headstart.replication.ratis.SerialExecutor;
 import dev.headstart.replication.replica.Recovery;
 import dev.headstart.replication.replica.Replica;
 import dev.headstart.replication.replica.ReplicaAssignment;
 import dev.headstart.replication.replica.ReplicaAssignment.Action;
 import dev.headstart.replication.replica.ReplicaContext;
+import dev.headstart.replication.replica.ReplicaHandlers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +34,7 @@ final class LocalReplicas implements AutoCloseable {
 
   private final ReplicaContext context;
   private final TopologyStore topology;
-  private final SerialExecutor snapshotReader = new SerialExecutor("snapshot-reader");
+  private final ReplicaHandlers handlers;
   private final Map<GroupId.Kind, StateMachineFactory> factories = new ConcurrentHashMap<>();
   private final Map<GroupId, Replica> replicas = new ConcurrentHashMap<>();
   private final Map<GroupId, ReplicaAssignment> assignments = new HashMap<>();
@@ -47,56 +42,11 @@ final class LocalReplicas implements AutoCloseable {
   LocalReplicas(ReplicaContext context, TopologyStore topology) {
     this.context = context;
     this.topology = topology;
+    handlers = new ReplicaHandlers(context.transport(), this::getReplica);
   }
 
   void registerFactory(GroupId.Kind kind, StateMachineFactory factory) {
     factories.put(kind, factory);
-  }
-
-  void registerHandlers(MessageHandlers portHandlers) {
-    ClusterHandlers handlers = context.links().getCluster().restrictHandlers(portHandlers);
-    InboundRpc.registerHandlers(
-        portHandlers,
-        context.links(),
-        group -> findNode(group).orElseThrow(() -> createAbsentFailure(group)));
-    handlers.onJsonMessage(
-        ReplicationMessages.REQUIRE_SNAPSHOT,
-        ReplicationMessages.SnapshotRequirement.class,
-        (connection, requirement) ->
-            Optional.ofNullable(replicas.get(requirement.group()))
-                .ifPresent(replica -> replica.requireSnapshot(requirement.minIndex())));
-    handlers.onRequest(
-        ReplicationMessages.FETCH_MANIFEST,
-        (connection, payload) ->
-            snapshotReader.submit(
-                () ->
-                    getReplica(Json.decode(payload, GroupId.class))
-                        .getSnapshots()
-                        .getLatest()
-                        .orElseThrow()
-                        .encode()));
-    handlers.onRequest(
-        ReplicationMessages.FETCH_CHUNK,
-        (connection, payload) -> {
-          var chunk = Json.decode(payload, ReplicationMessages.ChunkRequest.class);
-          return snapshotReader.submit(
-              () ->
-                  getReplica(chunk.group())
-                      .getSnapshots()
-                      .readChunk(chunk.name(), chunk.offsetBytes(), chunk.lengthBytes()));
-        });
-    handlers.onJsonRequest(
-        ReplicationMessages.LIST_LOG_SEGMENTS,
-        GroupId.class,
-        (connection, group) ->
-            snapshotReader.submit(() -> getReplica(group).getLogTransfer().listSegmentNames()));
-    handlers.onRequest(
-        ReplicationMessages.FETCH_LOG_CHUNK,
-        (connection, payload) -> {
-          var chunk = Json.decode(payload, ReplicationMessages.ChunkRequest.class);
-          return snapshotReader.submit(
-              () -> getReplica(chunk.group()).getLogTransfer().readChunk(chunk));
-        });
   }
 
   Map<GroupId, Replica> getReplicas() {
@@ -174,7 +124,7 @@ final class LocalReplicas implements AutoCloseable {
   @Override
   public void close() {
     stopReplicas();
-    snapshotReader.close();
+    handlers.close();
   }
 
   private void deleteReplica(GroupId group) throws IOException {

@@ -156,7 +156,7 @@ final class MembershipLoop {
                       broker.reachable()
                           || broker.stableMs() < config.replication().rebalanceAfter().toMillis())
               .isEmpty()) {
-        var unused = node.getLeadership().resign();
+        var unused = node.getLeaderOperations().resign();
       }
     }
   }

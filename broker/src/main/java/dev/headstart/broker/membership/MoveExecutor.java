@@ -62,7 +62,7 @@ final class MoveExecutor {
     LOG.info("Moving {}: {}", description, move.reason());
     CompletableFuture<Void> result =
         move.kind() == Move.Kind.LEADERSHIP
-            ? node.getLeadership().transferTo(move.toId())
+            ? node.getLeaderOperations().transferTo(move.toId())
             : replaceMember(node, move);
     return result.whenComplete(
         (ignored, failure) -> {
@@ -82,7 +82,7 @@ final class MoveExecutor {
       return CompletableFuture.failedFuture(
           new IOException("the replicas are now on brokers " + currentIds));
     }
-    return node.getLeadership()
+    return node.getLeaderOperations()
         .changeMembers(
             currentIds,
             currentIds.stream().map(id -> id == move.fromId() ? move.toId() : id).toList());

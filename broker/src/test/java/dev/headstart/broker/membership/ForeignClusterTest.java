@@ -10,9 +10,11 @@ import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
 import dev.headstart.core.net.Transport;
+import dev.headstart.replication.ReplicaMessage;
 import dev.headstart.replication.peer.ClusterScope;
-import dev.headstart.replication.peer.ReplicationMessages;
+import dev.headstart.replication.peer.PeerLinkTransport;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -77,21 +79,28 @@ class ForeignClusterTest extends ClusterTestBase {
     foreign.appendValues(50);
     int leaderId = foreign.awaitLeader();
     BrokerAddress leader = foreign.getAddress(leaderId);
-    byte[] accepted = foreign.getBroker(leaderId).getCluster().addClusterId(Json.encode(SHARD));
-    byte[] refused = new ClusterScope(() -> "other").addClusterId(Json.encode(SHARD));
+    byte[] group = Json.encode(SHARD);
+    byte[] request = ByteBuffer.allocate(40 + group.length).put(40, group).array();
+    byte[] accepted = foreign.getBroker(leaderId).getCluster().addClusterId(request);
+    byte[] refused = new ClusterScope(() -> "other").addClusterId(request);
     Duration timeout = Duration.ofSeconds(60);
 
     try (Transport transport = Transport.createForBroker(SecurityConfig.DEFAULTS, 1)) {
       Connection connection =
           transport.connect(leader.host(), leader.getRaftPort(), new MessageHandlers()).join();
       assertThat(
-              connection.request(ReplicationMessages.LIST_LOG_SEGMENTS, accepted, timeout).join())
+              connection
+                  .request(
+                      PeerLinkTransport.toMessageType(ReplicaMessage.LIST_LOG_SEGMENTS),
+                      accepted,
+                      timeout)
+                  .join())
           .isNotEmpty();
       for (MessageType type :
           List.of(
-              ReplicationMessages.LIST_LOG_SEGMENTS,
-              ReplicationMessages.FETCH_MANIFEST,
-              ReplicationMessages.READ_INDEX)) {
+              PeerLinkTransport.toMessageType(ReplicaMessage.LIST_LOG_SEGMENTS),
+              PeerLinkTransport.toMessageType(ReplicaMessage.FETCH_MANIFEST),
+              PeerLinkTransport.toMessageType(ReplicaMessage.READ_INDEX))) {
         assertThatThrownBy(() -> connection.request(type, refused, timeout).join(), type.name())
             .hasMessageContaining("not in cluster other");
       }

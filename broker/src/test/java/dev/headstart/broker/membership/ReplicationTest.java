@@ -101,7 +101,7 @@ class ReplicationTest extends ClusterTestBase {
     cluster.stopBroker(deadId);
     for (int attempt = 0; attempt < 5; attempt++) {
       RaftNode leader = (RaftNode) cluster.getShard(cluster.awaitLeader()).getGroup();
-      assertThatThrownBy(() -> leader.getLeadership().transferTo(deadId).join())
+      assertThatThrownBy(() -> leader.getLeaderOperations().transferTo(deadId).join())
           .isInstanceOf(CompletionException.class);
     }
     cluster.assertConsistent((deadId + 1) % 3, (deadId + 2) % 3);

@@ -22,8 +22,7 @@ import java.util.function.IntFunction;
 /** Forwards the Raft port's messages one by one, so a test can route or drop them by type. */
 final class RequestProxy implements AutoCloseable {
   private static final Set<Integer> ONE_WAY_CODES =
-      Set.of(
-          ReplicationMessages.REQUIRE_SNAPSHOT.code(), ReplicationMessages.REPORT_CHANGED.code());
+      Set.of(ReplicationMessages.REPORT_CHANGED.code());
 
   private final Transport transport = Transport.createForBroker(SecurityConfig.DEFAULTS, 1);
   private final Map<BrokerAddress, Connection> connections = new ConcurrentHashMap<>();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
-import dev.headstart.replication.peer.ReplicationMessages.ChunkRequest;
+import dev.headstart.replication.ReplicaMessage.ChunkRequest;
 import dev.headstart.replication.ratis.LogEditor;
 import dev.headstart.replication.ratis.RaftLogFiles;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package dev.headstart.replication.guard;
 
 import dev.headstart.core.net.Incarnation;
 import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.RaftGuard;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>This is safe while at most one member has lost data and not yet caught up. Two blank members
  * are detected, and block the group. Pure logic without I/O or clock; thread-safe.
  */
-public final class RejoinGuard {
+public final class RejoinGuard implements RaftGuard {
   private record Floor(long term, EntryPosition entry) {}
 
   private final int selfId;
@@ -130,6 +131,7 @@ public final class RejoinGuard {
     return floor != null;
   }
 
+  @Override
   public synchronized boolean hasRejoined() {
     return rejoined;
   }
@@ -138,15 +140,18 @@ public final class RejoinGuard {
     return waitReason;
   }
 
+  @Override
   public synchronized boolean acceptsLeader(long term) {
     return floor != null && term >= floor.term();
   }
 
   /** A pre-vote binds nobody, so only the candidate's log counts. */
+  @Override
   public synchronized boolean acceptsPreVote(EntryPosition candidateLastEntry) {
     return floor != null && !abstains && candidateLastEntry.isAtLeast(floor.entry());
   }
 
+  @Override
   public synchronized boolean acceptsCandidate(long term, EntryPosition candidateLastEntry) {
     return floor != null && term > floor.term() && acceptsPreVote(candidateLastEntry);
   }

@@ -5,15 +5,12 @@ import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageType;
 import dev.headstart.core.net.PeerTable;
-import dev.headstart.core.net.RemoteException;
 import dev.headstart.core.net.Transport;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
@@ -88,20 +85,6 @@ public final class PeerLinks implements AutoCloseable {
             link ->
                 link.getPriorityConnection()
                     .send(type, cluster.addClusterId(Json.encode(message))));
-  }
-
-  /** Blocks until {@code response}, which must have its own timeout, completes. */
-  public static byte[] awaitResponse(CompletableFuture<byte[]> response) throws IOException {
-    try {
-      return response.get();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for another broker");
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof RemoteException remote
-          ? remote
-          : new IOException(e.getMessage(), e);
-    }
   }
 
   @Override

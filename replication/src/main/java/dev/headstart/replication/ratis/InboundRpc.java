@@ -1,12 +1,12 @@
 package dev.headstart.replication.ratis;
 
-import dev.headstart.core.net.MessageHandlers;
-import dev.headstart.core.net.MessageType;
+import dev.headstart.core.Json;
 import dev.headstart.replication.GroupId;
-import dev.headstart.replication.guard.RejoinGuard;
-import dev.headstart.replication.peer.PeerLinks;
-import dev.headstart.replication.peer.ReplicationMessages;
+import dev.headstart.replication.RaftGuard;
+import dev.headstart.replication.ReplicaMessage;
+import dev.headstart.replication.ReplicaTransport;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -30,7 +30,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 public final class InboundRpc implements AutoCloseable {
   private final RaftServer server;
   private final RaftLog log;
-  private final RejoinGuard guard;
+  private final RaftGuard guard;
   private final LongConsumer leaderCommitListener;
   private final AppendSequencer sequencer;
   private final SerialExecutor appendExecutor;
@@ -50,40 +50,40 @@ public final class InboundRpc implements AutoCloseable {
 
   /** Routes Raft messages to the node that {@code nodes} returns; it throws if there is none. */
   public static void registerHandlers(
-      MessageHandlers handlers, PeerLinks links, Function<GroupId, RaftNode> nodes) {
+      ReplicaTransport transport, Function<GroupId, RaftNode> nodes) {
     Function<RaftRpcRequestProto, InboundRpc> receivers =
         header -> nodes.apply(RatisTypes.toGroupId(header)).getInboundRpc();
+    for (ReplicaMessage type :
+        List.of(ReplicaMessage.APPEND_CONTROL, ReplicaMessage.APPEND_SHARD)) {
+      registerHandler(
+          transport,
+          type,
+          AppendEntriesRequestProto.parser(),
+          request -> receivers.apply(request.getServerRequest()).handleAppend(request));
+    }
     registerHandler(
-        handlers,
-        links,
-        ReplicationMessages.APPEND,
-        AppendEntriesRequestProto.parser(),
-        request -> receivers.apply(request.getServerRequest()).handleAppend(request));
-    registerHandler(
-        handlers,
-        links,
-        ReplicationMessages.HEARTBEAT,
+        transport,
+        ReplicaMessage.HEARTBEAT,
         AppendEntriesRequestProto.parser(),
         request -> receivers.apply(request.getServerRequest()).handleHeartbeat(request));
     registerHandler(
-        handlers,
-        links,
-        ReplicationMessages.REQUEST_VOTE,
+        transport,
+        ReplicaMessage.REQUEST_VOTE,
         RequestVoteRequestProto.parser(),
         request -> receivers.apply(request.getServerRequest()).handleVote(request));
     registerHandler(
-        handlers,
-        links,
-        ReplicationMessages.START_ELECTION,
+        transport,
+        ReplicaMessage.START_ELECTION,
         StartLeaderElectionRequestProto.parser(),
         request -> receivers.apply(request.getServerRequest()).handleStartElection(request));
-    links
-        .getCluster()
-        .restrictHandlers(handlers)
-        .onJsonRequest(
-            ReplicationMessages.READ_INDEX,
-            GroupId.class,
-            (connection, group) -> nodes.apply(group).getReadBarrier().confirmCommitIndex());
+    transport.registerHandler(
+        ReplicaMessage.READ_INDEX,
+        payload ->
+            nodes
+                .apply(Json.decode(payload, GroupId.class))
+                .getReadBarrier()
+                .confirmCommitIndex()
+                .thenApply(Json::encode));
   }
 
   @Override
@@ -96,26 +96,16 @@ public final class InboundRpc implements AutoCloseable {
   }
 
   private static <T extends MessageLite> void registerHandler(
-      MessageHandlers handlers,
-      PeerLinks links,
-      MessageType type,
+      ReplicaTransport transport,
+      ReplicaMessage type,
       Parser<T> parser,
       Function<T, CompletableFuture<? extends MessageLite>> handler) {
-    handlers.onRequest(
+    transport.registerHandler(
         type,
-        (connection, payload) -> {
-          RaftEnvelope<T> envelope = RaftEnvelope.decode(parser, payload);
-          links.getCluster().checkClusterId(envelope.clusterId());
-          links.getFence().checkRequest(envelope.sender(), envelope.receiver());
-          return handler
-              .apply(envelope.request())
-              .thenApply(
-                  reply -> {
-                    // A report to a new incarnation may have overtaken this request.
-                    links.getFence().checkRequest(envelope.sender(), envelope.receiver());
-                    return reply.toByteArray();
-                  });
-        });
+        payload ->
+            handler
+                .apply(RatisTypes.parseMessage(parser, payload))
+                .thenApply(MessageLite::toByteArray));
   }
 
   private CompletableFuture<AppendEntriesReplyProto> handleAppend(

@@ -1,11 +1,9 @@
 package dev.headstart.replication.ratis;
 
-import dev.headstart.core.net.MessageType;
 import dev.headstart.replication.EntryPosition;
-import dev.headstart.replication.guard.RejoinGuard;
-import dev.headstart.replication.peer.PeerLink;
-import dev.headstart.replication.peer.PeerLinks;
-import dev.headstart.replication.peer.ReplicationMessages;
+import dev.headstart.replication.RaftGuard;
+import dev.headstart.replication.ReplicaMessage;
+import dev.headstart.replication.ReplicaTransport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -47,8 +45,7 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
   }
 
   /** Throws unless the guard lets this replica support the candidate, which may be itself. */
-  static void checkCandidate(RejoinGuard guard, RequestVoteRequestProto request)
-      throws IOException {
+  static void checkCandidate(RaftGuard guard, RequestVoteRequestProto request) throws IOException {
     EntryPosition lastEntry =
         RatisTypes.toPosition(TermIndex.valueOf(request.getCandidateLastEntry()));
     if (request.getPreVote()
@@ -70,8 +67,7 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
     if (request.getPreVote() && System.nanoTime() - campaignAllowedAtNs < 0) {
       throw new IOException("this replica has just given up leadership");
     }
-    byte[] reply =
-        sendRequest(ReplicationMessages.REQUEST_VOTE, request.getServerRequest(), request);
+    byte[] reply = sendRequest(ReplicaMessage.REQUEST_VOTE, request.getServerRequest(), request);
     // Without last_entry Ratis counts the vote of an empty log, which the guard has made safe.
     return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
   }
@@ -85,7 +81,7 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
       StartLeaderElectionRequestProto request) {
     try {
       return StartLeaderElectionReplyProto.parseFrom(
-          sendRequest(ReplicationMessages.START_ELECTION, request.getServerRequest(), request));
+          sendRequest(ReplicaMessage.START_ELECTION, request.getServerRequest(), request));
     } catch (IOException e) {
       return StartLeaderElectionReplyProto.getDefaultInstance();
     }
@@ -135,17 +131,16 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
   @Override
   public void close() {}
 
-  private byte[] sendRequest(MessageType type, RaftRpcRequestProto header, MessageLite request)
+  private byte[] sendRequest(ReplicaMessage type, RaftRpcRequestProto header, MessageLite request)
       throws IOException {
     int brokerId = RatisTypes.toBrokerId(RaftPeerId.valueOf(header.getReplyId()));
-    return PeerLinks.awaitResponse(
+    return ReplicaTransport.awaitResponse(
         context
-            .links()
-            .requestWithoutPrefix(
+            .transport()
+            .request(
                 brokerId,
-                PeerLink::getPriorityConnection,
                 type,
-                RaftEnvelope.create(context.links(), brokerId, request).encode(),
+                request.toByteArray(),
                 context.config().electionTimeout().multipliedBy(4)));
   }
 }

@@ -3,10 +3,9 @@ package dev.headstart.replication.ratis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.headstart.core.net.Connection;
-import dev.headstart.core.net.MessageType;
-import dev.headstart.replication.peer.PeerLink;
-import dev.headstart.replication.peer.ReplicationMessages;
+import dev.headstart.core.Json;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.ReplicaMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -139,12 +137,7 @@ final class PipelinedAppender extends LogAppenderBase {
     if (heartbeat == null
         && (heartbeatRequested.getAndSet(false) || System.nanoTime() - heartbeatDueAtNs >= 0)) {
       heartbeatDueAtNs = System.nanoTime() + heartbeatIntervalNs;
-      heartbeat =
-          sendRequest(
-              ReplicationMessages.HEARTBEAT,
-              PeerLink::getPriorityConnection,
-              0,
-              createRequest(null, List.of()));
+      heartbeat = sendRequest(ReplicaMessage.HEARTBEAT, 0, createRequest(null, List.of()));
     }
   }
 
@@ -171,8 +164,9 @@ final class PipelinedAppender extends LogAppenderBase {
         previous == null ? getRaftLog().getLastCommittedIndex() - 1 : request.getLeaderCommit();
     appends.add(
         sendRequest(
-            ReplicationMessages.APPEND,
-            link -> link.getLogConnection(context.group()),
+            context.group().equals(GroupId.CONTROL)
+                ? ReplicaMessage.APPEND_CONTROL
+                : ReplicaMessage.APPEND_SHARD,
             nextIndex,
             request));
     getFollower().updateNextIndex(nextIndex + entries.size());
@@ -205,12 +199,11 @@ final class PipelinedAppender extends LogAppenderBase {
   private void requireSnapshot() {
     long minIndex =
         Math.min(getRaftLog().getStartIndex(), context.snapshots().getPosition().index());
-    context
-        .links()
-        .sendJson(
-            followerId,
-            ReplicationMessages.REQUIRE_SNAPSHOT,
-            new ReplicationMessages.SnapshotRequirement(context.group(), minIndex));
+    byte[] payload = Json.encode(new ReplicaMessage.SnapshotRequirement(context.group(), minIndex));
+    var unused =
+        context
+            .transport()
+            .request(followerId, ReplicaMessage.REQUIRE_SNAPSHOT, payload, REQUEST_TIMEOUT);
     restartFrom(getRaftLog().getNextIndex(), RETRY_DELAY_NS);
   }
 
@@ -227,14 +220,10 @@ final class PipelinedAppender extends LogAppenderBase {
   }
 
   private Call sendRequest(
-      MessageType type,
-      Function<PeerLink, Connection> selector,
-      long firstIndex,
-      AppendEntriesRequestProto request) {
+      ReplicaMessage type, long firstIndex, AppendEntriesRequestProto request) {
     long sentAtNs = System.nanoTime();
-    byte[] payload = RaftEnvelope.create(context.links(), followerId, request).encode();
     CompletableFuture<byte[]> reply =
-        context.links().requestWithoutPrefix(followerId, selector, type, payload, REQUEST_TIMEOUT);
+        context.transport().request(followerId, type, request.toByteArray(), REQUEST_TIMEOUT);
     var unused = reply.whenComplete((result, failure) -> wakeUps.release());
     return new Call(firstIndex, firstIndex + request.getEntriesCount(), sentAtNs, reply);
   }

@@ -17,10 +17,12 @@ import dev.headstart.replication.guard.LogState;
 import dev.headstart.replication.snapshot.CapturedState;
 import dev.headstart.replication.snapshot.SnapshotManifest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -37,6 +39,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 
@@ -59,7 +62,7 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
   private final SerialExecutor submitExecutor;
   private final InboundRpc inboundRpc;
   private final ReadBarrier readBarrier;
-  private final Leadership leadership;
+  private final LeaderOperations leaderOperations;
 
   private RaftNode(RaftNodeContext context, List<Integer> initialMemberIds, ResourceStack resources)
       throws IOException {
@@ -89,7 +92,7 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
     division = server.getDivision(groupId);
     submitExecutor = resources.add(new SerialExecutor(context.group() + "-submit"));
     readBarrier = new ReadBarrier(context, division, adapter, quorum);
-    leadership = new Leadership(context, division, quorum, outboundRpc, submitExecutor);
+    leaderOperations = new LeaderOperations(context, division, quorum, outboundRpc, submitExecutor);
     inboundRpc = resources.add(new InboundRpc(context, division, this::recordLeaderCommit));
   }
 
@@ -188,8 +191,18 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
     return adapter.getLeaderTerm() == term && division.getInfo().isLeader();
   }
 
-  public Leadership getLeadership() {
-    return leadership;
+  public LeaderOperations getLeaderOperations() {
+    return leaderOperations;
+  }
+
+  /** Returns how long this node has led in its current term; zero on a follower. */
+  public Duration getLeaderAge() {
+    return leaderOperations.getLeaderAge();
+  }
+
+  /** True if this node resigned because it was slow within the last {@code period}. */
+  public boolean wasSlowWithin(Duration period) {
+    return leaderOperations.wasSlowWithin(period);
   }
 
   /** Returns why the node must be restarted, or empty while it works. */
@@ -212,6 +225,19 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
         lastEntry,
         RatisTypes.toBrokerIds(division.getRaftConf().getAllPeers()),
         blank);
+  }
+
+  /** Also works after {@link #close}, when the result is final. */
+  public DurableState getDurableState() {
+    try {
+      RaftStorageMetadata metadata = division.getRaftStorage().getMetadataFile().getMetadata();
+      return new DurableState(
+          metadata.getTerm(),
+          Objects.toString(metadata.getVotedFor(), ""),
+          division.getRaftLog().getFlushIndex());
+    } catch (IOException e) {
+      throw new UncheckedIOException("Ratis has not cached the term file of " + getId(), e);
+    }
   }
 
   public EntryPosition getAppliedPosition() {
@@ -271,7 +297,7 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
 
   private void checkHealth() {
     try {
-      if (leadership.checkHealth(adapter.getLeaderTerm(), System.nanoTime())) {
+      if (leaderOperations.checkHealth(adapter.getLeaderTerm(), System.nanoTime())) {
         recordLeaderCommit(division.getRaftLog().getLastCommittedIndex());
       }
     } catch (RuntimeException e) {

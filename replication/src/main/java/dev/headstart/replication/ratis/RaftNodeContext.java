@@ -2,8 +2,8 @@ package dev.headstart.replication.ratis;
 
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.replication.GroupId;
-import dev.headstart.replication.guard.RejoinGuard;
-import dev.headstart.replication.peer.PeerLinks;
+import dev.headstart.replication.RaftGuard;
+import dev.headstart.replication.ReplicaTransport;
 import dev.headstart.replication.snapshot.SnapshotStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,8 +20,8 @@ public record RaftNodeContext(
     GroupId group,
     int brokerId,
     ReplicationConfig config,
-    PeerLinks links,
-    RejoinGuard guard,
+    ReplicaTransport transport,
+    RaftGuard guard,
     RaftLogFiles logFiles,
     SnapshotStore snapshots,
     ScheduledExecutorService timer,

@@ -71,15 +71,11 @@ final class RatisTypes {
   }
 
   /** Reads without copying: a parsed message's byte strings refer to {@code payload}. */
-  static CodedInputStream openInput(byte[] payload) {
+  static <T> T parseMessage(Parser<T> parser, byte[] payload) {
     CodedInputStream input = UnsafeByteOperations.unsafeWrap(payload).newCodedInput();
     input.enableAliasing(true);
-    return input;
-  }
-
-  static <T> T parseMessage(Parser<T> parser, byte[] payload) {
     try {
-      return parser.parseFrom(openInput(payload));
+      return parser.parseFrom(input);
     } catch (IOException e) {
       throw new CorruptDataException("invalid Raft message", e);
     }

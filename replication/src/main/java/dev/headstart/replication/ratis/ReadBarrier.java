@@ -5,8 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.headstart.core.Json;
 import dev.headstart.replication.NotLeaderException;
-import dev.headstart.replication.peer.PeerLink;
-import dev.headstart.replication.peer.ReplicationMessages;
+import dev.headstart.replication.ReplicaMessage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -79,11 +78,10 @@ final class ReadBarrier {
       return confirmCommitIndex();
     }
     return context
-        .links()
+        .transport()
         .request(
             RatisTypes.toBrokerId(leader),
-            PeerLink::getPriorityConnection,
-            ReplicationMessages.READ_INDEX,
+            ReplicaMessage.READ_INDEX,
             Json.encode(context.group()),
             attemptTimeout)
         .thenApply(reply -> Json.decode(reply, Long.class));

@@ -3,13 +3,11 @@ package dev.headstart.replication.replica;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.io.FileTrees;
-import dev.headstart.core.net.MessageType;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
-import dev.headstart.replication.peer.PeerLink;
-import dev.headstart.replication.peer.PeerLinks;
-import dev.headstart.replication.peer.ReplicationMessages;
-import dev.headstart.replication.peer.ReplicationMessages.ChunkRequest;
+import dev.headstart.replication.ReplicaMessage;
+import dev.headstart.replication.ReplicaMessage.ChunkRequest;
+import dev.headstart.replication.ReplicaTransport;
 import dev.headstart.replication.ratis.RaftLogFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,7 +29,7 @@ public final class LogTransfer {
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final GroupId group;
-  private final PeerLinks links;
+  private final ReplicaTransport transport;
   private final BooleanSupplier cancelled;
   private final Path replicaDirectory;
   private final Path downloadDirectory;
@@ -41,7 +39,7 @@ public final class LogTransfer {
 
   LogTransfer(ReplicaContext context, GroupId group, BooleanSupplier cancelled) {
     this.group = group;
-    this.links = context.links();
+    this.transport = context.transport();
     this.cancelled = cancelled;
     replicaDirectory = context.getDirectory(group);
     downloadDirectory = replicaDirectory.resolve("raft.download");
@@ -66,13 +64,13 @@ public final class LogTransfer {
   void downloadLog(int sourceId) throws IOException {
     deleteDownload();
     downloadedLog.raiseTerm(0);
-    byte[] names = sendRequest(sourceId, ReplicationMessages.LIST_LOG_SEGMENTS, group);
+    byte[] names = sendRequest(sourceId, ReplicaMessage.LIST_LOG_SEGMENTS, group);
     for (String name : Json.decode(names, String[].class)) {
       try (OutputStream output = Files.newOutputStream(downloadedLog.resolveSegment(name))) {
         int receivedBytes = CHUNK_BYTES;
         for (long offsetBytes = 0; receivedBytes == CHUNK_BYTES; offsetBytes += receivedBytes) {
           ChunkRequest request = new ChunkRequest(group, name, offsetBytes, CHUNK_BYTES);
-          byte[] chunk = sendRequest(sourceId, ReplicationMessages.FETCH_LOG_CHUNK, request);
+          byte[] chunk = sendRequest(sourceId, ReplicaMessage.FETCH_LOG_CHUNK, request);
           output.write(chunk);
           receivedBytes = chunk.length;
         }
@@ -114,16 +112,11 @@ public final class LogTransfer {
     FileTrees.deleteRecursively(downloadDirectory);
   }
 
-  private byte[] sendRequest(int sourceId, MessageType type, Object request) throws IOException {
+  private byte[] sendRequest(int sourceId, ReplicaMessage type, Object request) throws IOException {
     if (cancelled.getAsBoolean()) {
       throw new InterruptedIOException("the transfer of the log was cancelled");
     }
-    return PeerLinks.awaitResponse(
-        links.request(
-            sourceId,
-            PeerLink::getSnapshotConnection,
-            type,
-            Json.encode(request),
-            REQUEST_TIMEOUT));
+    return ReplicaTransport.awaitResponse(
+        transport.request(sourceId, type, Json.encode(request), REQUEST_TIMEOUT));
   }
 }

@@ -6,6 +6,7 @@ import dev.headstart.replication.GroupId;
 import dev.headstart.replication.StateMachineFactory;
 import dev.headstart.replication.guard.LogState;
 import dev.headstart.replication.guard.RejoinGuard;
+import dev.headstart.replication.ratis.DurableState;
 import dev.headstart.replication.ratis.RaftNode;
 import dev.headstart.replication.ratis.RaftNodeContext;
 import dev.headstart.replication.snapshot.SnapshotManifest;
@@ -49,6 +50,7 @@ public final class Replica implements AutoCloseable {
   private volatile @Nullable RaftNode node;
   private volatile String stoppedReason = "starting";
   private @Nullable SnapshotSchedule schedule;
+  private @Nullable DurableState stateAtFailure;
   private long guardedSinceNs = System.nanoTime();
   private boolean verifyFilesAtStart;
 
@@ -110,7 +112,7 @@ public final class Replica implements AutoCloseable {
         running.getAppliedPosition().index(),
         snapshotIndex,
         wasLeader && running.isLeaderOfTerm(log.term()),
-        running.getLeadership().getLeaderAge().toMillis(),
+        running.getLeaderAge().toMillis(),
         incomingId,
         problem);
   }
@@ -191,20 +193,30 @@ public final class Replica implements AutoCloseable {
       throw e;
     }
     schedule = new SnapshotSchedule(context.config(), context.groups(), opened, getSnapshots());
+    stateAtFailure = null;
     node = opened;
     return opened;
   }
 
   private RaftNode openLog() throws IOException {
     List<Integer> placedIds = context.groups().getReplicaIds(group);
+    RaftNode opened;
     try {
-      return RaftNode.openLog(createNodeContext(), placedIds);
+      opened = RaftNode.openLog(createNodeContext(), placedIds);
     } catch (IOException | RuntimeException e) {
       LOG.warn("Cannot load the log of {}: {}", group, e.toString());
-      resetGuard();
+      if (stateAtFailure == null) {
+        resetGuard();
+      }
       storage.getLogFiles().truncateAtDamage(getSnapshots().getPosition());
-      return RaftNode.openLog(createNodeContext(), placedIds);
+      opened = RaftNode.openLog(createNodeContext(), placedIds);
     }
+    if (stateAtFailure == null || opened.getDurableState().includesState(stateAtFailure)) {
+      return opened;
+    }
+    opened.close();
+    resetGuard();
+    return openLog();
   }
 
   private RaftNodeContext createNodeContext() {
@@ -212,7 +224,7 @@ public final class Replica implements AutoCloseable {
         group,
         context.brokerId(),
         context.config(),
-        context.links(),
+        context.transport(),
         guard,
         storage.getLogFiles(),
         getSnapshots(),
@@ -307,11 +319,18 @@ public final class Replica implements AutoCloseable {
       LOG.error("The replica of {} failed and will restart", group, failure);
     }
     context.getCounter("failures", group).increment();
+    RaftNode failed = node;
     stopNode(reason);
-    resetGuard();
+    // A new guard waits for every other member, so it is used only if the disk may have lost data.
+    if (failed != null) {
+      stateAtFailure = failed.getDurableState();
+    } else if (stateAtFailure == null) {
+      resetGuard();
+    }
   }
 
   private void resetGuard() {
+    stateAtFailure = null;
     guard = new RejoinGuard(context.brokerId());
     guardedSinceNs = System.nanoTime();
   }

@@ -2,7 +2,7 @@ package dev.headstart.replication.replica;
 
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.replication.GroupId;
-import dev.headstart.replication.peer.PeerLinks;
+import dev.headstart.replication.ReplicaTransport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -18,7 +18,7 @@ public record ReplicaContext(
     int brokerId,
     ReplicationConfig config,
     Path directory,
-    PeerLinks links,
+    ReplicaTransport transport,
     GroupDirectory groups,
     ScheduledExecutorService timer,
     MeterRegistry meters,

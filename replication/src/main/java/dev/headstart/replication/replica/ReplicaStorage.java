@@ -180,7 +180,7 @@ final class ReplicaStorage {
     Stream<SnapshotSource> peers =
         context.groups().getReplicaIds(group).stream()
             .filter(brokerId -> brokerId != context.brokerId())
-            .map(brokerId -> new RemoteSnapshotSource(context.links(), brokerId, group));
+            .map(brokerId -> new RemoteSnapshotSource(context.transport(), brokerId, group));
     return new BalancedSnapshotSource(Stream.concat(Stream.of(primary), peers).distinct().toList());
   }
 
@@ -196,7 +196,7 @@ final class ReplicaStorage {
             Map.Entry.comparingByValue(
                 Comparator.comparing((ReplicaReport report) -> !report.isCaughtUp())
                     .thenComparing(ReplicaReport::leader)))
-        .map(peer -> new RemoteSnapshotSource(context.links(), peer.getKey(), group))
+        .map(peer -> new RemoteSnapshotSource(context.transport(), peer.getKey(), group))
         .toList();
   }
 }

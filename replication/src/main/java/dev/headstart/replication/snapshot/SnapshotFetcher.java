@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.net.RemoteException;
+import dev.headstart.replication.ReplicaTransport;
 import dev.headstart.replication.StateFiles;
-import dev.headstart.replication.peer.PeerLinks;
 import dev.headstart.replication.snapshot.SnapshotManifest.StoredFile;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -96,7 +96,7 @@ public final class SnapshotFetcher {
   }
 
   private static SnapshotManifest fetchManifest(SnapshotSource source) throws IOException {
-    return SnapshotManifest.decode(PeerLinks.awaitResponse(source.fetchManifest()));
+    return SnapshotManifest.decode(ReplicaTransport.awaitResponse(source.fetchManifest()));
   }
 
   /**
@@ -177,7 +177,7 @@ public final class SnapshotFetcher {
           inFlight.add(source.fetchChunk(file.name(), requestedBytes, lengthBytes));
           requestedBytes += lengthBytes;
         }
-        byte[] chunk = PeerLinks.awaitResponse(inFlight.remove());
+        byte[] chunk = ReplicaTransport.awaitResponse(inFlight.remove());
         output.write(chunk);
         fetchedBytesCounter.accept(chunk.length);
       }

@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * office. Slowness is judged against the followers, so a disk that all replicas share moves
  * nothing. Thread-safe; {@link #checkHealth} runs on one thread.
  */
-public final class Leadership {
-  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+public final class LeaderOperations {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderOperations.class);
   private static final int LAG_CHECK_COUNT = 50;
   private static final Executor AFTER_MAX_LAG =
       CompletableFuture.delayedExecutor(40, MILLISECONDS, Runnable::run);
@@ -50,7 +50,7 @@ public final class Leadership {
   private volatile long leaderSinceNs = System.nanoTime();
   private volatile OptionalLong slowAtNs = OptionalLong.empty();
 
-  Leadership(
+  LeaderOperations(
       RaftNodeContext context,
       RaftServer.Division division,
       QuorumTracker quorum,
@@ -64,12 +64,12 @@ public final class Leadership {
   }
 
   /** Returns how long this node has led in its current term; zero on a follower. */
-  public Duration getLeaderAge() {
+  Duration getLeaderAge() {
     return Duration.ofNanos(division.getInfo().isLeader() ? System.nanoTime() - leaderSinceNs : 0);
   }
 
   /** True if this node resigned because it was slow within the last {@code period}. */
-  public boolean wasSlowWithin(Duration period) {
+  boolean wasSlowWithin(Duration period) {
     OptionalLong atNs = slowAtNs;
     return atNs.isPresent() && System.nanoTime() - atNs.getAsLong() < period.toNanos();
   }

@@ -1,0 +1,18 @@
+package dev.headstart.replication;
+
+/**
+ * Decides which Raft messages a replica may accept while its disk may lack a term, a vote or an
+ * entry that it has acknowledged. Thread-safe; no method blocks.
+ */
+public interface RaftGuard {
+  boolean acceptsLeader(long term);
+
+  /** The candidate may be this replica. */
+  boolean acceptsPreVote(EntryPosition candidateLastEntry);
+
+  /** The candidate may be this replica. */
+  boolean acceptsCandidate(long term, EntryPosition candidateLastEntry);
+
+  /** True once the replica's own log covers everything that it may have acknowledged. */
+  boolean hasRejoined();
+}

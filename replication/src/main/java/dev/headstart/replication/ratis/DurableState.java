@@ -1,0 +1,14 @@
+package dev.headstart.replication.ratis;
+
+/**
+ * What a node has synced, and may therefore have acknowledged to other replicas.
+ *
+ * @param votedFor the candidate of {@code term}, or empty
+ */
+public record DurableState(long term, String votedFor, long syncedIndex) {
+  /** False if the disk has lost part of {@code previous}, which requires a new rejoin guard. */
+  public boolean includesState(DurableState previous) {
+    return syncedIndex >= previous.syncedIndex
+        && (term == previous.term ? votedFor.equals(previous.votedFor) : term > previous.term);
+  }
+}
