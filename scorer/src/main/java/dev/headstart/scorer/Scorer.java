@@ -4,7 +4,11 @@ import java.util.List;
 
 /** Scores message texts. A worker calls one instance from one thread. */
 public interface Scorer extends AutoCloseable {
-  /** Returns one score in [-1, 1] for each element of {@code texts}, in the same order. */
+  /**
+   * Returns one score in [-1, 1] for each element of {@code texts}, in the same order.
+   *
+   * @throws ScorerUnavailableException after a temporary failure
+   */
   float[] score(List<String> texts);
 
   @Override

@@ -1,5 +1,7 @@
 package dev.headstart.broker.dispatch;
 
+import java.util.Arrays;
+import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
@@ -31,8 +33,11 @@ final class AttemptTracker {
 
   private static final int MAX_STRAGGLER_BUDGET = 128;
 
+  /** Bounds how long a text that always causes a temporary failure blocks its shard. */
+  private static final long MAX_DEFERRAL_MS = 30_000;
+
   /** The attempts that are outstanding and not overdue, oldest first. */
-  private final Set<Attempt> timedAttempts = new LinkedHashSet<>();
+  private final Set<TaskAttempt> timedAttempts = new LinkedHashSet<>();
 
   private final WorkerRegistry workers;
   private final RetryQueue retries;
@@ -63,7 +68,8 @@ final class AttemptTracker {
     if (task.indexes().length == 0) {
       return;
     }
-    Attempt attempt = new Attempt(++lastAttemptId, task, worker, nowMs);
+    TextBatch texts = task.segment().texts.selectTexts(task.indexes());
+TaskAttempt attempt = new TaskAttempt(++lastAttemptId, task, worker, texts.getTextBytes(), nowMs);
     timedAttempts.add(attempt);
     // The tasks of a new session are short and often slow, so each of them may be reissued.
     stragglerBudget =
@@ -73,21 +79,21 @@ final class AttemptTracker {
     task.segment().attempts.add(attempt);
     worker.attempts.add(attempt);
     workers.updateAvailability(worker);
-    TextBatch texts = task.segment().texts.selectTexts(task.indexes());
-    worker.link.sendTask(
-        new TaskRequest(attempt.id, task.kind() != Task.Kind.BATCH, task.segment().ageMs, texts));
+    
+    boolean deferrable = task.segment().deferredMs < MAX_DEFERRAL_MS;
+worker.link.sendTask(new TaskRequest(attempt.id, task.kind(), deferrable, task.segment().ageMs, texts));
   }
 
-  void completeAttempt(Attempt attempt, TaskResult result, long nowMs) {
+  void completeAttempt(TaskAttempt attempt, TaskResult result, long nowMs) {
     removeAttempt(attempt);
-    attempt.worker.recordResult(result, nowMs);
+    attempt.worker.recordResult(result, attempt.textBytes, nowMs);
     workers.updateAvailability(attempt.worker);
     long turnaroundMs = Math.min(nowMs - attempt.sentMs, MAX_TIMEOUT_MS);
     double errorMs = turnaroundMs - meanTurnaroundMs;
     meanTurnaroundMs += TURNAROUND_WEIGHT * errorMs;
     turnaroundDeviationMs += TURNAROUND_WEIGHT * (Math.abs(errorMs) - turnaroundDeviationMs);
 
-    Segment segment = attempt.task.segment();
+    FeedSegment segment = attempt.task.segment();
     int[] indexes = attempt.task.indexes();
     float[] scores = result.scores();
     if (scores.length != indexes.length) {
@@ -97,13 +103,15 @@ final class AttemptTracker {
     for (int textIndex = 0; textIndex < scores.length; textIndex++) {
       if (TaskResult.isValidScore(scores[textIndex])) {
         segment.resolveMessage(indexes[textIndex], scores[textIndex]);
-      } else {
-        poison.recordFailure(
-            segment, indexes[textIndex], attempt.worker.workerId, /* exited= */ false);
-        if (attempt.task.kind() == Task.Kind.PROBE) {
+      } else if (scores[textIndex] != TaskResult.DEFERRED) {
+        poison.recordFailedTrial(segment, indexes[textIndex], attempt.worker.workerId);
+        if (attempt.task.kind() == TaskKind.PROBE) {
           reissueOnce(attempt);
         }
       }
+    }
+    if (!attempt.overdue && TaskResult.hasDeferredText(scores)) {
+      retries.deferTask(attempt.task.filterIndexes(index -> scores[Arrays.binarySearch(indexes, index)] == TaskResult.DEFERRED));
     }
   }
 
@@ -115,12 +123,11 @@ final class AttemptTracker {
    */
   void abandonWorker(WorkerSession worker, boolean exited) {
     workers.removeWorker(worker);
-    for (Attempt attempt : List.copyOf(worker.attempts)) {
+    for (TaskAttempt attempt : List.copyOf(worker.attempts)) {
       removeAttempt(attempt);
-      if (exited && attempt.announcedIndex != Attempt.NO_INDEX) {
-        poison.recordFailure(
-            attempt.task.segment(), attempt.announcedIndex, worker.workerId, exited);
-      }
+      if (exited) {
+poison.recordFatalFailure(attempt);
+}
       reissueOnce(attempt);
     }
   }
@@ -128,12 +135,12 @@ final class AttemptTracker {
   void reissueOverdueAttempts(long nowMs) {
     double timeoutMs = Math.min(BASE_TIMEOUT_MS + 2 * meanTurnaroundMs, (double) MAX_TIMEOUT_MS);
     while (!timedAttempts.isEmpty()) {
-      Attempt attempt = timedAttempts.iterator().next();
+      TaskAttempt attempt = timedAttempts.iterator().next();
       if (nowMs - attempt.sentMs < timeoutMs) {
         return;
       }
       timedAttempts.remove(attempt);
-      if (attempt.announcedIndex != Attempt.NO_INDEX) {
+      if (attempt.announcedIndex != TaskAttempt.NO_INDEX) {
         poison.suspectMessage(attempt.task.segment(), attempt.announcedIndex);
       }
       reissueOnce(attempt);
@@ -152,13 +159,13 @@ final class AttemptTracker {
             + STRAGGLER_DEVIATIONS * turnaroundDeviationMs;
     int maxCount = Math.min(workers.getIdleWorkerCount(), (int) stragglerBudget);
     int count = 0;
-    for (Iterator<Attempt> iterator = timedAttempts.iterator();
+    for (Iterator<TaskAttempt> iterator = timedAttempts.iterator();
         count < maxCount && iterator.hasNext(); ) {
-      Attempt attempt = iterator.next();
+      TaskAttempt attempt = iterator.next();
       if (nowMs - attempt.sentMs < timeoutMs) {
         break;
       }
-      if (attempt.task.kind() == Task.Kind.BATCH) {
+      if (attempt.task.kind() == TaskKind.BATCH) {
         iterator.remove();
         reissueOnce(attempt);
         workers.updateAvailability(attempt.worker);
@@ -169,7 +176,7 @@ final class AttemptTracker {
     return count > 0;
   }
 
-  private void reissueOnce(Attempt attempt) {
+  private void reissueOnce(TaskAttempt attempt) {
     if (!attempt.overdue && !attempt.task.isResolved()) {
       retries.reissueTask(attempt.task);
       reissuedTasks++;
@@ -177,7 +184,7 @@ final class AttemptTracker {
     attempt.overdue = true;
   }
 
-  private void removeAttempt(Attempt attempt) {
+  private void removeAttempt(TaskAttempt attempt) {
     timedAttempts.remove(attempt);
     attempt.task.segment().attempts.remove(attempt);
     attempt.worker.attempts.remove(attempt);

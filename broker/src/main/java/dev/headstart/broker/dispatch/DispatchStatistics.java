@@ -10,16 +10,26 @@ import java.util.List;
  * @param queuedMessages messages that no worker has received yet
  * @param reissuedTasks the count of tasks sent to another worker since the broker started
  * @param failedMessages the count of messages reported as errors since the broker started
+ * @param quarantinedTexts the count of texts that now get an error without reaching a worker
  */
 public record DispatchStatistics(
-    List<WorkerStatistics> workers, long queuedMessages, long reissuedTasks, long failedMessages) {
-  public static final DispatchStatistics EMPTY = new DispatchStatistics(List.of(), 0, 0, 0);
+    List<WorkerStatistics> workers, long queuedMessages, long reissuedTasks, long failedMessages, int quarantinedTexts) {
+  public static final DispatchStatistics EMPTY = new DispatchStatistics(List.of(), 0, 0, 0, 0);
 
   /** Returns the messages per second that the healthy connected workers can score together. */
   public double getCapacityPerSecond() {
     return workers.stream()
-        .filter(worker -> !worker.needsReplacement())
+        .filter(WorkerStatistics::isHealthy)
         .mapToDouble(WorkerStatistics::ratePerSecond)
         .sum();
+  }
+
+  /** Includes workers whose scorer is failing, which says nothing about this broker's links. */
+  public int countResponsiveWorkers() {
+    return (int) workers.stream().filter(WorkerStatistics::responsive).count();
+  }
+
+  public int getFailingScorerCount() {
+    return (int) workers.stream().filter(WorkerStatistics::scorerFailing).count();
   }
 }

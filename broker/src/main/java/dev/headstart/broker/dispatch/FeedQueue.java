@@ -19,7 +19,7 @@ public final class FeedQueue {
   private record Block(long sequence, long arrivalMs, long endOffset, MessageCursor cursor) {}
 
   private final Deque<Block> blocks = new ArrayDeque<>();
-  private final Deque<Segment> segments = new ArrayDeque<>();
+  private final Deque<FeedSegment> segments = new ArrayDeque<>();
   private final AtomicLong releasedBytes = new AtomicLong();
   private final TextBatch.Builder texts = new TextBatch.Builder();
   private final ScoreListener listener;
@@ -61,7 +61,7 @@ public final class FeedQueue {
   }
 
   /** Removes between 1 and {@code maxCount} queued messages. */
-  Segment cutSegment(int maxCount, long nowMs) {
+  FeedSegment cutSegment(int maxCount, long nowMs) {
     long sequence = getHeadSequence();
     long ageMs = getHeadAgeMs(nowMs);
     int sourceBytes = 0;
@@ -80,7 +80,7 @@ public final class FeedQueue {
         blocks.remove();
       }
     }
-    Segment segment = new Segment(sequence, ageMs, texts.build(), sourceBytes);
+    FeedSegment segment = new FeedSegment(sequence, ageMs, texts.build(), sourceBytes);
     segments.add(segment);
     return segment;
   }
@@ -88,7 +88,7 @@ public final class FeedQueue {
   /** Passes the completely resolved prefix to the listener. */
   void deliverScores() {
     while (!segments.isEmpty() && segments.element().isComplete()) {
-      Segment segment = segments.remove();
+      FeedSegment segment = segments.remove();
       long firstOffset = deliveredOffset;
       deliveredOffset += segment.scores.length;
       releasedBytes.addAndGet(segment.sourceBytes);
@@ -97,7 +97,7 @@ public final class FeedQueue {
   }
 
   void discardMessages() {
-    segments.forEach(Segment::cancel);
+    segments.forEach(FeedSegment::cancel);
     segments.clear();
     blocks.clear();
   }

@@ -1,5 +1,8 @@
 package dev.headstart.broker.dispatch;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.headstart.core.task.TaskKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.io.DurableFiles;
@@ -17,41 +20,45 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A text becomes a suspect when a worker fails, exits or stalls while scoring it alone. One
  * message with that text is then probed on other workers, and all its copies are withheld. A score
- * clears the text. Failures on three different workers quarantine it. Failures on every worker of a
- * smaller fleet, which could otherwise never advance, fail only the withheld copies. A stall is not
- * a failure.
+ * clears the text. Three failures quarantine it, on different workers if there are enough. A worker
+ * reports a failure only if control texts succeeded meanwhile, so an outage blames no text. An
+ * overdue attempt is not a failure.
  *
- * <p>An exit counts only on the probed message. Many workers score copies of a popular text at any
- * moment, so a lost machine or connection would otherwise be enough to quarantine it.
+ * <p>An exit or a timeout counts only on the probed message, and after the first only in a probe.
+ * Many workers score copies of a popular text at any moment, so a lost machine or a hung model
+ * server would otherwise be enough to quarantine it.
  */
 final class PoisonTracker {
-  private static final int MAX_FAILED_WORKERS = 3;
+  private static final int FAILURES_PER_VERDICT = 3;
   private static final int FILTER_MASK = (1 << 20) - 1;
 
   private static final class Suspect {
-    final Segment segment;
+    final FeedSegment segment;
     final int index;
-    final Set<String> failedWorkerIds = new HashSet<>();
-    final Map<Segment, BitSet> withheldIndexes = new LinkedHashMap<>();
+    final int requiredFailureCount;
+final List<String> failedWorkerIds = new ArrayList<>();
+    final Map<FeedSegment, BitSet> withheldIndexes = new LinkedHashMap<>();
 
-    boolean endedWorker;
+    boolean fatal;
 
-    Suspect(Segment segment, int index) {
+    Suspect(FeedSegment segment, int index, int requiredFailureCount) {
       this.segment = segment;
       this.index = index;
+this.requiredFailureCount = requiredFailureCount;
     }
 
-    boolean isProbedMessage(Segment source, int sourceIndex) {
+    boolean isProbedMessage(FeedSegment source, int sourceIndex) {
       return segment.equals(source) && index == sourceIndex;
     }
 
-    void withholdMessage(Segment source, int sourceIndex) {
+    void withholdMessage(FeedSegment source, int sourceIndex) {
       withheldIndexes.computeIfAbsent(source, unused -> new BitSet()).set(sourceIndex);
     }
   }
 
   private final Map<String, Suspect> suspects = new LinkedHashMap<>();
   private final Quarantine quarantine = new Quarantine();
+private final QuarantineLog log = new QuarantineLog();
 
   /** Has a bit set for the checksum of each listed text, so that other texts are not decoded. */
   private final BitSet checksumFilter = new BitSet();
@@ -60,11 +67,20 @@ final class PoisonTracker {
   private final RetryQueue retries;
   private final Consumer<String> quarantineListener;
   private long failedMessages;
+private long nowMs;
 
   PoisonTracker(WorkerRegistry workers, RetryQueue retries, Consumer<String> quarantineListener) {
     this.workers = workers;
     this.retries = retries;
     this.quarantineListener = quarantineListener;
+  }
+
+  void advanceTime(long nowMs) {
+    this.nowMs = nowMs;
+  }
+
+  int countQuarantinedTexts() {
+    return quarantine.countActiveTexts(nowMs);
   }
 
   long getFailedMessages() {
@@ -73,30 +89,42 @@ final class PoisonTracker {
 
   /** Returns {@code task} without its quarantined and its suspected messages. */
   Task screenTask(Task task) {
-    if (checksumFilter.isEmpty() || task.kind() == Task.Kind.PROBE) {
+    if (checksumFilter.isEmpty() || task.kind() == TaskKind.PROBE) {
       return task;
     }
     return task.filterIndexes(index -> !interceptMessage(task.segment(), index));
   }
 
   /** Makes the message's text a suspect, unless the message already has a result. */
-  void suspectMessage(Segment segment, int index) {
+  void suspectMessage(FeedSegment segment, int index) {
     if (!segment.isResolved(index) && !interceptMessage(segment, index)) {
-      String text = segment.texts.getText(index);
-      Suspect suspect = new Suspect(segment, index);
-      suspect.withholdMessage(segment, index);
-      suspects.put(text, suspect);
-      addToFilter(text);
-      retries.addTask(new Task(segment, new int[] {index}, Task.Kind.PROBE));
+      addSuspect(segment, index, FAILURES_PER_VERDICT);
     }
   }
 
-  void recordFailure(Segment segment, int index, String workerId, boolean exited) {
+  void recordFailedTrial(FeedSegment segment, int index, String workerId) {
     suspectMessage(segment, index);
     Suspect suspect = suspects.get(segment.texts.getText(index));
-    if (suspect != null && (!exited || suspect.isProbedMessage(segment, index))) {
+    if (suspect != null && (suspect.isProbedMessage(segment, index) || !suspect.failedWorkerIds.contains(workerId))) {
       suspect.failedWorkerIds.add(workerId);
-      suspect.endedWorker |= exited;
+    }
+  }
+
+  /** Records that the worker of {@code attempt} exited or timed out, on the announced message. */
+  void recordFatalFailure(TaskAttempt attempt) {
+    FeedSegment segment = attempt.task.segment();
+    int index = attempt.announcedIndex;
+    if (index == TaskAttempt.NO_INDEX) {
+      return;
+    }
+    attempt.announcedIndex = TaskAttempt.NO_INDEX;
+    suspectMessage(segment, index);
+    Suspect suspect = suspects.get(segment.texts.getText(index));
+    if (suspect != null
+        && suspect.isProbedMessage(segment, index)
+        && (attempt.task.kind() == TaskKind.PROBE || suspect.failedWorkerIds.isEmpty())) {
+      suspect.failedWorkerIds.add(attempt.worker.workerId);
+      suspect.fatal = true;
     }
   }
 
@@ -109,85 +137,109 @@ final class PoisonTracker {
   @Nullable WorkerSession findProbeWorker(Task probe) {
     int index = probe.indexes()[0];
     Suspect suspect = suspects.get(probe.segment().texts.getText(index));
-    Set<String> failedWorkerIds = suspect == null ? Set.of() : suspect.failedWorkerIds;
+    if (suspect == null) {
+return workers.findAvailable(Set.of());
+}
     long runningCount =
         probe.segment().attempts.stream()
             .filter(attempt -> attempt.announcedIndex == index)
             .count();
-    return failedWorkerIds.size() + runningCount < MAX_FAILED_WORKERS
-        ? workers.findAvailable(failedWorkerIds)
-        : null;
+    if (suspect.failedWorkerIds.size() + runningCount >= suspect.requiredFailureCount) {
+      return null;
+    }
+    return workers.findAvailable(workers.hasOtherReadyWorker(suspect.failedWorkerIds) ? suspect.failedWorkerIds : Set.of());
   }
 
-  void quarantineText(String text, long nowMs) {
-    quarantine.addText(text, nowMs);
-    addToFilter(text);
+  /** Adopts another broker's verdict that {@code text} hangs or ends the process. */
+  void adoptQuarantine(String text) {
+    if (!quarantine.isActive(text, nowMs)) {
+      quarantineText(text, /* fatal= */ true);
+    }
   }
 
   /** Clears or quarantines each suspect that has a verdict, and queues its withheld copies. */
-  void resolveSuspects(long nowMs) {
-    suspects.entrySet().removeIf(entry -> resolveSuspect(entry.getKey(), entry.getValue(), nowMs));
+  void resolveSuspects() {
+    suspects.entrySet().removeIf(entry -> resolveSuspect(entry.getKey(), entry.getValue()));
   }
 
-  /** Ends expired quarantines, and removes the bits of texts that are no longer listed. */
-  void rebuildFilter(long nowMs) {
+  /** Evicts old quarantines, and removes the bits of texts that are no longer listed. */
+  void rebuildFilter() {
     quarantine.evictTexts(nowMs);
     checksumFilter.clear();
     quarantine.getTexts().forEach(this::addToFilter);
     suspects.keySet().forEach(this::addToFilter);
   }
 
-  private boolean resolveSuspect(String text, Suspect suspect, long nowMs) {
+  private void addSuspect(FeedSegment segment, int index, int requiredFailureCount) {
+    String text = segment.texts.getText(index);
+    Suspect suspect = new Suspect(segment, index, requiredFailureCount);
+    suspect.withholdMessage(segment, index);
+    suspects.put(text, suspect);
+    addToFilter(text);
+    retries.addTask(new Task(segment, new int[] {index}, TaskKind.PROBE));
+  }
+
+  private void quarantineText(String text, boolean fatal) {
+    log.logQuarantine(text, fatal, quarantine.addText(text, fatal, nowMs), nowMs);
+    addToFilter(text);
+  }
+
+  private boolean resolveSuspect(String text, Suspect suspect) {
     boolean cleared = suspect.segment.isResolved(suspect.index);
     if (cleared) {
       if (!Float.isNaN(suspect.segment.scores[suspect.index])) {
         suspect.failedWorkerIds.stream()
             .map(workers::findById)
             .filter(Objects::nonNull)
-            .forEach(worker -> worker.spuriousFailures++);
+            .forEach(worker -> worker.recordSpuriousFailure(nowMs));
+if (quarantine.removeText(text)) {
+log.logRelease(text, nowMs);
+}
       }
-    } else if (suspect.failedWorkerIds.size() >= MAX_FAILED_WORKERS) {
-      quarantineText(text, nowMs);
-      if (suspect.endedWorker) {
+    } else if (!quarantine.isActive(text, nowMs)) {
+      if (suspect.failedWorkerIds.size() < suspect.requiredFailureCount) {
+        return false;
+      }
+      quarantineText(text, suspect.fatal);
+      if (suspect.fatal) {
         quarantineListener.accept(text);
       }
-    } else if (!quarantine.containsText(text) && !hasFailedEverywhere(suspect)) {
-      return false;
     }
     suspect.withheldIndexes.forEach(
         (segment, indexes) -> {
           if (!cleared) {
             indexes.stream().forEach(index -> failMessage(segment, index));
           } else {
-            retries.addTask(new Task(segment, indexes.stream().toArray(), Task.Kind.BATCH));
+            retries.addTask(new Task(segment, indexes.stream().toArray(), TaskKind.BATCH));
           }
         });
     return true;
   }
 
-  private boolean hasFailedEverywhere(Suspect suspect) {
-    Set<String> connectedIds = workers.getWorkerIds();
-    return !connectedIds.isEmpty() && suspect.failedWorkerIds.containsAll(connectedIds);
-  }
+  
 
   /** Fails a quarantined message or withholds a suspected one; returns false for any other. */
-  private boolean interceptMessage(Segment segment, int index) {
+  private boolean interceptMessage(FeedSegment segment, int index) {
     if (!checksumFilter.get(segment.texts.computeChecksum(index) & FILTER_MASK)) {
       return false;
     }
     String text = segment.texts.getText(index);
-    if (quarantine.containsText(text)) {
+    if (quarantine.isActive(text, nowMs)) {
       failMessage(segment, index);
       return true;
     }
     Suspect suspect = suspects.get(text);
     if (suspect != null) {
       suspect.withholdMessage(segment, index);
+    } else if (!quarantine.getTexts().contains(text)) {
+      return false;
+    } else if (!segment.isResolved(index)) {
+      addSuspect(segment, index, /* requiredFailureCount= */ 1);
     }
-    return suspect != null;
+    return true;
   }
 
-  private void failMessage(Segment segment, int index) {
+  private void failMessage(FeedSegment segment, int index) {
     if (segment.resolveMessage(index, Float.NaN)) {
       failedMessages++;
     }

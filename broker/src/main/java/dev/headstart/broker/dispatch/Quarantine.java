@@ -1,37 +1,62 @@
 package dev.headstart.broker.dispatch;
 
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** The texts that are reported as errors without reaching a worker. Bounded in size and time. */
+/**
+ * The texts that are reported as errors without reaching a worker. When a text's period ends, its
+ * next copy is probed, and a failure starts a period of twice the length. Bounded in size.
+ */
 final class Quarantine {
+  static final long FIRST_PERIOD_MS = 10_000;
+
+  /** Each probe of a text that hangs or ends the process costs a worker. */
+  static final long FIRST_FATAL_PERIOD_MS = 60_000;
+
+  private static final long MAX_PERIOD_MS = TimeUnit.HOURS.toMillis(1);
+  private static final long RETENTION_MS = TimeUnit.HOURS.toMillis(6);
   private static final int MAX_TEXTS = 1024;
 
-  /** After this time a text is tried again, in case the scorer has been corrected. */
-  static final long DURATION_MS = TimeUnit.HOURS.toMillis(6);
+  private record Period(long endMs, long lengthMs) {}
 
-  private final Map<String, Long> expiryMsByText = new LinkedHashMap<>();
+  /** In order of the latest failure. */
+  private final Map<String, Period> periodsByText = new LinkedHashMap<>();
 
-  void addText(String text, long nowMs) {
-    expiryMsByText.putIfAbsent(text, nowMs + DURATION_MS);
-    evictTexts(nowMs);
+  /** Starts the next period of {@code text}, and returns its length in milliseconds. */
+  long addText(String text, boolean fatal, long nowMs) {
+    Period previous = periodsByText.remove(text);
+    long lengthMs =
+        Math.max(
+            fatal ? FIRST_FATAL_PERIOD_MS : FIRST_PERIOD_MS,
+            previous == null ? 0 : Math.min(2 * previous.lengthMs(), MAX_PERIOD_MS));
+    periodsByText.put(text, new Period(nowMs + lengthMs, lengthMs));
+    if (periodsByText.size() > MAX_TEXTS) {
+      periodsByText.remove(getTexts().iterator().next());
+    }
+    return lengthMs;
   }
 
-  boolean containsText(String text) {
-    return expiryMsByText.containsKey(text);
+  boolean removeText(String text) {
+    return periodsByText.remove(text) != null;
   }
 
+  boolean isActive(String text, long nowMs) {
+    Period period = periodsByText.get(text);
+    return period != null && nowMs < period.endMs();
+  }
+
+  int countActiveTexts(long nowMs) {
+    return (int) getTexts().stream().filter(text -> isActive(text, nowMs)).count();
+  }
+
+  /** Includes the texts whose period has ended. */
   Set<String> getTexts() {
-    return expiryMsByText.keySet();
+    return periodsByText.keySet();
   }
 
   void evictTexts(long nowMs) {
-    Iterator<Long> expiries = expiryMsByText.values().iterator();
-    while (expiries.hasNext() && (expiries.next() <= nowMs || expiryMsByText.size() > MAX_TEXTS)) {
-      expiries.remove();
-    }
+    periodsByText.values().removeIf(period -> nowMs - period.endMs() > RETENTION_MS);
   }
 }

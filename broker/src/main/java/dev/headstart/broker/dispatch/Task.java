@@ -1,5 +1,6 @@
 package dev.headstart.broker.dispatch;
 
+import dev.headstart.core.task.TaskKind;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
@@ -9,20 +10,12 @@ import java.util.function.IntPredicate;
  * @param indexes ascending indexes in {@code segment}
  */
 @SuppressWarnings("ArrayRecordComponent") // Tasks are never compared.
-record Task(Segment segment, int[] indexes, Kind kind) {
-  enum Kind {
-    /** Scored in one call. */
-    BATCH,
-    /** A reissue, scored one announced message at a time. */
-    ISOLATED,
-    /** One suspected message, for a worker on which it has not failed. */
-    PROBE
-  }
+record Task(FeedSegment segment, int[] indexes, TaskKind kind) {
 
-  static Task coverSegment(Segment segment) {
+  static Task coverSegment(FeedSegment segment) {
     int[] indexes = new int[segment.scores.length];
     Arrays.setAll(indexes, index -> index);
-    return new Task(segment, indexes, Kind.BATCH);
+    return new Task(segment, indexes, TaskKind.BATCH);
   }
 
   boolean isResolved() {

@@ -1,5 +1,7 @@
 package dev.headstart.broker.dispatch;
 
+import dev.headstart.core.task.ScorerState;
+import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskResult;
@@ -33,7 +35,7 @@ public final class TaskScheduler {
   private long nextAssessmentMs = Long.MIN_VALUE;
 
   /**
-   * {@code quarantineListener} receives each text that this scheduler finds to end worker
+   * {@code quarantineListener} receives each text that this scheduler finds to hang or end worker
    * processes.
    */
   public TaskScheduler(Consumer<String> quarantineListener) {
@@ -59,6 +61,10 @@ public final class TaskScheduler {
     WorkerSession existing = workers.findByLink(link);
     if (existing != null) {
       existing.draining = false;
+      existing.scorerState = hello.scorerState();
+      if (hello.scorerState() == ScorerState.TIMED_OUT) {
+        existing.attempts.forEach(poison::recordFatalFailure);
+      }
       workers.updateAvailability(existing);
       return;
     }
@@ -78,7 +84,7 @@ public final class TaskScheduler {
   }
 
   public void onProgress(WorkerLink link, TaskProgress progress) {
-    Attempt attempt = findAttempt(link, progress.attemptId());
+    TaskAttempt attempt = findAttempt(link, progress.attemptId());
     int textIndex = progress.textIndex();
     if (attempt != null && textIndex >= 0 && textIndex < attempt.task.indexes().length) {
       attempt.announcedIndex = attempt.task.indexes()[textIndex];
@@ -86,7 +92,7 @@ public final class TaskScheduler {
   }
 
   public void onResult(WorkerLink link, TaskResult result, long nowMs) {
-    Attempt attempt = findAttempt(link, result.attemptId());
+    TaskAttempt attempt = findAttempt(link, result.attemptId());
     if (attempt != null) {
       double residenceMs = (result.queuedMicros() + result.busyMicros()) / 1000.0;
       sizer.recordRoundTrip(nowMs - attempt.sentMs - residenceMs, workers.getWorkerCount());
@@ -113,18 +119,21 @@ public final class TaskScheduler {
 
   /** Adopts the verdict of another broker. */
   public void quarantineText(String text, long nowMs) {
-    poison.quarantineText(text, nowMs);
+poison.advanceTime(nowMs);
+poison.adoptQuarantine(text);
   }
 
   /** Applies timeouts, sends a task for every usable credit, and delivers finished scores. */
   public void runCycle(long nowMs) {
     lastCycleMs = nowMs;
+poison.advanceTime(nowMs);
     if (nowMs >= nextAssessmentMs) {
       nextAssessmentMs = nowMs + ASSESSMENT_INTERVAL_MS;
       assessFleet(nowMs);
     }
     attempts.reissueOverdueAttempts(nowMs);
-    poison.resolveSuspects(nowMs);
+    poison.resolveSuspects();
+retries.releaseDeferredTasks(nowMs);
     assignRetries(nowMs);
     assignNewTasks(nowMs);
     if (findOldestFeed() == null && attempts.reissueStragglers(nowMs)) {
@@ -145,7 +154,7 @@ public final class TaskScheduler {
     while ((available = workers.findAvailableForReissue()) != null
         && (task = retries.pollTask()) != null) {
       WorkerSession worker =
-          task.kind() == Task.Kind.PROBE ? poison.findProbeWorker(task) : available;
+          task.kind() == TaskKind.PROBE ? poison.findProbeWorker(task) : available;
       if (worker == null) {
         deferredProbes.add(task);
       } else {
@@ -181,20 +190,20 @@ public final class TaskScheduler {
     return oldest;
   }
 
-  private @Nullable Attempt findAttempt(WorkerLink link, long attemptId) {
+  private @Nullable TaskAttempt findAttempt(WorkerLink link, long attemptId) {
     WorkerSession worker = workers.findByLink(link);
     return worker == null ? null : worker.findAttempt(attemptId);
   }
 
   private void assessFleet(long nowMs) {
     workers.findExpired(nowMs).forEach(this::disconnectWorker);
-    poison.rebuildFilter(nowMs);
+    poison.rebuildFilter();
     statistics =
         new DispatchStatistics(
             workers.assessWorkers(nowMs),
             feeds.stream().mapToLong(FeedQueue::getQueuedCount).sum(),
             attempts.getReissuedTasks(),
-            poison.getFailedMessages());
+            poison.getFailedMessages(), poison.countQuarantinedTexts());
   }
 
   private void disconnectWorker(WorkerSession worker) {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.dispatch;
 
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,13 +16,17 @@ import org.jspecify.annotations.Nullable;
 final class WorkerRegistry {
   private static final long CONTACT_TIMEOUT_MS = 6_000;
 
-  /** Longer than the largest {@code worker.scorer_timeout}, so a hung worker exits first. */
-  private static final long ATTEMPT_TIMEOUT_MS = 15_000;
+  /** Longer than the 30 s after which a worker with a hung scorer exits. */
+  private static final long ATTEMPT_TIMEOUT_MS = 35_000;
 
   private static final long UNRESPONSIVE_AFTER_MS = 2_000;
   private static final long SLOW_AFTER_MS = 5_000;
   private static final double SLOW_FRACTION_OF_MEDIAN = 0.2;
-  private static final int MAX_SPURIOUS_FAILURES = 3;
+  
+  /** The queue absorbs a shorter scorer failure, so the worker still counts as capacity. */
+  private static final long SCORER_FAILING_AFTER_MS = 500;
+
+  private static final long SCORER_BROKEN_AFTER_MS = 5_000;
 
   private final Map<WorkerLink, WorkerSession> sessionsByLink = new HashMap<>();
   private final Map<String, WorkerSession> sessionsById = new LinkedHashMap<>();
@@ -57,11 +62,11 @@ final class WorkerRegistry {
     return sessionsById.size();
   }
 
-  Set<String> getWorkerIds() {
-    return sessionsById.keySet();
+  boolean hasOtherReadyWorker(Collection<String> excludedIds) {
+    return sessionsById.values().stream().anyMatch(worker -> worker.isScorerReady() && !excludedIds.contains(worker.workerId));
   }
 
-  /** Must follow every change to the attempts, credits or draining flag of {@code worker}. */
+  /** Must follow every change to the attempts, credits, scorer state or draining flag of {@code worker}. */
   void updateAvailability(WorkerSession worker) {
     removeFromTiers(worker);
     if (worker.draining && worker.attempts.isEmpty()) {
@@ -76,7 +81,7 @@ final class WorkerRegistry {
     return idleWorkers.size();
   }
 
-  @Nullable WorkerSession findAvailable(Set<String> excludedIds) {
+  @Nullable WorkerSession findAvailable(Collection<String> excludedIds) {
     return findFirstAvailable(worker -> !excludedIds.contains(worker.workerId));
   }
 
@@ -112,6 +117,8 @@ final class WorkerRegistry {
             .mapToDouble(worker -> worker.ratePerSecond)
             .sorted()
             .toArray();
+    // A new worker would fail in the same way.
+    boolean isOutage = 2 * sessionsById.values().stream().filter(WorkerSession::isScorerReady).count() <= rates.length;
     List<WorkerStatistics> statistics = new ArrayList<>(rates.length);
     for (WorkerSession worker : sessionsById.values()) {
       double rate = Math.max(worker.ratePerSecond, worker.lastTaskRatePerSecond);
@@ -119,17 +126,24 @@ final class WorkerRegistry {
           || rate >= TaskSizer.MAX_DISTINGUISHED_RATE) {
         worker.lastNormalRateMs = nowMs;
       }
+      if (worker.isScorerReady()) {
+        worker.lastReadyMs = nowMs;
+      }
+      if (worker.isScorerReady() || isOutage) {
+        worker.lastBlamelessMs = nowMs;
+      }
       boolean needsReplacement =
-          worker.getOldestAttemptAgeMs(nowMs) > UNRESPONSIVE_AFTER_MS
+          (worker.isScorerReady() && worker.getOldestAttemptAgeMs(nowMs) > UNRESPONSIVE_AFTER_MS)
+              || nowMs - worker.lastBlamelessMs > SCORER_BROKEN_AFTER_MS
               || worker.lastResultMs - worker.lastNormalRateMs > SLOW_AFTER_MS
-              || worker.spuriousFailures >= MAX_SPURIOUS_FAILURES;
+              || worker.hasRepeatedSpuriousFailures();
       if (!worker.draining) {
         statistics.add(
             new WorkerStatistics(
                 worker.workerId,
                 worker.ratePerSecond,
-                worker.scoredMessages,
-                worker.busyMicros,
+                worker.scoredMessages, worker.scoredTextBytes,
+                worker.busyMicros, worker.isResponsive(nowMs), nowMs - worker.lastReadyMs > SCORER_FAILING_AFTER_MS,
                 needsReplacement));
       }
     }

@@ -1,5 +1,6 @@
 package dev.headstart.broker.dispatch;
 
+import dev.headstart.core.task.ScorerState;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.WorkerHello;
@@ -9,11 +10,21 @@ import org.jspecify.annotations.Nullable;
 
 /** What the scheduler knows about one worker, from its hello until it drains or disconnects. */
 final class WorkerSession {
-  final String workerId;
+  private static final long MAX_HEARTBEAT_GAP_MS = 2500;
+
+  /** By this time a worker has sent a task's result, or reported that its scorer stalls. */
+  private static final long MAX_ANSWER_DELAY_MS = 1300;
+
+  private static final long SPURIOUS_FAILURE_GAP_MS = 10_000;
+
+/** The end of an outage that affected only some texts clears them all within this time. */
+private static final long SPURIOUS_FAILURE_SPAN_MS = 750;
+
+final String workerId;
   final WorkerLink link;
 
   /** The outstanding attempts, oldest first. */
-  final List<Attempt> attempts = new ArrayList<>(TaskProtocol.MAX_CREDITS);
+  final List<TaskAttempt> attempts = new ArrayList<>(TaskProtocol.MAX_CREDITS);
 
   int credits = TaskProtocol.MAX_CREDITS;
   double ratePerSecond;
@@ -22,14 +33,21 @@ final class WorkerSession {
   double lastTaskRatePerSecond;
 
   long scoredMessages;
-  long busyMicros;
+  long scoredTextBytes;
+long busyMicros;
   long lastContactMs;
   long lastResultMs;
   long lastNormalRateMs;
   boolean draining;
 
-  /** The count of messages that failed here and were then scored by another worker. */
-  int spuriousFailures;
+  ScorerState scorerState;
+  long lastReadyMs;
+
+  /** The last time at which the scorer was ready, or was failing along with half of the fleet. */
+  long lastBlamelessMs;
+
+  private long firstSpuriousFailureMs;
+  private long lastSpuriousFailureMs;
 
   WorkerSession(WorkerHello hello, WorkerLink link, long nowMs) {
     this.workerId = hello.workerId();
@@ -37,24 +55,49 @@ final class WorkerSession {
     ratePerSecond = hello.ratePerSecond();
     lastContactMs = nowMs;
     lastNormalRateMs = nowMs;
+    scorerState = hello.scorerState();
+    lastReadyMs = nowMs;
+    lastBlamelessMs = nowMs;
+    firstSpuriousFailureMs = nowMs - SPURIOUS_FAILURE_GAP_MS;
+    lastSpuriousFailureMs = firstSpuriousFailureMs;
+  }
+
+  boolean isResponsive(long nowMs) {
+    return nowMs - lastContactMs <= MAX_HEARTBEAT_GAP_MS && (!isScorerReady() || getOldestAttemptAgeMs(nowMs) <= MAX_ANSWER_DELAY_MS);
+  }
+
+  boolean isScorerReady() {
+    return scorerState == ScorerState.READY;
+  }
+
+  /** Records that a message failed here and was then scored. */
+  void recordSpuriousFailure(long nowMs) {
+    if (nowMs - lastSpuriousFailureMs >= SPURIOUS_FAILURE_GAP_MS) {
+      firstSpuriousFailureMs = nowMs;
+    }
+    lastSpuriousFailureMs = nowMs;
+  }
+
+  boolean hasRepeatedSpuriousFailures() {
+    return lastSpuriousFailureMs - firstSpuriousFailureMs >= SPURIOUS_FAILURE_SPAN_MS;
   }
 
   /** A worker with an overdue attempt gets no task until it responds. */
   boolean canAcceptTask() {
-    for (Attempt attempt : attempts) {
+    for (TaskAttempt attempt : attempts) {
       if (attempt.overdue) {
         return false;
       }
     }
-    return !draining && attempts.size() < credits;
+    return !draining && isScorerReady() && attempts.size() < credits;
   }
 
   long getOldestAttemptAgeMs(long nowMs) {
     return attempts.isEmpty() ? 0 : nowMs - attempts.get(0).sentMs;
   }
 
-  @Nullable Attempt findAttempt(long attemptId) {
-    for (Attempt attempt : attempts) {
+  @Nullable TaskAttempt findAttempt(long attemptId) {
+    for (TaskAttempt attempt : attempts) {
       if (attempt.id == attemptId) {
         return attempt;
       }
@@ -62,13 +105,16 @@ final class WorkerSession {
     return null;
   }
 
-  void recordResult(TaskResult result, long nowMs) {
+  void recordResult(TaskResult result, int textBytes, long nowMs) {
     credits = Math.max(1, Math.min(result.load().credits(), TaskProtocol.MAX_CREDITS));
     ratePerSecond = result.load().ratePerSecond();
+    lastContactMs = nowMs;
+    if (!TaskResult.hasDeferredText(result.scores())) {
     scoredMessages += result.scores().length;
-    busyMicros += result.busyMicros();
+    scoredTextBytes += textBytes;
+busyMicros += result.busyMicros();
     lastTaskRatePerSecond = result.scores().length * 1e6 / Math.max(1, result.busyMicros());
     lastResultMs = nowMs;
-    lastContactMs = nowMs;
+    }
   }
 }

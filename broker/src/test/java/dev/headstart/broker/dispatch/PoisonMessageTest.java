@@ -1,8 +1,9 @@
 package dev.headstart.broker.dispatch;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.headstart.core.task.TaskRequest;
+import dev.headstart.core.task.TaskKind;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ class PoisonMessageTest {
     fleet.offerTexts(Collections.nCopies(1000, text));
     fleet.finishAllMessages();
 
-    assertThat(fleet.countDisconnectedWorkers()).isEqualTo(expectedExits);
+    assertThat(fleet.countExitedWorkers()).isEqualTo(expectedExits);
     assertThat(fleet.maxLatencyMs).isLessThan(maxLatencyMs);
     assertThat(fleet.scheduler.getStatistics().failedMessages()).isEqualTo(1001);
     assertThat(fleet.broadcastTexts).isEqualTo(expectedExits == 0 ? List.of() : List.of(text));
@@ -39,7 +40,7 @@ class PoisonMessageTest {
     }
     fleet.finishAllMessages();
 
-    assertThat(fleet.countDisconnectedWorkers()).isLessThanOrEqualTo(10);
+    assertThat(fleet.countExitedWorkers()).isLessThanOrEqualTo(10);
   }
 
   @Test
@@ -50,7 +51,7 @@ class PoisonMessageTest {
     fleet.finishAllMessages();
     assertThat(fleet.workers.get(0).receivedMessages).isZero();
 
-    fleet.nowMs = Quarantine.DURATION_MS;
+    fleet.nowMs = Quarantine.FIRST_FATAL_PERIOD_MS;
     fleet.offerTexts(List.of("throw"));
     fleet.finishAllMessages();
     assertThat(fleet.workers.get(0).receivedMessages).isOne();
@@ -100,7 +101,7 @@ class PoisonMessageTest {
     fleet.runLoad(0, 5);
     List<SimulatedWorker> reissuedTo =
         fleet.workers.stream()
-            .filter(worker -> worker.tasks.stream().anyMatch(TaskRequest::isolated))
+            .filter(worker -> worker.tasks.stream().anyMatch(task -> task.kind() == TaskKind.ISOLATED))
             .toList();
     assertThat(reissuedTo).hasSizeGreaterThan(3);
 
@@ -108,5 +109,44 @@ class PoisonMessageTest {
     fleet.finishAllMessages();
 
     assertThat(fleet.broadcastTexts).isEmpty();
+  }
+
+  @Test
+  void probesAQuarantinedTextOnceAfterEachDoublingPeriod() {
+    SimulatedFleet fleet = new SimulatedFleet(1, 1000);
+    List<Integer> probeSeconds = new ArrayList<>();
+
+    for (int second = 0; second < 80; second++) {
+      int previousCount = fleet.workers.get(0).receivedMessages;
+      fleet.offerTexts(Collections.nCopies(5, "throw"));
+      fleet.runLoad(0, 1000);
+      if (fleet.workers.get(0).receivedMessages == previousCount + 1) {
+        probeSeconds.add(second);
+      }
+    }
+
+    assertThat(probeSeconds).containsExactly(11, 32, 73);
+    assertThat(fleet.scheduler.getStatistics().quarantinedTexts()).isOne();
+  }
+
+  @Test
+  void scoresEveryCopyOnceAQuarantinedTextPassesItsProbe() {
+    SimulatedFleet fleet = new SimulatedFleet(3, 1000);
+    fleet.scheduler.quarantineText("text that the scorer now accepts", 0);
+    fleet.runLoad(0, Quarantine.FIRST_FATAL_PERIOD_MS);
+
+    fleet.offerTexts(Collections.nCopies(500, "text that the scorer now accepts"));
+    fleet.finishAllMessages();
+
+    assertThat(fleet.scheduler.getStatistics().failedMessages()).isZero();
+    assertThat(fleet.scheduler.getStatistics().quarantinedTexts()).isZero();
+  }
+
+  @Test
+  void logsATextAsOneShortQuotedLine() {
+    assertThat(QuarantineLog.formatExcerpt("a\"\n\u001b" + "😍".repeat(100)))
+        .startsWith("\"a\\\"  ")
+        .hasLineCount(1)
+        .hasSizeLessThan(700);
   }
 }

@@ -80,7 +80,9 @@ final class SimulatedFleet {
     return unscored.size();
   }
 
-  long countDisconnectedWorkers() {
+  /** Runs until the workers with a hung scorer have exited too. */
+long countExitedWorkers() {
+runLoad(0, 31_000);
     return workers.stream().filter(worker -> !worker.connected).count();
   }
 

@@ -1,5 +1,9 @@
 package dev.headstart.broker.dispatch;
 
+import dev.headstart.core.task.WorkerHello;
+import java.util.Arrays;
+import dev.headstart.core.task.ScorerState;
+import dev.headstart.core.task.TaskKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.task.TaskProgress;
@@ -13,7 +17,8 @@ import java.util.List;
 
 /** A worker in virtual time, connected to one scheduler. */
 final class SimulatedWorker implements WorkerLink {
-  private static final double HANG_EXIT_MS = 800;
+  private static final long SCORER_TIMEOUT_MS = 800;
+private static final long HANG_EXIT_MS = 30_000;
 
   final String id;
   final Deque<TaskRequest> tasks = new ArrayDeque<>();
@@ -21,11 +26,14 @@ final class SimulatedWorker implements WorkerLink {
   double reportedRateMultiplier = 1;
   boolean frozen;
   boolean failsEveryText;
+boolean serverHangs;
+boolean serverFails;
   boolean connected = true;
   int receivedMessages;
 
   private final TaskScheduler scheduler;
-  private int textIndex = -1;
+  private ScorerState state = ScorerState.READY;
+private int textIndex = -1;
   private double textEndMs;
 
   SimulatedWorker(String id, double ratePerSecond, TaskScheduler scheduler) {
@@ -34,7 +42,7 @@ final class SimulatedWorker implements WorkerLink {
     this.scheduler = scheduler;
   }
 
-  /** A text's first word names its fault, if it has one: throw, hang or exit. */
+  /** A text's first word names its fault, if it has one: throw, temporary, hang or exit. */
   static float computeScore(String text) {
     return text.startsWith("text") ? (text.hashCode() % 1000) / 1000f : Float.NaN;
   }
@@ -61,27 +69,52 @@ final class SimulatedWorker implements WorkerLink {
       return;
     }
     scheduler.onHeartbeat(this, nowMs);
-    while (connected && !tasks.isEmpty() && textEndMs <= nowMs) {
+    while (connected && !tasks.isEmpty() && textEndMs <= nowMs && !isHanging()) {
       startNextText(tasks.element(), nowMs);
+    }
+    if (tasks.isEmpty()) {
+      textEndMs = (double) nowMs;
+    }
+    if (nowMs - textEndMs >= HANG_EXIT_MS) {
+      kill();
+    } else if (nowMs - textEndMs >= SCORER_TIMEOUT_MS) {
+      announceState(ScorerState.TIMED_OUT, nowMs);
+    } else {
+      announceState(serverFails ? ScorerState.UNAVAILABLE : ScorerState.READY, nowMs);
+    }
+  }
+
+  /** A probe begins with control texts, so a hung server stops it before its announcement. */
+  private boolean isHanging() {
+    TaskRequest task = tasks.element();
+    return textIndex < 0
+        ? serverHangs && task.kind() == TaskKind.PROBE
+        : serverHangs || task.texts().getText(textIndex).startsWith("hang");
+  }
+
+  private void announceState(ScorerState newState, long nowMs) {
+    if (connected && newState != state) {
+      state = newState;
+      scheduler.onHello(this, new WorkerHello(id, ratePerSecond, state), nowMs);
     }
   }
 
   private void startNextText(TaskRequest task, long nowMs) {
-    if (textIndex >= 0 && task.texts().getText(textIndex).charAt(0) != 't') {
+    if (textIndex >= 0 && task.texts().getText(textIndex).startsWith("exit")) {
       kill();
     } else if (++textIndex == task.texts().getCount()) {
       float[] scores = new float[textIndex];
       for (int index = 0; index < scores.length; index++) {
         scores[index] = failsEveryText ? Float.NaN : computeScore(task.texts().getText(index));
       }
-      finishTask(scores, nowMs);
-    } else {
-      if (task.isolated()) {
+      if (serverFails || (task.deferrable() && task.texts().decodeTexts().contains("temporary"))) {
+        Arrays.fill(scores, TaskResult.DEFERRED);
+      }
+      finishTask(scores, nowMs); } else {
+      if (task.kind() != TaskKind.BATCH) {
         scheduler.onProgress(this, new TaskProgress(task.attemptId(), textIndex));
       }
-      double durationMs =
-          task.texts().getText(textIndex).startsWith("hang") ? HANG_EXIT_MS : 1000 / ratePerSecond;
-      textEndMs = Math.max(textEndMs, nowMs - 1.0) + durationMs;
+      textEndMs = Math.max(textEndMs, nowMs - 1.0) + 1000 / ratePerSecond;
     }
   }
 

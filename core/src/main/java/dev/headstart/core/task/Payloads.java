@@ -49,4 +49,12 @@ final class Payloads {
     }
     return ratePerSecond;
   }
+
+  static <E extends Enum<E>> E readEnum(ByteBuffer buffer, E[] constants) {
+    int ordinal = Byte.toUnsignedInt(buffer.get());
+    if (ordinal >= constants.length) {
+      throw new CorruptDataException("ordinal " + ordinal + " is not below " + constants.length);
+    }
+    return constants[ordinal];
+  }
 }

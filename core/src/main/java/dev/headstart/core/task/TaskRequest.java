@@ -6,14 +6,15 @@ import java.nio.ByteBuffer;
  * Texts for one worker to score.
  *
  * @param attemptId unique within one dispatcher
- * @param isolated whether the worker must score one text at a time and announce each with a {@link
- *     TaskProgress}, so that the dispatcher knows which text ended the process
+ * @param deferrable false once the texts have been deferred for too long; a temporary failure then
+ *     counts like any other
  * @param ageMs how long the first text was queued in the dispatcher before its first attempt
  */
-public record TaskRequest(long attemptId, boolean isolated, long ageMs, TextBatch texts) {
+public record TaskRequest(long attemptId, TaskKind kind, boolean deferrable, long ageMs, TextBatch texts) {
   public byte[] encode() {
-    ByteBuffer buffer = ByteBuffer.allocate(2 * Long.BYTES + 1 + texts.getEncodedSize());
-    texts.writeTo(buffer.putLong(attemptId).put((byte) (isolated ? 1 : 0)).putLong(ageMs));
+    ByteBuffer buffer = ByteBuffer.allocate(2 * Long.BYTES + 2 + texts.getEncodedSize());
+    buffer.putLong(attemptId).put((byte) kind.ordinal()).put((byte) (deferrable ? 1 : 0));
+texts.writeTo(buffer.putLong(ageMs));
     return buffer.array();
   }
 
@@ -23,6 +24,6 @@ public record TaskRequest(long attemptId, boolean isolated, long ageMs, TextBatc
         "task",
         buffer ->
             new TaskRequest(
-                buffer.getLong(), buffer.get() != 0, buffer.getLong(), TextBatch.readFrom(buffer)));
+                buffer.getLong(), Payloads.readEnum(buffer, TaskKind.values()), buffer.get() != 0, buffer.getLong(), TextBatch.readFrom(buffer)));
   }
 }

@@ -7,11 +7,24 @@ import java.nio.ByteBuffer;
  *
  * @param queuedMicros the time for which this task waited on the worker
  * @param busyMicros the time spent on this task
- * @param scores one for each text, NaN where the text by itself failed the scorer
+ * @param scores for each text a score, {@link #DEFERRED}, or NaN if it failed repeatedly while
+ *     control texts succeeded
  */
 @SuppressWarnings("ArrayRecordComponent") // Results are never compared.
 public record TaskResult(
     long attemptId, WorkerLoad load, long queuedMicros, long busyMicros, float[] scores) {
+  /** The scorer failed, but not because of this text, which must be sent again. */
+  public static final float DEFERRED = Float.POSITIVE_INFINITY;
+
+  public static boolean hasDeferredText(float[] scores) {
+    for (float score : scores) {
+      if (score == DEFERRED) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public byte[] encode() {
     ByteBuffer buffer =
         ByteBuffer.allocate(

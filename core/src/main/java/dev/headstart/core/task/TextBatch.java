@@ -24,7 +24,11 @@ public final class TextBatch {
     return endOffsets.length;
   }
 
-  public String getText(int index) {
+  public int getTextBytes() {
+return bytes.length;
+}
+
+public String getText(int index) {
     return new String(bytes, getOffset(index), getLength(index), UTF_8);
   }
 

@@ -27,13 +27,14 @@ class TaskProtocolTest {
 
   @Property(seed = "1", tries = 100)
   void taskKeepsItsTexts(
-      @ForAll List<String> texts, @ForAll long attemptId, @ForAll boolean isolated) {
+      @ForAll List<String> texts, @ForAll long attemptId, @ForAll TaskKind kind, @ForAll boolean deferrable) {
     TaskRequest decoded =
-        TaskRequest.decode(new TaskRequest(attemptId, isolated, 1234, createBatch(texts)).encode());
+        TaskRequest.decode(new TaskRequest(attemptId, kind, deferrable, 1234, createBatch(texts)).encode());
 
     assertThat(decoded.attemptId()).isEqualTo(attemptId);
     assertThat(decoded.ageMs()).isEqualTo(1234);
-    assertThat(decoded.isolated()).isEqualTo(isolated);
+    assertThat(decoded.kind()).isEqualTo(kind);
+assertThat(decoded.deferrable()).isEqualTo(deferrable);
     assertThat(decoded.texts().decodeTexts()).isEqualTo(texts);
   }
 
@@ -49,8 +50,8 @@ class TaskProtocolTest {
         .usingRecursiveComparison()
         .withComparatorForType(Float::compare, Float.class)
         .isEqualTo(result);
-    assertThat(WorkerHello.decode(new WorkerHello("w1", 50).encode()))
-        .isEqualTo(new WorkerHello("w1", 50));
+    WorkerHello hello = new WorkerHello("w1", 50, ScorerState.TIMED_OUT);
+assertThat(WorkerHello.decode(hello.encode())).isEqualTo(hello);
     assertThat(TaskProgress.decode(new TaskProgress(3, 4).encode()))
         .isEqualTo(new TaskProgress(3, 4));
     assertThat(BrokerList.parse(brokers.format())).isEqualTo(brokers);
@@ -81,7 +82,7 @@ class TaskProtocolTest {
   void mutatedPayloadsFailOnlyAsCorruptData(@ForAll Random random) {
     List<byte[]> payloads =
         List.of(
-            new TaskRequest(1, false, 0, createBatch(List.of("goal", "", "save"))).encode(),
+            new TaskRequest(1, TaskKind.BATCH, true, 0, createBatch(List.of("goal", "", "save"))).encode(),
             new TaskResult(1, new WorkerLoad(2, 1000, 0), 0, 5, new float[3]).encode(),
             new WorkerHello("w1", 1000).encode(),
             "0:host:7400,1:other:7401".getBytes(UTF_8));

@@ -1,5 +1,8 @@
 package dev.headstart.system.worker;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.util.HashMap;
 import dev.headstart.scorer.Scorer;
 import dev.headstart.scorer.ScorerProvider;
 import dev.headstart.scorer.Scorers;
@@ -8,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** The paced scorer, except that the texts of {@link Fault} make it misbehave. */
+/** The paced scorer, except that the texts of {@link Fault} make it misbehave, and that it throws on every text while the file of the option {@code outage_file} exists. */
 public final class FaultyScorerProvider implements ScorerProvider {
   private static final int SLOWDOWN_FACTOR = 20;
 
@@ -34,10 +37,12 @@ public final class FaultyScorerProvider implements ScorerProvider {
 
   @Override
   public Scorer create(Map<String, String> options) {
-    Scorer paced = Scorers.load("paced", options);
+    Map<String, String> pacedOptions = new HashMap<>(options);
+String outageFile = pacedOptions.remove("outage_file");
+Scorer paced = Scorers.load("paced", pacedOptions);
     AtomicBoolean slow = new AtomicBoolean();
     return texts -> {
-      if (texts.contains(Fault.THROW.getText())) {
+      if (texts.contains(Fault.THROW.getText()) || (outageFile != null && Files.exists(Path.of(outageFile)))) {
         throw new IllegalArgumentException("injected failure");
       } else if (texts.contains(Fault.EXIT.getText())) {
         Runtime.getRuntime().halt(134);

@@ -1,5 +1,6 @@
 package dev.headstart.system.worker;
 
+import java.nio.file.Files;
 import static dev.headstart.system.worker.WorkerTestbed.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,13 +32,12 @@ class WorkerFaultTest {
           .toList();
 
   private WorkerTestbed testbed;
+private Path outageFile;
 
   @BeforeEach
   void startTestbed(@TempDir Path directory) throws IOException {
-    testbed =
-        new WorkerTestbed(
-            directory,
-            HeadstartConfig.DEFAULTS.with("worker.scorer", "faulty").with("agent.slots", "16"));
+    outageFile = directory.resolve("outage");
+testbed = new WorkerTestbed(directory, HeadstartConfig.DEFAULTS.with("worker.scorer", "faulty").with("worker.scorer_options.outage_file", outageFile.toString()).with("agent.slots", "16"));
   }
 
   @AfterEach
@@ -88,7 +88,24 @@ class WorkerFaultTest {
   }
 
   @Test
-  void servesOtherBrokersWhileOneIsFrozenAndFollowsMembership() throws Exception {
+  void keepsEveryWorkerAndMessageThroughAnOutageOfTheScorer() throws IOException {
+    startWorkers(2);
+    List<ProcessHandle> workers = testbed.getWorkerProcesses();
+    DispatchNode node = testbed.getNodes().get(0);
+    FeedLoad load = createLoad(node);
+
+    Files.createFile(outageFile);
+    load.offerTexts(TEXTS);
+    waitUntil("the outage is reported or ends a worker", () -> node.getDispatcher().getStatistics().getFailingScorerCount() == 2 || !workers.stream().allMatch(ProcessHandle::isAlive));
+    assertThat(workers).allMatch(ProcessHandle::isAlive);
+    Files.delete(outageFile);
+    load.waitUntilScored();
+
+    assertThat(load.getErrorOffsets()).isEmpty();
+    assertThat(workers).allMatch(ProcessHandle::isAlive);
+  }
+
+  @Test void servesOtherBrokersWhileOneIsFrozenAndFollowsMembership() throws Exception {
     startWorkers(2);
     FeedLoad frozenLoad = createLoad(testbed.getNodes().get(0));
     frozenLoad.offerTexts(TEXTS);

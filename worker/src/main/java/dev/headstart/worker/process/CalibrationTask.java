@@ -1,5 +1,6 @@
 package dev.headstart.worker.process;
 
+import dev.headstart.core.task.TaskKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.task.TaskProgress;
@@ -43,7 +44,7 @@ final class CalibrationTask {
     List<Long> durationsNs = new ArrayList<>();
     for (long totalNs = 0; durationsNs.size() < MAX_ROUNDS && totalNs < MAX_DURATION_NS; ) {
       long startNs = System.nanoTime();
-      scorer.scoreTexts(TEXTS);
+      scorer.callScorer(TEXTS);
       long elapsedNs = System.nanoTime() - startNs;
       durationsNs.add(elapsedNs);
       totalNs += elapsedNs;
@@ -59,8 +60,8 @@ final class CalibrationTask {
       byte[] utf8 = text.getBytes(UTF_8);
       texts.append(utf8, 0, utf8.length);
     }
-    TaskRequest task = TaskRequest.decode(new TaskRequest(0, false, 0, texts.build()).encode());
-    float[] scores = scorer.scoreTexts(task.texts().decodeTexts());
+    TaskRequest task = TaskRequest.decode(new TaskRequest(0, TaskKind.BATCH, true, 0, texts.build()).encode());
+    float[] scores = scorer.callScorer(task.texts().decodeTexts());
     TaskProgress.decode(new TaskProgress(0, 0).encode());
     TaskResult.decode(
         new TaskResult(0, WorkerLoad.measure(List.of(task), 1), 0, 0, scores).encode());

@@ -1,5 +1,8 @@
 package dev.headstart.worker.process;
 
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.task.TaskRequest;
 import java.util.ArrayDeque;
@@ -25,7 +28,7 @@ final class TaskQueue {
       throw new IllegalStateException("more than " + MAX_TASKS + " tasks are queued");
     }
     Entry entry = new Entry(connection, task, System.nanoTime());
-    if (task.isolated()) {
+    if (task.kind() != TaskKind.BATCH) {
       entries.addFirst(entry);
     } else {
       entries.addLast(entry);
@@ -33,15 +36,15 @@ final class TaskQueue {
     notifyAll();
   }
 
-  /** Marks the previous task as finished, and waits for the next. */
-  synchronized Entry takeTask() throws InterruptedException {
+  /** Marks the previous task as finished. Returns the next, or null within {@code timeoutMs}. */
+  synchronized @Nullable Entry pollTask(long timeoutMs) throws InterruptedException {
     consumerBusy = false;
     notifyAll();
-    while (entries.isEmpty()) {
-      wait();
+    if (entries.isEmpty()) {
+      TimeUnit.MILLISECONDS.timedWait(this, timeoutMs);
     }
-    consumerBusy = true;
-    return entries.remove();
+    consumerBusy = !entries.isEmpty();
+    return entries.poll();
   }
 
   synchronized void awaitIdle() throws InterruptedException {

@@ -1,5 +1,7 @@
 package dev.headstart.worker.process;
 
+import java.util.Random;
+import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskProtocol;
@@ -12,13 +14,27 @@ import java.util.concurrent.TimeUnit;
 /** Scores the queued tasks on the calling thread and sends their results. */
 final class TaskRunner {
 
+  private static final long RECOVERY_INTERVAL_MS = 250;
+
   private final TaskQueue queue;
-  private final GuardedScorer scorer;
+  private final ScorerMonitor monitor;
+  private final FailureIsolator isolator;
+  private final Runnable stateAnnouncer;
   private final RateEstimator rate;
 
-  TaskRunner(TaskQueue queue, GuardedScorer scorer) {
+  /**
+   * Waits until {@code scorer} is available, and calibrates it.
+   *
+   * @param stateAnnouncer tells the brokers the state of {@code monitor}, if it has changed
+   */
+  TaskRunner(TaskQueue queue, GuardedScorer scorer, ScorerMonitor monitor, Runnable stateAnnouncer) throws InterruptedException {
     this.queue = queue;
-    this.scorer = scorer;
+    this.monitor = monitor;
+    this.stateAnnouncer = stateAnnouncer;
+    isolator = new FailureIsolator(scorer, monitor, new Random());
+    while (!isolator.selectControlTexts()) {
+      Thread.sleep(RECOVERY_INTERVAL_MS);
+    }
     rate = new RateEstimator(CalibrationTask.measureRate(scorer));
   }
 
@@ -26,36 +42,53 @@ final class TaskRunner {
     return rate.getRatePerSecond();
   }
 
-  /** Waits for a task and runs it. Returns false if its connection has closed. */
+  /** Runs the next task, or in an outage attempts a recovery. Returns whether it ran a task. */
   boolean runNextTask() throws InterruptedException {
-    TaskQueue.Entry entry = queue.takeTask();
-    Connection connection = entry.connection();
-    if (!connection.isOpen()) {
-      return false;
+    TaskQueue.Entry entry = queue.pollTask(monitor.isInOutage() ? RECOVERY_INTERVAL_MS : Long.MAX_VALUE);
+    if (entry != null && entry.connection().isOpen()) {
+      runTask(entry);
+      return true;
     }
+    if (monitor.isInOutage()) {
+      isolator.attemptRecovery();
+      stateAnnouncer.run();
+    }
+    return false;
+  }
+
+  private void runTask(TaskQueue.Entry entry) {
+    Connection connection = entry.connection();
     long queuedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - entry.arrivalNs());
     TaskRequest task = entry.task();
     List<String> texts = task.texts().decodeTexts();
     float[] scores = new float[texts.size()];
-    int step = task.isolated() ? 1 : texts.size();
+    boolean isolated = task.kind() != TaskKind.BATCH;
+    int step = isolated ? 1 : texts.size();
+    monitor.beginTask();
+    if (task.kind() == TaskKind.PROBE) {
+      isolator.checkResponsiveness();
+    }
     long busyNs = 0;
     for (int index = 0; index < texts.size(); index += step) {
-      if (task.isolated()) {
+      if (isolated && !monitor.isInOutage()) {
         // A worker's send returns once the kernel has the frame, so the frame survives a crash.
         connection.send(TaskProtocol.PROGRESS, new TaskProgress(task.attemptId(), index).encode());
       }
       long startNs = System.nanoTime();
       System.arraycopy(
-          scorer.scoreTexts(texts.subList(index, index + step)), 0, scores, index, step);
+          isolator.scoreTexts(texts.subList(index, index + step), task.deferrable()), 0, scores, index, step);
       busyNs += System.nanoTime() - startNs;
     }
-    rate.recordTask(scores.length, busyNs);
+    monitor.endTask();
+    stateAnnouncer.run();
+    if (!TaskResult.hasDeferredText(scores)) {
+      rate.recordTask(scores.length, busyNs);
+    }
     WorkerLoad load =
         WorkerLoad.measure(queue.getCompetingTasks(connection), rate.getRatePerSecond());
     long busyMicros = TimeUnit.NANOSECONDS.toMicros(busyNs);
     connection.send(
         TaskProtocol.RESULT,
         new TaskResult(task.attemptId(), load, queuedMicros, busyMicros, scores).encode());
-    return true;
   }
 }

@@ -1,5 +1,6 @@
 package dev.headstart.worker.process;
 
+import dev.headstart.core.task.ScorerState;
 import dev.headstart.core.config.WorkerConfig;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.task.BrokerList;
@@ -22,16 +23,16 @@ public final class Worker {
   /** The exit code after the agent has exited. */
   public static final int EXIT_RELEASED = 0;
 
-  /** The exit code when the scorer fails on every text, or any other error. */
+  /** The exit code when the scorer fails on every text at start-up, or any other error. */
   public static final int EXIT_FAILED = 1;
 
   /** The exit code when the scorer's name, jar or options are invalid. */
   public static final int EXIT_INVALID_SETTINGS = 2;
 
-  /** The exit code when a scorer call exceeds {@code worker.scorer_timeout}. */
+  /** The exit code when a scorer call has not returned after 30 s. */
   public static final int EXIT_HUNG = 3;
 
-  private static final long WATCHDOG_INTERVAL_MS = 200;
+  
   private static final int INTERVALS_PER_STATUS = 5;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
 
@@ -45,7 +46,9 @@ public final class Worker {
   private final CompletableFuture<TaskRunner> runner = new CompletableFuture<>();
   private final String workerId;
   private final Object helloLock = new Object();
-  private volatile boolean active;
+  private final ScorerMonitor monitor = new ScorerMonitor();
+private ScorerState announcedState = ScorerState.READY;
+private volatile boolean active;
   private volatile long appliedSequence;
   private volatile boolean scoredLiveTask;
 
@@ -67,12 +70,12 @@ public final class Worker {
     try {
       scorer =
           new GuardedScorer(
-              Scorers.load(config.scorer(), config.scorerOptions(), config.scorerJar()), config);
+              () -> Scorers.load(config.scorer(), config.scorerOptions(), config.scorerJar()), config, monitor);
     } catch (IllegalArgumentException e) {
       System.err.println(e.getMessage());
       return EXIT_INVALID_SETTINGS;
     }
-    TaskRunner tasks = new TaskRunner(queue, scorer);
+    TaskRunner tasks = new TaskRunner(queue, scorer, monitor, this::announceScorerState);
     runner.complete(tasks);
     brokers
         .getHandlers()
@@ -81,7 +84,7 @@ public final class Worker {
             (connection, payload) -> queue.addTask(connection, TaskRequest.decode(payload)));
     brokers.addConnectListener(this::sendHello);
     brokers.start(settings.brokers());
-    new Thread(() -> runThenHalt(() -> watchScorer(scorer)), "watchdog").start();
+    new Thread(() -> runThenHalt(this::watchScorer), "watchdog").start();
     while (true) {
       if (tasks.runNextTask()) {
         scoredLiveTask = true;
@@ -123,7 +126,17 @@ public final class Worker {
       if (active) {
         connection.send(
             TaskProtocol.HELLO,
-            new WorkerHello(workerId, runner.join().getRatePerSecond()).encode());
+            new WorkerHello(workerId, runner.join().getRatePerSecond(), announcedState).encode());
+      }
+    }
+  }
+
+  private void announceScorerState() {
+    synchronized (helloLock) {
+      ScorerState state = monitor.getState();
+      if (state != announcedState) {
+        announcedState = state;
+        brokers.getConnections().forEach(this::sendHello);
       }
     }
   }
@@ -144,15 +157,17 @@ public final class Worker {
     responses.forEach(CompletableFuture::join);
   }
 
-  private int watchScorer(GuardedScorer scorer) throws InterruptedException {
+  private int watchScorer() throws InterruptedException {
     WorkerStatus reported = reportStatus();
-    for (long interval = 1; !scorer.detectHang(WATCHDOG_INTERVAL_MS); interval++) {
-      Thread.sleep(WATCHDOG_INTERVAL_MS);
+    for (long interval = 1; !monitor.isHung(); interval++) {
+      Thread.sleep(ScorerMonitor.INTERVAL_MS);
+monitor.advanceInterval();
+announceScorerState();
       if (interval % INTERVALS_PER_STATUS == 0 || !getStatus().equals(reported)) {
         reported = reportStatus();
       }
     }
-    System.err.println("A scorer call exceeded worker.scorer_timeout");
+    System.err.println("A scorer call has not returned after 30 s");
     return EXIT_HUNG;
   }
 

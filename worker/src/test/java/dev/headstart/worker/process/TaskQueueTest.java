@@ -1,5 +1,6 @@
 package dev.headstart.worker.process;
 
+import dev.headstart.core.task.TaskKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.net.Connection;
@@ -39,13 +40,13 @@ class TaskQueueTest {
     queue.addTask(first, createTask(1, false, 50));
     queue.addTask(second, createTask(2, true, 5));
 
-    assertThat(queue.takeTask().task().attemptId()).isEqualTo(2);
+    assertThat(queue.pollTask(0).task().attemptId()).isEqualTo(2);
   }
 
   private static TaskRequest createTask(long attemptId, boolean isolated, int textCount) {
     TextBatch.Builder texts = new TextBatch.Builder();
     IntStream.range(0, textCount).forEach(index -> texts.append(new byte[0], 0, 0));
-    return new TaskRequest(attemptId, isolated, /* ageMs= */ 100 * attemptId, texts.build());
+    return new TaskRequest(attemptId, isolated ? TaskKind.ISOLATED : TaskKind.BATCH, /* deferrable= */ true, /* ageMs= */ 100 * attemptId, texts.build());
   }
 
   /** The queue calls only {@code equals} on a connection. */

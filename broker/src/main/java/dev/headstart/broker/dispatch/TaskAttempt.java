@@ -1,13 +1,14 @@
 package dev.headstart.broker.dispatch;
 
 /** One task on one worker, from sending until the result or the disconnection. */
-final class Attempt {
+final class TaskAttempt {
   static final int NO_INDEX = -1;
 
   final long id;
   final Task task;
   final WorkerSession worker;
-  final long sentMs;
+  final int textBytes;
+final long sentMs;
 
   /** The segment index of the message that the worker announced last. */
   int announcedIndex = NO_INDEX;
@@ -15,10 +16,11 @@ final class Attempt {
   /** Whether the task has been reissued. A late result is still accepted. */
   boolean overdue;
 
-  Attempt(long id, Task task, WorkerSession worker, long sentMs) {
+  TaskAttempt(long id, Task task, WorkerSession worker, int textBytes, long sentMs) {
     this.id = id;
     this.task = task;
     this.worker = worker;
-    this.sentMs = sentMs;
+    this.textBytes = textBytes;
+this.sentMs = sentMs;
   }
 }

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Consecutive messages of one feed. The first result for each message is final. */
-final class Segment {
+final class FeedSegment {
   /** The arrival order of the first message among all feeds. */
   final long sequence;
 
@@ -17,12 +17,15 @@ final class Segment {
   final float[] scores;
 
   /** The outstanding attempts on any of these messages. */
-  final List<Attempt> attempts = new ArrayList<>(1);
+  final List<TaskAttempt> attempts = new ArrayList<>(1);
+
+  /** For how long workers with an available scorer have deferred these messages. */
+  long deferredMs;
 
   private final boolean[] resolved;
   private int resolvedCount;
 
-  Segment(long sequence, long ageMs, TextBatch texts, int sourceBytes) {
+  FeedSegment(long sequence, long ageMs, TextBatch texts, int sourceBytes) {
     this.sequence = sequence;
     this.ageMs = ageMs;
     this.texts = texts;

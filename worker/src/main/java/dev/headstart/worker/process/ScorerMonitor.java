@@ -1,0 +1,76 @@
+package dev.headstart.worker.process;
+
+import dev.headstart.core.task.ScorerState;
+
+/**
+ * Derives the {@link ScorerState} from what the scoring thread is doing. Time is counted in the
+ * watchdog's intervals, so that a pause of the whole process is not taken for a hang. Thread-safe.
+ */
+final class ScorerMonitor {
+  static final long INTERVAL_MS = 200;
+
+  /** Shorter than the time after which a dispatcher takes a worker for frozen. */
+  private static final long STALLED_TASK_MS = 1000;
+
+  /** A call that waits for a model server in an outage has this long to return. */
+  private static final long HUNG_CALL_MS = 30_000;
+
+  private boolean inOutage;
+  private boolean inTask;
+  private boolean inCall;
+  private long nowMs;
+  private long taskStartMs;
+  private long callStartMs;
+  private long callTimeoutMs;
+
+  synchronized void advanceInterval() {
+    nowMs += INTERVAL_MS;
+  }
+
+  synchronized void beginTask() {
+    inTask = true;
+    taskStartMs = getIntervalEndMs();
+  }
+
+  synchronized void endTask() {
+    inTask = false;
+  }
+
+  synchronized void beginCall(long timeoutMs) {
+    inCall = true;
+    callStartMs = getIntervalEndMs();
+    callTimeoutMs = timeoutMs;
+  }
+
+  /** Returns whether the call exceeded its timeout. */
+  synchronized boolean endCall() {
+    boolean timedOut = getState() == ScorerState.TIMED_OUT;
+    inCall = false;
+    return timedOut;
+  }
+
+  synchronized void setOutage(boolean inOutage) {
+    this.inOutage = inOutage;
+  }
+
+  synchronized boolean isInOutage() {
+    return inOutage;
+  }
+
+  synchronized boolean isHung() {
+    return inCall && nowMs - callStartMs >= HUNG_CALL_MS;
+  }
+
+  synchronized ScorerState getState() {
+    if (inCall && nowMs - callStartMs >= callTimeoutMs) {
+      return ScorerState.TIMED_OUT;
+    }
+    return inOutage || (inTask && nowMs - taskStartMs >= STALLED_TASK_MS)
+        ? ScorerState.UNAVAILABLE
+        : ScorerState.READY;
+  }
+
+  private long getIntervalEndMs() {
+    return nowMs + INTERVAL_MS;
+  }
+}
