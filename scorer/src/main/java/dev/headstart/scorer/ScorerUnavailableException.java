@@ -1,6 +1,5 @@
 package dev.headstart.scorer;
 
-
 /**
  * Reports a temporary failure that no text caused, such as an outage of a model server. Throw it
  * from {@link Scorer#score} or {@link ScorerProvider#create}. The worker keeps running, and the

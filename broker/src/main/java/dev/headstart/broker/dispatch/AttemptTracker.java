@@ -1,11 +1,11 @@
 package dev.headstart.broker.dispatch;
 
-import java.util.Arrays;
 import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.TextBatch;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -69,7 +69,8 @@ final class AttemptTracker {
       return;
     }
     TextBatch texts = task.segment().texts.selectTexts(task.indexes());
-TaskAttempt attempt = new TaskAttempt(++lastAttemptId, task, worker, texts.getTextBytes(), nowMs);
+    TaskAttempt attempt =
+        new TaskAttempt(++lastAttemptId, task, worker, texts.getTextBytes(), nowMs);
     timedAttempts.add(attempt);
     // The tasks of a new session are short and often slow, so each of them may be reissued.
     stragglerBudget =
@@ -79,9 +80,10 @@ TaskAttempt attempt = new TaskAttempt(++lastAttemptId, task, worker, texts.getTe
     task.segment().attempts.add(attempt);
     worker.attempts.add(attempt);
     workers.updateAvailability(worker);
-    
+
     boolean deferrable = task.segment().deferredMs < MAX_DEFERRAL_MS;
-worker.link.sendTask(new TaskRequest(attempt.id, task.kind(), deferrable, task.segment().ageMs, texts));
+    worker.link.sendTask(
+        new TaskRequest(attempt.id, task.kind(), deferrable, task.segment().ageMs, texts));
   }
 
   void completeAttempt(TaskAttempt attempt, TaskResult result, long nowMs) {
@@ -111,7 +113,9 @@ worker.link.sendTask(new TaskRequest(attempt.id, task.kind(), deferrable, task.s
       }
     }
     if (!attempt.overdue && TaskResult.hasDeferredText(scores)) {
-      retries.deferTask(attempt.task.filterIndexes(index -> scores[Arrays.binarySearch(indexes, index)] == TaskResult.DEFERRED));
+      retries.deferTask(
+          attempt.task.filterIndexes(
+              index -> scores[Arrays.binarySearch(indexes, index)] == TaskResult.DEFERRED));
     }
   }
 
@@ -126,8 +130,8 @@ worker.link.sendTask(new TaskRequest(attempt.id, task.kind(), deferrable, task.s
     for (TaskAttempt attempt : List.copyOf(worker.attempts)) {
       removeAttempt(attempt);
       if (exited) {
-poison.recordFatalFailure(attempt);
-}
+        poison.recordFatalFailure(attempt);
+      }
       reissueOnce(attempt);
     }
   }

@@ -20,13 +20,18 @@ final class DispatchMeters {
             "headstart.dispatch.queued.messages", () -> dispatcher.getStatistics().queuedMessages())
         .description("Committed messages that no worker has received")
         .register(meters);
-    Gauge.builder("headstart.dispatch.failing.scorers", () -> dispatcher.getStatistics().getFailingScorerCount())
+    Gauge.builder(
+            "headstart.dispatch.failing.scorers",
+            () -> dispatcher.getStatistics().getFailingScorerCount())
         .description("Connected workers whose scorer fails on every text or does not return")
         .register(meters);
-    Gauge.builder("headstart.dispatch.quarantined.texts", () -> dispatcher.getStatistics().quarantinedTexts())
+    Gauge.builder(
+            "headstart.dispatch.quarantined.texts",
+            () -> dispatcher.getStatistics().quarantinedTexts())
         .description("Texts that get an error without reaching a worker")
         .register(meters);
-    FunctionCounter.builder("headstart.dispatch.reissued.tasks",
+    FunctionCounter.builder(
+            "headstart.dispatch.reissued.tasks",
             dispatcher,
             source -> (double) source.getStatistics().reissuedTasks())
         .description("Tasks sent to another worker after a timeout or a failure")

@@ -13,7 +13,11 @@ import java.util.List;
  * @param quarantinedTexts the count of texts that now get an error without reaching a worker
  */
 public record DispatchStatistics(
-    List<WorkerStatistics> workers, long queuedMessages, long reissuedTasks, long failedMessages, int quarantinedTexts) {
+    List<WorkerStatistics> workers,
+    long queuedMessages,
+    long reissuedTasks,
+    long failedMessages,
+    int quarantinedTexts) {
   public static final DispatchStatistics EMPTY = new DispatchStatistics(List.of(), 0, 0, 0, 0);
 
   /** Returns the messages per second that the healthy connected workers can score together. */

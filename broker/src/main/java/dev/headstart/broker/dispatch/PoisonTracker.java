@@ -1,14 +1,13 @@
 package dev.headstart.broker.dispatch;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.headstart.core.task.TaskKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.task.TaskKind;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -36,7 +35,7 @@ final class PoisonTracker {
     final FeedSegment segment;
     final int index;
     final int requiredFailureCount;
-final List<String> failedWorkerIds = new ArrayList<>();
+    final List<String> failedWorkerIds = new ArrayList<>();
     final Map<FeedSegment, BitSet> withheldIndexes = new LinkedHashMap<>();
 
     boolean fatal;
@@ -44,7 +43,7 @@ final List<String> failedWorkerIds = new ArrayList<>();
     Suspect(FeedSegment segment, int index, int requiredFailureCount) {
       this.segment = segment;
       this.index = index;
-this.requiredFailureCount = requiredFailureCount;
+      this.requiredFailureCount = requiredFailureCount;
     }
 
     boolean isProbedMessage(FeedSegment source, int sourceIndex) {
@@ -58,7 +57,7 @@ this.requiredFailureCount = requiredFailureCount;
 
   private final Map<String, Suspect> suspects = new LinkedHashMap<>();
   private final Quarantine quarantine = new Quarantine();
-private final QuarantineLog log = new QuarantineLog();
+  private final QuarantineLog log = new QuarantineLog();
 
   /** Has a bit set for the checksum of each listed text, so that other texts are not decoded. */
   private final BitSet checksumFilter = new BitSet();
@@ -67,7 +66,7 @@ private final QuarantineLog log = new QuarantineLog();
   private final RetryQueue retries;
   private final Consumer<String> quarantineListener;
   private long failedMessages;
-private long nowMs;
+  private long nowMs;
 
   PoisonTracker(WorkerRegistry workers, RetryQueue retries, Consumer<String> quarantineListener) {
     this.workers = workers;
@@ -105,7 +104,9 @@ private long nowMs;
   void recordFailedTrial(FeedSegment segment, int index, String workerId) {
     suspectMessage(segment, index);
     Suspect suspect = suspects.get(segment.texts.getText(index));
-    if (suspect != null && (suspect.isProbedMessage(segment, index) || !suspect.failedWorkerIds.contains(workerId))) {
+    if (suspect != null
+        && (suspect.isProbedMessage(segment, index)
+            || !suspect.failedWorkerIds.contains(workerId))) {
       suspect.failedWorkerIds.add(workerId);
     }
   }
@@ -138,8 +139,8 @@ private long nowMs;
     int index = probe.indexes()[0];
     Suspect suspect = suspects.get(probe.segment().texts.getText(index));
     if (suspect == null) {
-return workers.findAvailable(Set.of());
-}
+      return workers.findAvailable(Set.of());
+    }
     long runningCount =
         probe.segment().attempts.stream()
             .filter(attempt -> attempt.announcedIndex == index)
@@ -147,7 +148,8 @@ return workers.findAvailable(Set.of());
     if (suspect.failedWorkerIds.size() + runningCount >= suspect.requiredFailureCount) {
       return null;
     }
-    return workers.findAvailable(workers.hasOtherReadyWorker(suspect.failedWorkerIds) ? suspect.failedWorkerIds : Set.of());
+    return workers.findAvailable(
+        workers.hasOtherReadyWorker(suspect.failedWorkerIds) ? suspect.failedWorkerIds : Set.of());
   }
 
   /** Adopts another broker's verdict that {@code text} hangs or ends the process. */
@@ -192,9 +194,9 @@ return workers.findAvailable(Set.of());
             .map(workers::findById)
             .filter(Objects::nonNull)
             .forEach(worker -> worker.recordSpuriousFailure(nowMs));
-if (quarantine.removeText(text)) {
-log.logRelease(text, nowMs);
-}
+        if (quarantine.removeText(text)) {
+          log.logRelease(text, nowMs);
+        }
       }
     } else if (!quarantine.isActive(text, nowMs)) {
       if (suspect.failedWorkerIds.size() < suspect.requiredFailureCount) {
@@ -215,8 +217,6 @@ log.logRelease(text, nowMs);
         });
     return true;
   }
-
-  
 
   /** Fails a quarantined message or withholds a suspected one; returns false for any other. */
   private boolean interceptMessage(FeedSegment segment, int index) {

@@ -19,7 +19,9 @@ final class QuarantineLog {
     if (tryAcquireLine(nowMs)) {
       LOG.warn(
           "Quarantined a text for {} s, because it {} the scorer while other texts succeed: {}",
-          periodMs / 1000, fatal ? "hangs or ends" : "fails", formatExcerpt(text));
+          periodMs / 1000,
+          fatal ? "hangs or ends" : "fails",
+          formatExcerpt(text));
     }
   }
 
@@ -40,7 +42,8 @@ final class QuarantineLog {
   /** Returns a JSON string without control or format characters, which cannot forge a log line. */
   static String formatExcerpt(String text) {
     int[] codePoints = text.codePoints().limit(MAX_EXCERPT_CODE_POINTS).toArray();
-    String excerpt = new String(codePoints, 0, codePoints.length).replaceAll("\\R|\\p{Cc}|\\p{Cf}", " ");
+    String excerpt =
+        new String(codePoints, 0, codePoints.length).replaceAll("\\R|\\p{Cc}|\\p{Cf}", " ");
     return new String(Json.encode(excerpt), StandardCharsets.UTF_8);
   }
 }

@@ -1,10 +1,10 @@
 package dev.headstart.broker.dispatch;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.headstart.core.task.TaskKind;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,10 @@ final class RetryQueue {
   void releaseDeferredTasks(long nowMs) {
     if (nowMs >= releaseMs) {
       releaseMs = nowMs + DEFERRAL_INTERVAL_MS;
-      deferredTasks.stream().map(Task::segment).distinct().forEach(segment -> segment.deferredMs += DEFERRAL_INTERVAL_MS);
+      deferredTasks.stream()
+          .map(Task::segment)
+          .distinct()
+          .forEach(segment -> segment.deferredMs += DEFERRAL_INTERVAL_MS);
       tasks.addAll(deferredTasks);
       deferredTasks.clear();
     }

@@ -8,7 +8,7 @@ final class TaskAttempt {
   final Task task;
   final WorkerSession worker;
   final int textBytes;
-final long sentMs;
+  final long sentMs;
 
   /** The segment index of the message that the worker announced last. */
   int announcedIndex = NO_INDEX;
@@ -21,6 +21,6 @@ final long sentMs;
     this.task = task;
     this.worker = worker;
     this.textBytes = textBytes;
-this.sentMs = sentMs;
+    this.sentMs = sentMs;
   }
 }

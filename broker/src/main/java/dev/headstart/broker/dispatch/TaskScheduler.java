@@ -1,8 +1,8 @@
 package dev.headstart.broker.dispatch;
 
+import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.task.ScorerState;
 import dev.headstart.core.task.TaskKind;
-import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.WorkerHello;
@@ -119,21 +119,21 @@ public final class TaskScheduler {
 
   /** Adopts the verdict of another broker. */
   public void quarantineText(String text, long nowMs) {
-poison.advanceTime(nowMs);
-poison.adoptQuarantine(text);
+    poison.advanceTime(nowMs);
+    poison.adoptQuarantine(text);
   }
 
   /** Applies timeouts, sends a task for every usable credit, and delivers finished scores. */
   public void runCycle(long nowMs) {
     lastCycleMs = nowMs;
-poison.advanceTime(nowMs);
+    poison.advanceTime(nowMs);
     if (nowMs >= nextAssessmentMs) {
       nextAssessmentMs = nowMs + ASSESSMENT_INTERVAL_MS;
       assessFleet(nowMs);
     }
     attempts.reissueOverdueAttempts(nowMs);
     poison.resolveSuspects();
-retries.releaseDeferredTasks(nowMs);
+    retries.releaseDeferredTasks(nowMs);
     assignRetries(nowMs);
     assignNewTasks(nowMs);
     if (findOldestFeed() == null && attempts.reissueStragglers(nowMs)) {
@@ -203,7 +203,8 @@ retries.releaseDeferredTasks(nowMs);
             workers.assessWorkers(nowMs),
             feeds.stream().mapToLong(FeedQueue::getQueuedCount).sum(),
             attempts.getReissuedTasks(),
-            poison.getFailedMessages(), poison.countQuarantinedTexts());
+            poison.getFailedMessages(),
+            poison.countQuarantinedTexts());
   }
 
   private void disconnectWorker(WorkerSession worker) {

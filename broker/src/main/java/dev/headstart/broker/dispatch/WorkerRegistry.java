@@ -1,7 +1,7 @@
 package dev.headstart.broker.dispatch;
 
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,7 +22,7 @@ final class WorkerRegistry {
   private static final long UNRESPONSIVE_AFTER_MS = 2_000;
   private static final long SLOW_AFTER_MS = 5_000;
   private static final double SLOW_FRACTION_OF_MEDIAN = 0.2;
-  
+
   /** The queue absorbs a shorter scorer failure, so the worker still counts as capacity. */
   private static final long SCORER_FAILING_AFTER_MS = 500;
 
@@ -63,10 +63,14 @@ final class WorkerRegistry {
   }
 
   boolean hasOtherReadyWorker(Collection<String> excludedIds) {
-    return sessionsById.values().stream().anyMatch(worker -> worker.isScorerReady() && !excludedIds.contains(worker.workerId));
+    return sessionsById.values().stream()
+        .anyMatch(worker -> worker.isScorerReady() && !excludedIds.contains(worker.workerId));
   }
 
-  /** Must follow every change to the attempts, credits, scorer state or draining flag of {@code worker}. */
+  /**
+   * Must follow every change to the attempts, credits, scorer state or draining flag of {@code
+   * worker}.
+   */
   void updateAvailability(WorkerSession worker) {
     removeFromTiers(worker);
     if (worker.draining && worker.attempts.isEmpty()) {
@@ -118,7 +122,9 @@ final class WorkerRegistry {
             .sorted()
             .toArray();
     // A new worker would fail in the same way.
-    boolean isOutage = 2 * sessionsById.values().stream().filter(WorkerSession::isScorerReady).count() <= rates.length;
+    boolean isOutage =
+        2 * sessionsById.values().stream().filter(WorkerSession::isScorerReady).count()
+            <= rates.length;
     List<WorkerStatistics> statistics = new ArrayList<>(rates.length);
     for (WorkerSession worker : sessionsById.values()) {
       double rate = Math.max(worker.ratePerSecond, worker.lastTaskRatePerSecond);
@@ -142,8 +148,11 @@ final class WorkerRegistry {
             new WorkerStatistics(
                 worker.workerId,
                 worker.ratePerSecond,
-                worker.scoredMessages, worker.scoredTextBytes,
-                worker.busyMicros, worker.isResponsive(nowMs), nowMs - worker.lastReadyMs > SCORER_FAILING_AFTER_MS,
+                worker.scoredMessages,
+                worker.scoredTextBytes,
+                worker.busyMicros,
+                worker.isResponsive(nowMs),
+                nowMs - worker.lastReadyMs > SCORER_FAILING_AFTER_MS,
                 needsReplacement));
       }
     }

@@ -17,10 +17,10 @@ final class WorkerSession {
 
   private static final long SPURIOUS_FAILURE_GAP_MS = 10_000;
 
-/** The end of an outage that affected only some texts clears them all within this time. */
-private static final long SPURIOUS_FAILURE_SPAN_MS = 750;
+  /** The end of an outage that affected only some texts clears them all within this time. */
+  private static final long SPURIOUS_FAILURE_SPAN_MS = 750;
 
-final String workerId;
+  final String workerId;
   final WorkerLink link;
 
   /** The outstanding attempts, oldest first. */
@@ -34,7 +34,7 @@ final String workerId;
 
   long scoredMessages;
   long scoredTextBytes;
-long busyMicros;
+  long busyMicros;
   long lastContactMs;
   long lastResultMs;
   long lastNormalRateMs;
@@ -63,7 +63,8 @@ long busyMicros;
   }
 
   boolean isResponsive(long nowMs) {
-    return nowMs - lastContactMs <= MAX_HEARTBEAT_GAP_MS && (!isScorerReady() || getOldestAttemptAgeMs(nowMs) <= MAX_ANSWER_DELAY_MS);
+    return nowMs - lastContactMs <= MAX_HEARTBEAT_GAP_MS
+        && (!isScorerReady() || getOldestAttemptAgeMs(nowMs) <= MAX_ANSWER_DELAY_MS);
   }
 
   boolean isScorerReady() {
@@ -110,11 +111,11 @@ long busyMicros;
     ratePerSecond = result.load().ratePerSecond();
     lastContactMs = nowMs;
     if (!TaskResult.hasDeferredText(result.scores())) {
-    scoredMessages += result.scores().length;
-    scoredTextBytes += textBytes;
-busyMicros += result.busyMicros();
-    lastTaskRatePerSecond = result.scores().length * 1e6 / Math.max(1, result.busyMicros());
-    lastResultMs = nowMs;
+      scoredMessages += result.scores().length;
+      scoredTextBytes += textBytes;
+      busyMicros += result.busyMicros();
+      lastTaskRatePerSecond = result.scores().length * 1e6 / Math.max(1, result.busyMicros());
+      lastResultMs = nowMs;
     }
   }
 }

@@ -17,9 +17,12 @@ package dev.headstart.broker.dispatch;
 public record WorkerStatistics(
     String workerId,
     double ratePerSecond,
-    long scoredMessages, long scoredTextBytes,
+    long scoredMessages,
+    long scoredTextBytes,
     long busyMicros,
-    boolean responsive, boolean scorerFailing, boolean needsReplacement) {
+    boolean responsive,
+    boolean scorerFailing,
+    boolean needsReplacement) {
   public boolean isHealthy() {
     return !scorerFailing && !needsReplacement;
   }

@@ -1,9 +1,9 @@
 package dev.headstart.broker.dispatch;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.task.TaskKind;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -101,7 +101,8 @@ class PoisonMessageTest {
     fleet.runLoad(0, 5);
     List<SimulatedWorker> reissuedTo =
         fleet.workers.stream()
-            .filter(worker -> worker.tasks.stream().anyMatch(task -> task.kind() == TaskKind.ISOLATED))
+            .filter(
+                worker -> worker.tasks.stream().anyMatch(task -> task.kind() == TaskKind.ISOLATED))
             .toList();
     assertThat(reissuedTo).hasSizeGreaterThan(3);
 

@@ -1,11 +1,12 @@
 package dev.headstart.broker.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import java.util.Collections;
 
 class ScorerOutageTest {
   @ParameterizedTest

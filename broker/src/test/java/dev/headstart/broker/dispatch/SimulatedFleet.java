@@ -81,8 +81,8 @@ final class SimulatedFleet {
   }
 
   /** Runs until the workers with a hung scorer have exited too. */
-long countExitedWorkers() {
-runLoad(0, 31_000);
+  long countExitedWorkers() {
+    runLoad(0, 31_000);
     return workers.stream().filter(worker -> !worker.connected).count();
   }
 

@@ -1,24 +1,24 @@
 package dev.headstart.broker.dispatch;
 
-import dev.headstart.core.task.WorkerHello;
-import java.util.Arrays;
-import dev.headstart.core.task.ScorerState;
-import dev.headstart.core.task.TaskKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.core.task.ScorerState;
+import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
+import dev.headstart.core.task.WorkerHello;
 import dev.headstart.core.task.WorkerLoad;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 
 /** A worker in virtual time, connected to one scheduler. */
 final class SimulatedWorker implements WorkerLink {
   private static final long SCORER_TIMEOUT_MS = 800;
-private static final long HANG_EXIT_MS = 30_000;
+  private static final long HANG_EXIT_MS = 30_000;
 
   final String id;
   final Deque<TaskRequest> tasks = new ArrayDeque<>();
@@ -26,14 +26,14 @@ private static final long HANG_EXIT_MS = 30_000;
   double reportedRateMultiplier = 1;
   boolean frozen;
   boolean failsEveryText;
-boolean serverHangs;
-boolean serverFails;
+  boolean serverHangs;
+  boolean serverFails;
   boolean connected = true;
   int receivedMessages;
 
   private final TaskScheduler scheduler;
   private ScorerState state = ScorerState.READY;
-private int textIndex = -1;
+  private int textIndex = -1;
   private double textEndMs;
 
   SimulatedWorker(String id, double ratePerSecond, TaskScheduler scheduler) {
@@ -110,7 +110,8 @@ private int textIndex = -1;
       if (serverFails || (task.deferrable() && task.texts().decodeTexts().contains("temporary"))) {
         Arrays.fill(scores, TaskResult.DEFERRED);
       }
-      finishTask(scores, nowMs); } else {
+      finishTask(scores, nowMs);
+    } else {
       if (task.kind() != TaskKind.BATCH) {
         scheduler.onProgress(this, new TaskProgress(task.attemptId(), textIndex));
       }

@@ -57,4 +57,9 @@ final class Payloads {
     }
     return constants[ordinal];
   }
+
+  @SuppressWarnings("EnumOrdinal") // Constants are only appended.
+  static byte encodeEnum(Enum<?> constant) {
+    return (byte) constant.ordinal();
+  }
 }

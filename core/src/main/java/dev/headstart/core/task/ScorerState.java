@@ -1,6 +1,5 @@
 package dev.headstart.core.task;
 
-
 /** Whether a worker's scorer returns scores. A worker gets tasks only while it is READY. */
 public enum ScorerState {
   READY,

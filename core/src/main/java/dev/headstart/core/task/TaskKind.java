@@ -1,6 +1,5 @@
 package dev.headstart.core.task;
 
-
 /** How a worker scores the texts of a {@link TaskRequest}. */
 public enum TaskKind {
   /** In one call. */

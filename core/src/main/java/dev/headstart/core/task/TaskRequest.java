@@ -10,11 +10,12 @@ import java.nio.ByteBuffer;
  *     counts like any other
  * @param ageMs how long the first text was queued in the dispatcher before its first attempt
  */
-public record TaskRequest(long attemptId, TaskKind kind, boolean deferrable, long ageMs, TextBatch texts) {
+public record TaskRequest(
+    long attemptId, TaskKind kind, boolean deferrable, long ageMs, TextBatch texts) {
   public byte[] encode() {
     ByteBuffer buffer = ByteBuffer.allocate(2 * Long.BYTES + 2 + texts.getEncodedSize());
-    buffer.putLong(attemptId).put((byte) kind.ordinal()).put((byte) (deferrable ? 1 : 0));
-texts.writeTo(buffer.putLong(ageMs));
+    buffer.putLong(attemptId).put(Payloads.encodeEnum(kind)).put((byte) (deferrable ? 1 : 0));
+    texts.writeTo(buffer.putLong(ageMs));
     return buffer.array();
   }
 
@@ -24,6 +25,10 @@ texts.writeTo(buffer.putLong(ageMs));
         "task",
         buffer ->
             new TaskRequest(
-                buffer.getLong(), Payloads.readEnum(buffer, TaskKind.values()), buffer.get() != 0, buffer.getLong(), TextBatch.readFrom(buffer)));
+                buffer.getLong(),
+                Payloads.readEnum(buffer, TaskKind.values()),
+                buffer.get() != 0,
+                buffer.getLong(),
+                TextBatch.readFrom(buffer)));
   }
 }

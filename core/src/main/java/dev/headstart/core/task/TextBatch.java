@@ -25,10 +25,10 @@ public final class TextBatch {
   }
 
   public int getTextBytes() {
-return bytes.length;
-}
+    return bytes.length;
+  }
 
-public String getText(int index) {
+  public String getText(int index) {
     return new String(bytes, getOffset(index), getLength(index), UTF_8);
   }
 

@@ -17,7 +17,7 @@ public record WorkerHello(String workerId, double ratePerSecond, ScorerState sco
     byte[] id = workerId.getBytes(UTF_8);
     ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES + id.length + Double.BYTES + 1);
     buffer.putInt(id.length).put(id).putDouble(ratePerSecond);
-return buffer.put((byte) scorerState.ordinal()).array();
+    return buffer.put(Payloads.encodeEnum(scorerState)).array();
   }
 
   public static WorkerHello decode(byte[] payload) {
@@ -26,6 +26,8 @@ return buffer.put((byte) scorerState.ordinal()).array();
         "worker hello",
         buffer ->
             new WorkerHello(
-                new String(Payloads.readBytes(buffer), UTF_8), Payloads.readRate(buffer), Payloads.readEnum(buffer, ScorerState.values())));
+                new String(Payloads.readBytes(buffer), UTF_8),
+                Payloads.readRate(buffer),
+                Payloads.readEnum(buffer, ScorerState.values())));
   }
 }

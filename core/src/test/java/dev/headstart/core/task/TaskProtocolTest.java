@@ -27,14 +27,18 @@ class TaskProtocolTest {
 
   @Property(seed = "1", tries = 100)
   void taskKeepsItsTexts(
-      @ForAll List<String> texts, @ForAll long attemptId, @ForAll TaskKind kind, @ForAll boolean deferrable) {
+      @ForAll List<String> texts,
+      @ForAll long attemptId,
+      @ForAll TaskKind kind,
+      @ForAll boolean deferrable) {
     TaskRequest decoded =
-        TaskRequest.decode(new TaskRequest(attemptId, kind, deferrable, 1234, createBatch(texts)).encode());
+        TaskRequest.decode(
+            new TaskRequest(attemptId, kind, deferrable, 1234, createBatch(texts)).encode());
 
     assertThat(decoded.attemptId()).isEqualTo(attemptId);
     assertThat(decoded.ageMs()).isEqualTo(1234);
     assertThat(decoded.kind()).isEqualTo(kind);
-assertThat(decoded.deferrable()).isEqualTo(deferrable);
+    assertThat(decoded.deferrable()).isEqualTo(deferrable);
     assertThat(decoded.texts().decodeTexts()).isEqualTo(texts);
   }
 
@@ -51,7 +55,7 @@ assertThat(decoded.deferrable()).isEqualTo(deferrable);
         .withComparatorForType(Float::compare, Float.class)
         .isEqualTo(result);
     WorkerHello hello = new WorkerHello("w1", 50, ScorerState.TIMED_OUT);
-assertThat(WorkerHello.decode(hello.encode())).isEqualTo(hello);
+    assertThat(WorkerHello.decode(hello.encode())).isEqualTo(hello);
     assertThat(TaskProgress.decode(new TaskProgress(3, 4).encode()))
         .isEqualTo(new TaskProgress(3, 4));
     assertThat(BrokerList.parse(brokers.format())).isEqualTo(brokers);
@@ -82,7 +86,8 @@ assertThat(WorkerHello.decode(hello.encode())).isEqualTo(hello);
   void mutatedPayloadsFailOnlyAsCorruptData(@ForAll Random random) {
     List<byte[]> payloads =
         List.of(
-            new TaskRequest(1, TaskKind.BATCH, true, 0, createBatch(List.of("goal", "", "save"))).encode(),
+            new TaskRequest(1, TaskKind.BATCH, true, 0, createBatch(List.of("goal", "", "save")))
+                .encode(),
             new TaskResult(1, new WorkerLoad(2, 1000, 0), 0, 5, new float[3]).encode(),
             new WorkerHello("w1", 1000).encode(),
             "0:host:7400,1:other:7401".getBytes(UTF_8));

@@ -20,9 +20,12 @@ public final class FeatureExtractor implements AutoCloseable {
   public static final int EMBEDDING_FEATURE_COUNT = Embedder.DIMENSIONS;
   public static final int FEATURE_COUNT = EMBEDDING_FEATURE_COUNT + 5;
 
-  /** Links, mentions with their repost markers, and the sign of a hashtag. */
+  /**
+   * Links, mentions with their repost markers, and the sign of a hashtag. A word boundary in place
+   * of the lookbehind would take quadratic time on a run of combining marks.
+   */
   private static final Pattern MARKUP =
-      Pattern.compile("https?://\\S*|(?:\\bRT )?@\\w+:?|#(?=\\w)");
+      Pattern.compile("https?://\\S*|(?:R(?<![\\p{L}\\p{Mn}\\p{Nd}_]R)T )?@\\w+:?|#(?=\\w)");
 
   private static final Pattern CAPITALS = Pattern.compile("[A-Z]{3}");
   private static final int MAX_EXCLAMATION_COUNT = 3;

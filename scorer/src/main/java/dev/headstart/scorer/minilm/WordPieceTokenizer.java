@@ -21,6 +21,10 @@ final class WordPieceTokenizer {
 
   private static final String RESOURCE_NAME = "/all-minilm-l6-v2-q-tokenizer.json";
   private static final int MAX_WORD_CHARS = 100;
+
+  /** {@link Normalizer} sorts each run of combining marks in quadratic time. */
+  private static final int NORMALIZATION_CHUNK_CHARS = 64;
+
   private static final Pattern CONTROLS_AND_ACCENTS =
       Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Co}\\p{Mn}\\x{FFFD}&&[^\\t\\n\\r]]");
 
@@ -33,6 +37,7 @@ final class WordPieceTokenizer {
 
   private final Map<String, Integer> vocabulary = new HashMap<>();
   private final int maxTokens;
+  private final int maxPieceChars;
 
   /** {@code maxTokens} includes the start and end markers. */
   WordPieceTokenizer(int maxTokens) {
@@ -46,14 +51,12 @@ final class WordPieceTokenizer {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot parse resource " + RESOURCE_NAME, e);
     }
+    maxPieceChars = vocabulary.keySet().stream().mapToInt(String::length).max().orElseThrow();
   }
 
   /** Returns the token ids of {@code text} between the markers, truncated to the token limit. */
   int[] tokenizeText(String text) {
-    String decomposed = Normalizer.normalize(text, Normalizer.Form.NFD);
-    Matcher words =
-        WORD.matcher(
-            CONTROLS_AND_ACCENTS.matcher(decomposed).replaceAll("").toLowerCase(Locale.ROOT));
+    Matcher words = WORD.matcher(removeControlsAndAccents(text));
     List<Integer> ids = new ArrayList<>();
     ids.add(START_ID);
     while (ids.size() < maxTokens - 1 && words.find()) {
@@ -64,13 +67,27 @@ final class WordPieceTokenizer {
     return ids.stream().mapToInt(Integer::intValue).toArray();
   }
 
-  private List<Integer> splitWord(String word) {
-    if (word.length() > MAX_WORD_CHARS) {
+  private static CharSequence removeControlsAndAccents(String text) {
+    StringBuilder decomposed = new StringBuilder(text.length());
+    for (int start = 0, end; start < text.length(); start = end) {
+      end = Math.min(text.length(), start + NORMALIZATION_CHUNK_CHARS);
+      if (end < text.length() && Character.isLowSurrogate(text.charAt(end))) {
+        end++;
+      }
+      decomposed.append(Normalizer.normalize(text.substring(start, end), Normalizer.Form.NFD));
+    }
+    return CONTROLS_AND_ACCENTS.matcher(decomposed).replaceAll("");
+  }
+
+  private List<Integer> splitWord(String casedWord) {
+    if (casedWord.length() > MAX_WORD_CHARS) {
       return List.of(UNKNOWN_ID);
     }
+    // For each capital sigma, toLowerCase scans the whole word, so the length check comes first.
+    String word = casedWord.toLowerCase(Locale.ROOT);
     List<Integer> pieces = new ArrayList<>();
     int start = 0;
-    int end = word.length();
+    int end = Math.min(word.length(), maxPieceChars);
     while (start < end) {
       Integer id = vocabulary.get((start == 0 ? "" : "##") + word.substring(start, end));
       if (id == null) {
@@ -78,7 +95,7 @@ final class WordPieceTokenizer {
       } else {
         pieces.add(id);
         start = end;
-        end = word.length();
+        end = Math.min(word.length(), start + maxPieceChars);
       }
     }
     return start == word.length() ? pieces : List.of(UNKNOWN_ID);

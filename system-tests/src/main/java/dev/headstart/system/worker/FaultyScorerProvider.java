@@ -1,17 +1,20 @@
 package dev.headstart.system.worker;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.util.HashMap;
 import dev.headstart.scorer.Scorer;
 import dev.headstart.scorer.ScorerProvider;
 import dev.headstart.scorer.Scorers;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** The paced scorer, except that the texts of {@link Fault} make it misbehave, and that it throws on every text while the file of the option {@code outage_file} exists. */
+/**
+ * The paced scorer, except that the texts of {@link Fault} make it misbehave, and that it throws on
+ * every text while the file of the option {@code outage_file} exists.
+ */
 public final class FaultyScorerProvider implements ScorerProvider {
   private static final int SLOWDOWN_FACTOR = 20;
 
@@ -38,11 +41,12 @@ public final class FaultyScorerProvider implements ScorerProvider {
   @Override
   public Scorer create(Map<String, String> options) {
     Map<String, String> pacedOptions = new HashMap<>(options);
-String outageFile = pacedOptions.remove("outage_file");
-Scorer paced = Scorers.load("paced", pacedOptions);
+    String outageFile = pacedOptions.remove("outage_file");
+    Scorer paced = Scorers.load("paced", pacedOptions);
     AtomicBoolean slow = new AtomicBoolean();
     return texts -> {
-      if (texts.contains(Fault.THROW.getText()) || (outageFile != null && Files.exists(Path.of(outageFile)))) {
+      if (texts.contains(Fault.THROW.getText())
+          || (outageFile != null && Files.exists(Path.of(outageFile)))) {
         throw new IllegalArgumentException("injected failure");
       } else if (texts.contains(Fault.EXIT.getText())) {
         Runtime.getRuntime().halt(134);

@@ -1,6 +1,5 @@
 package dev.headstart.system.worker;
 
-import java.nio.file.Files;
 import static dev.headstart.system.worker.WorkerTestbed.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import dev.headstart.core.control.WorkerTarget;
 import dev.headstart.scorer.Scorers;
 import dev.headstart.system.worker.FaultyScorerProvider.Fault;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,12 +32,18 @@ class WorkerFaultTest {
           .toList();
 
   private WorkerTestbed testbed;
-private Path outageFile;
+  private Path outageFile;
 
   @BeforeEach
   void startTestbed(@TempDir Path directory) throws IOException {
     outageFile = directory.resolve("outage");
-testbed = new WorkerTestbed(directory, HeadstartConfig.DEFAULTS.with("worker.scorer", "faulty").with("worker.scorer_options.outage_file", outageFile.toString()).with("agent.slots", "16"));
+    testbed =
+        new WorkerTestbed(
+            directory,
+            HeadstartConfig.DEFAULTS
+                .with("worker.scorer", "faulty")
+                .with("worker.scorer_options.outage_file", outageFile.toString())
+                .with("agent.slots", "16"));
   }
 
   @AfterEach
@@ -96,7 +102,11 @@ testbed = new WorkerTestbed(directory, HeadstartConfig.DEFAULTS.with("worker.sco
 
     Files.createFile(outageFile);
     load.offerTexts(TEXTS);
-    waitUntil("the outage is reported or ends a worker", () -> node.getDispatcher().getStatistics().getFailingScorerCount() == 2 || !workers.stream().allMatch(ProcessHandle::isAlive));
+    waitUntil(
+        "the outage is reported or ends a worker",
+        () ->
+            node.getDispatcher().getStatistics().getFailingScorerCount() == 2
+                || !workers.stream().allMatch(ProcessHandle::isAlive));
     assertThat(workers).allMatch(ProcessHandle::isAlive);
     Files.delete(outageFile);
     load.waitUntilScored();
@@ -105,7 +115,8 @@ testbed = new WorkerTestbed(directory, HeadstartConfig.DEFAULTS.with("worker.sco
     assertThat(workers).allMatch(ProcessHandle::isAlive);
   }
 
-  @Test void servesOtherBrokersWhileOneIsFrozenAndFollowsMembership() throws Exception {
+  @Test
+  void servesOtherBrokersWhileOneIsFrozenAndFollowsMembership() throws Exception {
     startWorkers(2);
     FeedLoad frozenLoad = createLoad(testbed.getNodes().get(0));
     frozenLoad.offerTexts(TEXTS);

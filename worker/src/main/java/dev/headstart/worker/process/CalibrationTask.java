@@ -1,8 +1,8 @@
 package dev.headstart.worker.process;
 
-import dev.headstart.core.task.TaskKind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
@@ -60,7 +60,8 @@ final class CalibrationTask {
       byte[] utf8 = text.getBytes(UTF_8);
       texts.append(utf8, 0, utf8.length);
     }
-    TaskRequest task = TaskRequest.decode(new TaskRequest(0, TaskKind.BATCH, true, 0, texts.build()).encode());
+    TaskRequest task =
+        TaskRequest.decode(new TaskRequest(0, TaskKind.BATCH, true, 0, texts.build()).encode());
     float[] scores = scorer.callScorer(task.texts().decodeTexts());
     TaskProgress.decode(new TaskProgress(0, 0).encode());
     TaskResult.decode(

@@ -2,6 +2,7 @@ package dev.headstart.worker.process;
 
 import static dev.headstart.core.task.TaskResult.DEFERRED;
 import static dev.headstart.core.task.TaskResult.isValidScore;
+
 import dev.headstart.core.task.TaskResult;
 import java.util.Arrays;
 import java.util.List;

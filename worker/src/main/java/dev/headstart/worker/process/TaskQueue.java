@@ -1,14 +1,14 @@
 package dev.headstart.worker.process;
 
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.net.Connection;
+import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.task.TaskRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks that a worker has received from all brokers. Reissued tasks come first, because they

@@ -1,14 +1,14 @@
 package dev.headstart.worker.process;
 
-import java.util.Random;
-import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.net.Connection;
+import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.WorkerLoad;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 
 /** Scores the queued tasks on the calling thread and sends their results. */
@@ -27,7 +27,8 @@ final class TaskRunner {
    *
    * @param stateAnnouncer tells the brokers the state of {@code monitor}, if it has changed
    */
-  TaskRunner(TaskQueue queue, GuardedScorer scorer, ScorerMonitor monitor, Runnable stateAnnouncer) throws InterruptedException {
+  TaskRunner(TaskQueue queue, GuardedScorer scorer, ScorerMonitor monitor, Runnable stateAnnouncer)
+      throws InterruptedException {
     this.queue = queue;
     this.monitor = monitor;
     this.stateAnnouncer = stateAnnouncer;
@@ -44,7 +45,8 @@ final class TaskRunner {
 
   /** Runs the next task, or in an outage attempts a recovery. Returns whether it ran a task. */
   boolean runNextTask() throws InterruptedException {
-    TaskQueue.Entry entry = queue.pollTask(monitor.isInOutage() ? RECOVERY_INTERVAL_MS : Long.MAX_VALUE);
+    TaskQueue.Entry entry =
+        queue.pollTask(monitor.isInOutage() ? RECOVERY_INTERVAL_MS : Long.MAX_VALUE);
     if (entry != null && entry.connection().isOpen()) {
       runTask(entry);
       return true;
@@ -76,7 +78,11 @@ final class TaskRunner {
       }
       long startNs = System.nanoTime();
       System.arraycopy(
-          isolator.scoreTexts(texts.subList(index, index + step), task.deferrable()), 0, scores, index, step);
+          isolator.scoreTexts(texts.subList(index, index + step), task.deferrable()),
+          0,
+          scores,
+          index,
+          step);
       busyNs += System.nanoTime() - startNs;
     }
     monitor.endTask();

@@ -1,9 +1,9 @@
 package dev.headstart.worker.process;
 
-import dev.headstart.core.task.ScorerState;
 import dev.headstart.core.config.WorkerConfig;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.task.BrokerList;
+import dev.headstart.core.task.ScorerState;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.WorkerHello;
@@ -32,7 +32,6 @@ public final class Worker {
   /** The exit code when a scorer call has not returned after 30 s. */
   public static final int EXIT_HUNG = 3;
 
-  
   private static final int INTERVALS_PER_STATUS = 5;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
 
@@ -47,8 +46,8 @@ public final class Worker {
   private final String workerId;
   private final Object helloLock = new Object();
   private final ScorerMonitor monitor = new ScorerMonitor();
-private ScorerState announcedState = ScorerState.READY;
-private volatile boolean active;
+  private ScorerState announcedState = ScorerState.READY;
+  private volatile boolean active;
   private volatile long appliedSequence;
   private volatile boolean scoredLiveTask;
 
@@ -70,7 +69,9 @@ private volatile boolean active;
     try {
       scorer =
           new GuardedScorer(
-              () -> Scorers.load(config.scorer(), config.scorerOptions(), config.scorerJar()), config, monitor);
+              () -> Scorers.load(config.scorer(), config.scorerOptions(), config.scorerJar()),
+              config,
+              monitor);
     } catch (IllegalArgumentException e) {
       System.err.println(e.getMessage());
       return EXIT_INVALID_SETTINGS;
@@ -161,8 +162,8 @@ private volatile boolean active;
     WorkerStatus reported = reportStatus();
     for (long interval = 1; !monitor.isHung(); interval++) {
       Thread.sleep(ScorerMonitor.INTERVAL_MS);
-monitor.advanceInterval();
-announceScorerState();
+      monitor.advanceInterval();
+      announceScorerState();
       if (interval % INTERVALS_PER_STATUS == 0 || !getStatus().equals(reported)) {
         reported = reportStatus();
       }

@@ -1,22 +1,23 @@
 package dev.headstart.worker.process;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.headstart.core.task.TaskResult.DEFERRED;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Random;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.Supplier;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.WorkerConfig;
+import dev.headstart.core.task.ScorerState;
 import dev.headstart.scorer.Scorer;
 import dev.headstart.scorer.ScorerUnavailableException;
-import dev.headstart.core.config.WorkerConfig;
-import dev.headstart.core.config.HeadstartConfig;
-import dev.headstart.core.task.ScorerState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailureIsolatorTest {
   private final ScorerMonitor monitor = new ScorerMonitor();
@@ -46,15 +47,18 @@ class FailureIsolatorTest {
   }
 
   private FailureIsolator createIsolator(Supplier<Scorer> factory) throws InterruptedException {
-    return new FailureIsolator(new GuardedScorer(factory, WorkerConfig.DEFAULTS, monitor), monitor, new Random(1));
+    return new FailureIsolator(
+        new GuardedScorer(factory, WorkerConfig.DEFAULTS, monitor), monitor, new Random(1));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"exception", "stack overflow", "nan", "out of range", "infinity", "short array"})
+  @ValueSource(
+      strings = {"exception", "stack overflow", "nan", "out of range", "infinity", "short array"})
   void narrowsAFailureToItsText(String text) throws InterruptedException {
     FailureIsolator isolator = createIsolator(() -> FailureIsolatorTest::scoreByLength);
 
-    assertThat(isolator.scoreTexts(List.of("a", text, "goal"), true)).containsExactly(0.01f, Float.NaN, 0.04f);
+    assertThat(isolator.scoreTexts(List.of("a", text, "goal"), true))
+        .containsExactly(0.01f, Float.NaN, 0.04f);
     assertThat(monitor.getState()).isEqualTo(ScorerState.READY);
   }
 
@@ -62,11 +66,15 @@ class FailureIsolatorTest {
   @ValueSource(strings = {"exception", "temporary"})
   void defersTextsDuringAnOutageBehindACache(String failure) throws InterruptedException {
     Set<List<String>> cache = new HashSet<>();
-    FailureIsolator isolator = createIsolator(() -> texts -> {
-      float[] scores = scoreUnless(serverDown && !cache.contains(texts), failure, texts);
-      cache.add(texts);
-      return scores;
-    });
+    FailureIsolator isolator =
+        createIsolator(
+            () ->
+                texts -> {
+                  float[] scores =
+                      scoreUnless(serverDown && !cache.contains(texts), failure, texts);
+                  cache.add(texts);
+                  return scores;
+                });
     assertThat(isolator.selectControlTexts()).isTrue();
 
     serverDown = true;
@@ -83,7 +91,12 @@ class FailureIsolatorTest {
   @ValueSource(booleans = {true, false})
   void rarelyBlamesATextWhenHalfOfAllCallsFail(boolean alternating) throws InterruptedException {
     Random random = new Random(2);
-    FailureIsolator isolator = createIsolator(() -> texts -> scoreUnless(alternating ? callCount % 2 == 0 : random.nextBoolean(), "nan", texts));
+    FailureIsolator isolator =
+        createIsolator(
+            () ->
+                texts ->
+                    scoreUnless(
+                        alternating ? callCount % 2 == 0 : random.nextBoolean(), "nan", texts));
     List<Float> scores = new ArrayList<>();
 
     for (int index = 0; index < 10_000; index++) {
@@ -100,7 +113,8 @@ class FailureIsolatorTest {
     FailureIsolator isolator = createIsolator(() -> FailureIsolatorTest::scoreByLength);
 
     assertThat(isolator.scoreTexts(List.of("a", "temporary"), true)).containsOnly(DEFERRED);
-    assertThat(isolator.scoreTexts(List.of("a", "temporary"), false)).containsExactly(0.01f, Float.NaN);
+    assertThat(isolator.scoreTexts(List.of("a", "temporary"), false))
+        .containsExactly(0.01f, Float.NaN);
   }
 
   @Test
@@ -116,10 +130,12 @@ class FailureIsolatorTest {
 
   @Test
   void recreatesAScorerThatNeverReconnects() throws InterruptedException {
-    FailureIsolator isolator = createIsolator(() -> {
-      boolean connectionLost = callCount == 0;
-      return texts -> scoreUnless(connectionLost, "exception", texts);
-    });
+    FailureIsolator isolator =
+        createIsolator(
+            () -> {
+              boolean connectionLost = callCount == 0;
+              return texts -> scoreUnless(connectionLost, "exception", texts);
+            });
     assertThat(isolator.scoreTexts(List.of("a"), true)).containsOnly(DEFERRED);
 
     for (int attempt = 0; attempt < 21; attempt++) {
@@ -141,15 +157,18 @@ class FailureIsolatorTest {
   @Test
   void detectsATimeoutOnlyWithinOneCallAndThenSkipsAProbe() throws InterruptedException {
     List<Integer> intervalCounts = new ArrayList<>();
-    FailureIsolator isolator = createIsolator(() -> texts -> {
-          int count = 0;
-          for (; monitor.getState() != ScorerState.TIMED_OUT; count++) {
-            monitor.advanceInterval();
-          }
-          intervalCounts.add(count);
-          assertThat(monitor.isHung()).isFalse();
-          return new float[texts.size()];
-        });
+    FailureIsolator isolator =
+        createIsolator(
+            () ->
+                texts -> {
+                  int count = 0;
+                  for (; monitor.getState() != ScorerState.TIMED_OUT; count++) {
+                    monitor.advanceInterval();
+                  }
+                  intervalCounts.add(count);
+                  assertThat(monitor.isHung()).isFalse();
+                  return new float[texts.size()];
+                });
 
     assertThat(isolator.scoreTexts(List.of("a"), true)).containsOnly(0);
     assertThat(isolator.scoreTexts(List.of("a", "b"), true)).containsOnly(0);
@@ -163,7 +182,8 @@ class FailureIsolatorTest {
   @Test
   void calibrationObeysTheRateCap() throws InterruptedException {
     WorkerConfig config = HeadstartConfig.DEFAULTS.with("worker.max_rate", "500/s").worker();
-    GuardedScorer scorer = new GuardedScorer(() -> FailureIsolatorTest::scoreByLength, config, monitor);
+    GuardedScorer scorer =
+        new GuardedScorer(() -> FailureIsolatorTest::scoreByLength, config, monitor);
 
     assertThat(CalibrationTask.measureRate(scorer)).isBetween(1.0, 500.0);
   }

@@ -1,9 +1,9 @@
 package dev.headstart.worker.process;
 
-import dev.headstart.core.task.TaskKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.net.Connection;
+import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TextBatch;
 import dev.headstart.core.task.WorkerLoad;
@@ -46,7 +46,12 @@ class TaskQueueTest {
   private static TaskRequest createTask(long attemptId, boolean isolated, int textCount) {
     TextBatch.Builder texts = new TextBatch.Builder();
     IntStream.range(0, textCount).forEach(index -> texts.append(new byte[0], 0, 0));
-    return new TaskRequest(attemptId, isolated ? TaskKind.ISOLATED : TaskKind.BATCH, /* deferrable= */ true, /* ageMs= */ 100 * attemptId, texts.build());
+    return new TaskRequest(
+        attemptId,
+        isolated ? TaskKind.ISOLATED : TaskKind.BATCH,
+        /* deferrable= */ true,
+        /* ageMs= */ 100 * attemptId,
+        texts.build());
   }
 
   /** The queue calls only {@code equals} on a connection. */
