@@ -2,6 +2,7 @@ package dev.headstart.simulator;
 
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.WarmTier;
 import dev.headstart.simulator.cluster.MachineModel;
 import dev.headstart.simulator.cluster.SimulatedCluster;
 import dev.headstart.simulator.policy.PolicyContext;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Runs trials on a workload in virtual time. The same inputs always give the same results. */
 public final class Simulator {
@@ -92,11 +94,18 @@ public final class Simulator {
     assumptions.put("worker_rate", machines.workerRate());
     assumptions.put("rate_spread", config.simulation().rateSpread());
     assumptions.put("cold_start_s", machines.coldStartMs() / 1000.0);
-    assumptions.put("resume_s", machines.resumeMs() / 1000.0);
+    if (config.warmPool().tiers().isEmpty()) {
+      assumptions.put("resume_s", machines.tiers().get(0).resume().toMillis() / 1000.0);
+      assumptions.put("warm_price", machines.tiers().get(0).price());
+    } else {
+      assumptions.put(
+          "warm_tiers",
+          machines.tiers().stream().map(WarmTier::describeTier).collect(Collectors.joining("; ")));
+    }
+    assumptions.put("text_cost_share", machines.textCostShare());
     assumptions.put("resume_failure_share", config.simulation().resumeFailureShare());
     assumptions.put("max_workers", config.autoscaler().maxWorkers());
     assumptions.put("max_warm_workers", config.autoscaler().maxWarmWorkers());
-    assumptions.put("warm_price", config.prices().warm());
     assumptions.put("broker_cores", config.prices().brokerCores());
     return assumptions;
   }

@@ -7,22 +7,53 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Learns each worker's rate as messages per second of busy time. Not thread-safe.
+ * Learns each worker's rate in messages per second of busy time, and separates the speed of the
+ * worker from the length of its texts. Not thread-safe.
+ *
+ * <p>No fixed cost per byte would do: the default scorer's time is nearly proportional to a text's
+ * length, and a remote or rate-capped scorer's time does not depend on it. Every scorer lies
+ * between these extremes, so a rate {@code r} on texts of relative length {@code w} shows only that
+ * the rate on reference texts is between {@code r} and {@code r * w}. An estimate moves no further
+ * than into that interval. Short texts can therefore reveal a slow worker, but do not make it
+ * appear fast.
  *
  * <p>Reports are weighted by busy time, so those near saturation dominate. A worker without enough
  * measurements is assumed to have the mean rate of the measured ones.
  */
 public final class WorkerRateEstimator {
+  /** The mean UTF-8 length of the texts to which {@code autoscaler.worker_rate} refers. */
+  public static final int REFERENCE_TEXT_BYTES = 75;
+
+  // A lower bound of the cost of an empty text.
+  private static final int MESSAGE_OVERHEAD_BYTES = 5;
+  private static final double ORDINARY_LENGTH_TOLERANCE = 0.15;
   private static final double WINDOW_BUSY_MS = 20_000;
   private static final double MIN_BUSY_MS = 1000;
   // The per-task overhead dominates smaller reports.
   private static final double MIN_REPORT_MESSAGE_COUNT = 5;
 
-  private Map<String, MovingAverage> ratesByWorker = new HashMap<>();
-  private double meanRate;
+  private static final class Estimate {
+    final MovingAverage lowerBound = new MovingAverage(WINDOW_BUSY_MS);
+    final MovingAverage upperBound = new MovingAverage(WINDOW_BUSY_MS);
+    final MovingAverage ordinaryTextRate = new MovingAverage(WINDOW_BUSY_MS);
+    double referenceRate;
+  }
 
-  public WorkerRateEstimator(double initialRate) {
-    this.meanRate = initialRate;
+  private final double configuredRate;
+  private final MovingAverage recentLength = new MovingAverage(WINDOW_BUSY_MS);
+  // The rate on the current texts, divided by the rate on reference texts.
+  private final MovingAverage textSpeedup = new MovingAverage(WINDOW_BUSY_MS);
+  private Map<String, Estimate> estimatesByWorker = new HashMap<>();
+  // The longest sustained relative length, up to 1. One-word texts never count as ordinary.
+  private double ordinaryLength = 0.35;
+  private double priorRate;
+  private double meanReferenceRate;
+
+  public WorkerRateEstimator(double configuredRate) {
+    this.configuredRate = configuredRate;
+    priorRate = configuredRate;
+    meanReferenceRate = configuredRate;
+    textSpeedup.addValue(1, MIN_BUSY_MS);
   }
 
   /**
@@ -34,41 +65,89 @@ public final class WorkerRateEstimator {
     }
     for (WorkerThroughput report : reports) {
       if (report.messageCount() >= MIN_REPORT_MESSAGE_COUNT && report.busyMs() > 0) {
-        ratesByWorker
-            .computeIfAbsent(report.workerId(), unused -> new MovingAverage(WINDOW_BUSY_MS))
-            .addValue(1000 * report.messageCount() / report.busyMs(), report.busyMs());
+        addReport(report);
       }
     }
-    Map<String, MovingAverage> retained = new HashMap<>(2 * workers.size());
-    double rateSum = 0;
-    int measuredCount = 0;
+    Map<String, Estimate> retained = new HashMap<>(2 * workers.size());
+    MovingAverage referenceRates = new MovingAverage(Double.MAX_VALUE);
+    MovingAverage ordinaryTextRates = new MovingAverage(Double.MAX_VALUE);
     for (PoolWorker worker : workers) {
-      MovingAverage rate = ratesByWorker.get(worker.id());
-      if (rate != null) {
-        retained.put(worker.id(), rate);
-        if (rate.getWeight() >= MIN_BUSY_MS) {
-          rateSum += rate.getMean();
-          measuredCount++;
+      Estimate estimate = estimatesByWorker.get(worker.id());
+      if (estimate != null) {
+        retained.put(worker.id(), estimate);
+        if (estimate.referenceRate > 0) {
+          referenceRates.addValue(estimate.referenceRate);
+        }
+        if (estimate.ordinaryTextRate.getWeight() >= MIN_BUSY_MS) {
+          ordinaryTextRates.addValue(estimate.ordinaryTextRate.getMean());
         }
       }
     }
-    ratesByWorker = retained;
-    if (measuredCount > 0) {
-      meanRate = rateSum / measuredCount;
+    estimatesByWorker = retained;
+    meanReferenceRate =
+        referenceRates.getWeight() > 0 ? referenceRates.getMean() : meanReferenceRate;
+    priorRate = ordinaryTextRates.getWeight() > 0 ? ordinaryTextRates.getMean() : priorRate;
+  }
+
+  private void addReport(WorkerThroughput report) {
+    double busyMs = report.busyMs();
+    double rate = 1000 * report.messageCount() / busyMs;
+    double length =
+        (report.textByteCount() / report.messageCount() + MESSAGE_OVERHEAD_BYTES)
+            / (REFERENCE_TEXT_BYTES + MESSAGE_OVERHEAD_BYTES);
+    recentLength.addValue(length, busyMs);
+    if (recentLength.getWeight() >= MIN_BUSY_MS) {
+      ordinaryLength = Math.max(ordinaryLength, Math.min(1, recentLength.getMean()));
     }
+    Estimate estimate = estimatesByWorker.computeIfAbsent(report.workerId(), id -> new Estimate());
+    estimate.lowerBound.addValue(rate * Math.min(1, length), busyMs);
+    estimate.upperBound.addValue(rate * Math.max(1, length), busyMs);
+    if (Math.abs(length - ordinaryLength) <= ORDINARY_LENGTH_TOLERANCE * ordinaryLength) {
+      estimate.ordinaryTextRate.addValue(clampBetween(configuredRate, rate, rate * length), busyMs);
+    }
+    if (estimate.lowerBound.getWeight() >= MIN_BUSY_MS) {
+      MovingAverage ordinary = estimate.ordinaryTextRate;
+      estimate.referenceRate =
+          clampBetween(
+              ordinary.getWeight() >= MIN_BUSY_MS ? ordinary.getMean() : priorRate,
+              estimate.lowerBound.getMean(),
+              estimate.upperBound.getMean());
+    }
+    textSpeedup.addValue(
+        clampBetween(rate / getReferenceRate(report.workerId()), 1, 1 / length), busyMs);
   }
 
-  /** Sets the mean rate to use until the next measurement. */
+  /** Sets the mean rate to use until measurements on ordinary texts replace it. */
   public void restoreMeanRate(double savedRate) {
-    meanRate = savedRate;
+
+    priorRate = savedRate;
+    meanReferenceRate = savedRate;
   }
 
+  /** Returns the rate to plan with: on reference texts, or on the current ones if that is lower. */
   public double getRate(String workerId) {
-    MovingAverage rate = ratesByWorker.get(workerId);
-    return rate != null && rate.getWeight() >= MIN_BUSY_MS ? rate.getMean() : meanRate;
+    return getReferenceRate(workerId) * Math.min(1, textSpeedup.getMean());
   }
 
+  /** Returns the mean of {@link #getRate} over the measured workers. */
   public double getMeanRate() {
-    return meanRate;
+    return meanReferenceRate * Math.min(1, textSpeedup.getMean());
+  }
+
+  /** Returns the rate on the current texts divided by {@link #getRate}, which is at least 1. */
+  public double getShortTextSpeedup() {
+    return Math.max(1, textSpeedup.getMean());
+  }
+
+  private double getReferenceRate(String workerId) {
+    Estimate estimate = estimatesByWorker.get(workerId);
+    return estimate != null && estimate.referenceRate > 0
+        ? estimate.referenceRate
+        : meanReferenceRate;
+  }
+
+  private static double clampBetween(double value, double firstBound, double secondBound) {
+    return Math.max(
+        Math.min(firstBound, secondBound), Math.min(value, Math.max(firstBound, secondBound)));
   }
 }

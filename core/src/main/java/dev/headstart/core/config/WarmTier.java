@@ -44,4 +44,19 @@ public record WarmTier(
     require(price >= 0, "price", "must not be negative");
     require(maxWorkers >= 0, "max_workers", "must not be negative");
   }
+
+  /** Returns what must be stated beside a cost figure. */
+  public String describeTier() {
+    return "%s (resume %s s, suspend %s s, price %s, minimum billing %d s)"
+        .formatted(
+            name,
+            resume.toMillis() / 1000.0,
+            suspend.toMillis() / 1000.0,
+            price,
+            minBilling.toSeconds());
+  }
+
+  public WarmTier withResume(Duration otherResume) {
+    return new WarmTier(name, kind, otherResume, price, suspend, minBilling, minAge, maxWorkers);
+  }
 }

@@ -8,4 +8,9 @@ import dev.headstart.autoscaler.feedback.BacklogReading;
  * @param utilization the share of the hot workers' time that was spent scoring
  */
 public record ClusterMetrics(
-    double offeredRate, double utilization, BacklogReading backlog, double capacityRefusedCount) {}
+    double offeredRate,
+    double utilization,
+    double scoredCount,
+    double scoredTextBytes,
+    BacklogReading backlog,
+    double capacityRefusedCount) {}

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A controller under simulation. An instance serves one run. */
 public interface ScalingPolicy {
-  /** The workers that the policy holds at the trace's opening rate. */
-  record OpeningFleet(int hotCount, int warmCount) {}
+  /** The workers that the policy holds at the trace's opening rate; warm ones by tier. */
+  record OpeningFleet(int hotCount, List<Integer> warmCounts) {}
 
   /**
    * The result of one control interval.

@@ -13,52 +13,65 @@ final class ScoringQueue {
   private static final class Cohort {
     final String match;
     final long admittedMs;
+    final double meanTextBytes;
     long remainingCount;
 
-    Cohort(String match, long admittedMs, long count) {
+    Cohort(String match, long admittedMs, long count, double meanTextBytes) {
+      this.meanTextBytes = meanTextBytes;
       this.match = match;
       this.admittedMs = admittedMs;
       this.remainingCount = count;
     }
   }
 
+  /** What was scored in one control interval. {@code work} is in reference texts. */
+  static final class ScoredTotals {
+    long messageCount;
+    double textByteCount;
+    double work;
+  }
+
   private final ArrayDeque<Cohort> cohorts = new ArrayDeque<>();
   private final ReportBuilder report;
   private final MachineModel machines;
   private long queuedCount;
-  private double carriedFraction;
+  private double carriedWork;
 
   ScoringQueue(ReportBuilder report, MachineModel machines) {
     this.report = report;
     this.machines = machines;
   }
 
-  void addMessages(String match, long count, long nowMs) {
-    cohorts.addLast(new Cohort(match, nowMs, count));
+  void addMessages(String match, long count, double meanTextBytes, long nowMs) {
+    cohorts.addLast(new Cohort(match, nowMs, count, meanTextBytes));
     queuedCount += count;
   }
 
-  /** Scores up to {@code maxCount} messages, records their latency and returns their number. */
-  long scoreMessages(double maxCount, long nowMs) {
-    long budget = (long) (maxCount + carriedFraction);
-    carriedFraction += maxCount - budget;
-    long scoredCount = 0;
-    while (scoredCount < budget && !cohorts.isEmpty()) {
+  /** Does up to {@code maxWork} of scoring, records the latencies and adds to {@code totals}. */
+  void scoreMessages(double maxWork, ScoredTotals totals, long nowMs) {
+    double budget = maxWork + carriedWork;
+    carriedWork = 0;
+    while (!cohorts.isEmpty()) {
       Cohort cohort = cohorts.getFirst();
-      long count = Math.min(cohort.remainingCount, budget - scoredCount);
+      double messageWork = machines.computeWork(cohort.meanTextBytes);
+      long count = Math.min(cohort.remainingCount, (long) (budget / messageWork));
       report.addScored(
           cohort.match,
           (int) (cohort.admittedMs / 1000),
           nowMs - cohort.admittedMs + machines.pipelineLatencyMs(),
           count);
-      scoredCount += count;
+      totals.messageCount += count;
+      totals.textByteCount += count * cohort.meanTextBytes;
+      totals.work += count * messageWork;
+      budget -= count * messageWork;
+      queuedCount -= count;
       cohort.remainingCount -= count;
-      if (cohort.remainingCount == 0) {
-        cohorts.removeFirst();
+      if (cohort.remainingCount > 0) {
+        carriedWork = budget;
+        return;
       }
+      cohorts.removeFirst();
     }
-    queuedCount -= scoredCount;
-    return scoredCount;
   }
 
   /**

@@ -44,26 +44,29 @@ public final class SimulatedCluster {
 
   /** Runs the data plane through {@code interval}, and then the policy at its end. */
   public void runInterval(Interval interval) {
-    long scoredCount = 0;
-    double capacityCount = 0;
+    ScoringQueue.ScoredTotals scored = new ScoringQueue.ScoredTotals();
+    double maxWork = 0;
     for (int step = 0; step < Interval.STEP_COUNT; step++) {
       long nowMs = interval.startMs() + step * Interval.STEP_MS;
-      fleet.advanceTime(nowMs, Interval.STEP_MS);
+      fleet.advanceTime(nowMs);
       for (Map.Entry<String, long[]> entry : interval.countsByMatch().entrySet()) {
-        offerBatch(entry.getKey(), entry.getValue()[step], nowMs);
+        offerBatch(entry.getKey(), entry.getValue()[step], interval.meanTextBytes(), nowMs);
       }
-      capacityCount += getStepCapacity();
-      scoredCount += queue.scoreMessages(getStepCapacity(), nowMs);
+      maxWork += getStepCapacity();
+      queue.scoreMessages(getStepCapacity(), scored, nowMs);
     }
     long endMs = interval.startMs() + Interval.DURATION_MS;
-    BacklogReading backlog = queue.readBacklog(1000.0 * scoredCount / Interval.DURATION_MS, endMs);
+    BacklogReading backlog =
+        queue.readBacklog(1000.0 * scored.messageCount / Interval.DURATION_MS, endMs);
     AdmissionReport admission =
-        gate.createReport(backlog.messageCount(), fleet.getCount(PoolState.HOT), endMs);
+        gate.createReport(backlog.messageCount(), fleet.getPools().getCount(PoolState.HOT), endMs);
     runPolicy(
         interval,
         new ClusterMetrics(
             1000.0 * interval.countMessages() / Interval.DURATION_MS,
-            capacityCount == 0 ? 1 : Math.min(1, scoredCount / capacityCount),
+            maxWork == 0 ? 1 : Math.min(1, scored.work / maxWork),
+            (double) scored.messageCount,
+            scored.textByteCount,
             backlog,
             admission.capacityRefusedCount()),
         endMs);
@@ -75,9 +78,9 @@ public final class SimulatedCluster {
     for (long nowMs = endMs;
         !queue.isEmpty() && nowMs < endMs + DRAIN_TIMEOUT_MS;
         nowMs += Interval.STEP_MS) {
-      queue.scoreMessages(getStepCapacity(), nowMs);
+      queue.scoreMessages(getStepCapacity(), new ScoringQueue.ScoredTotals(), nowMs);
     }
-    return report.build(fleet.computeCost(workload.getDurationS()), null, workload.getTruth());
+    return report.build(fleet.closeBill(workload.getDurationS()), null, workload.getTruth());
   }
 
   public long getResumeCount() {
@@ -85,10 +88,10 @@ public final class SimulatedCluster {
   }
 
   private double getStepCapacity() {
-    return fleet.getHotCapacity() * Interval.STEP_MS / 1000;
+    return fleet.getPools().getHotCapacity() * Interval.STEP_MS / 1000;
   }
 
-  private void offerBatch(String match, long count, long nowMs) {
+  private void offerBatch(String match, long count, double meanTextBytes, long nowMs) {
     if (count == 0) {
       return;
     }
@@ -97,7 +100,7 @@ public final class SimulatedCluster {
     if (gate.admit(Map.of(match, count), nowMs).isPresent()) {
       report.addRefused(match, second, count);
     } else {
-      queue.addMessages(match, count, nowMs);
+      queue.addMessages(match, count, meanTextBytes, nowMs);
     }
   }
 

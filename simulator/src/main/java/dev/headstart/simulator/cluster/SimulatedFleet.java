@@ -1,138 +1,118 @@
 package dev.headstart.simulator.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolWorker;
 import dev.headstart.core.config.HeadstartConfig;
-import dev.headstart.core.config.PricesConfig;
+import dev.headstart.core.config.SimulationConfig;
+import dev.headstart.core.config.WarmTier;
 import dev.headstart.workload.report.FleetSample;
 import dev.headstart.workload.report.Report;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 
-/** The workers, with their true rates and delays, and their bill. Not thread-safe. */
+/**
+ * Carries out pool actions with the machines' true delays, limits and failures. Not thread-safe.
+ */
 public final class SimulatedFleet {
   private static final long ASSIGNMENT_TIMEOUT_MS = 120_000;
 
-  private static final class Worker {
-    final double rate;
-    PoolWorker view;
-    long transitionMs = Long.MAX_VALUE;
-    boolean resumeFailed;
+  /** How long the controller and the admission gate still count a dead machine's workers. */
+  private static final long FAILURE_DETECTION_MS = 4000;
 
-    Worker(double rate, PoolWorker view) {
-      this.rate = rate;
-      this.view = view;
-    }
-  }
+  private static final long OPENING_FLEET_AGE_MS = 3_600_000;
 
-  private final HeadstartConfig config;
+  private final SimulationConfig config;
+  private final int maxWorkerCount;
   private final MachineModel machines;
   private final SplittableRandom random;
-  private final Map<String, Worker> workers = new LinkedHashMap<>();
-  private final Map<PoolState, Integer> counts = new EnumMap<>(PoolState.class);
-  private @Nullable List<PoolWorker> cachedViews;
-  private long nextTransitionMs = Long.MAX_VALUE;
-  private double hotCapacity;
+  private final WorkerPools pools;
+  private final FleetBill bill;
+  private final Map<String, Integer> workerCountsByMachine = new LinkedHashMap<>();
+  private final NavigableMap<Long, List<Runnable>> tasksByTimeMs = new TreeMap<>();
   private int createdCount;
   private int unreportedLaunchCount;
   private long resumeCount;
-  private long hotWorkerMs;
-  private long startingWorkerMs;
-  private long warmWorkerMs;
+
+  /** When the token bucket of machine starts is full again. */
+  private double startBucketFullMs;
 
   SimulatedFleet(HeadstartConfig config, ScalingPolicy.OpeningFleet opening) {
-    this.config = config;
+    this.config = config.simulation();
+    maxWorkerCount = config.autoscaler().maxWorkers();
     machines = MachineModel.fromConfig(config);
-    random = new SplittableRandom(config.simulation().seed());
-    for (int index = 0; index < opening.hotCount() + opening.warmCount(); index++) {
-      createWorker(index < opening.hotCount() ? PoolState.HOT : PoolState.WARM, 0);
+    random = new SplittableRandom(this.config.seed());
+    pools = new WorkerPools(machines.tiers().size());
+    for (int index = 0; index < this.config.machineCount().orElse(0); index++) {
+      workerCountsByMachine.put("machine" + index, 0);
     }
-    startingWorkerMs = workers.size() * machines.coldStartMs();
+    addOpeningWorkers(opening.hotCount(), PoolState.HOT, 0);
+    for (int tierIndex = 0; tierIndex < opening.warmCounts().size(); tierIndex++) {
+      addOpeningWorkers(opening.warmCounts().get(tierIndex), PoolState.WARM, tierIndex);
+    }
+    bill = new FleetBill(config.prices(), machines.tiers(), createdCount * machines.coldStartMs());
+    this.config
+        .machineFailure()
+        .map(Duration::toMillis)
+        .ifPresent(timeMs -> scheduleTask(timeMs, () -> failBusiestMachine(timeMs)));
   }
 
-  public int getCount(PoolState state) {
-    return counts.getOrDefault(state, 0);
-  }
-
-  /** Returns the true messages per second of the hot workers. */
-  public double getHotCapacity() {
-    return getCount(PoolState.HOT) == 0 ? 0 : hotCapacity;
+  public WorkerPools getPools() {
+    return pools;
   }
 
   public int getColdSlotCount() {
-    return config.autoscaler().maxWorkers() - workers.size();
+    return maxWorkerCount - pools.getWorkers().size();
   }
 
-  public List<PoolWorker> listWorkers() {
-    if (cachedViews == null) {
-      cachedViews = workers.values().stream().map(worker -> worker.view).toList();
+  /** Returns what each hot worker reports after scoring texts of {@code meanTextBytes}. */
+  public List<WorkerThroughput> reportThroughput(double busyMs, double meanTextBytes) {
+    List<WorkerThroughput> reports = new ArrayList<>();
+    for (SimulatedWorker worker : pools.listOldestFirst(PoolState.HOT, 0)) {
+      double messageCount = worker.rate * busyMs / 1000 / machines.computeWork(meanTextBytes);
+      reports.add(
+          new WorkerThroughput(worker.getId(), messageCount, messageCount * meanTextBytes, busyMs));
     }
-    return cachedViews;
-  }
-
-  /** Returns what each hot worker would report after scoring for {@code busyMs}. */
-  public List<WorkerThroughput> reportThroughput(double busyMs) {
-    return workers.values().stream()
-        .filter(worker -> worker.view.state() == PoolState.HOT)
-        .map(worker -> new WorkerThroughput(worker.view.id(), worker.rate * busyMs / 1000, busyMs))
-        .toList();
+    return reports;
   }
 
   void applyAction(PoolAction action, long nowMs) {
-    List<Worker> targets =
-        action.workerIds().stream().map(id -> requireNonNull(workers.get(id), id)).toList();
+    List<String> ids = action.workerIds();
     switch (action.type()) {
       case LAUNCH -> launchWorkers(Math.min(action.count(), getColdSlotCount()), nowMs);
-      case RESUME -> targets.forEach(worker -> resumeWorker(worker, nowMs));
-      case SUSPEND -> targets.forEach(worker -> suspendWorker(worker, nowMs));
-      case TERMINATE -> targets.forEach(this::removeWorker);
+      case RESUME -> ids.forEach(id -> resumeWorker(pools.getWorker(id), nowMs));
+      case SUSPEND ->
+          ids.forEach(
+              id ->
+                  suspendWorker(pools.getWorker(id), machines.findTierIndex(action.tier()), nowMs));
+      case TERMINATE -> ids.forEach(id -> removeWorker(pools.getWorker(id), nowMs));
     }
   }
 
-  /**
-   * Completes the starts and resumes that are due at {@code nowMs}, and bills the following step.
-   */
-  void advanceTime(long nowMs, long stepMs) {
-    if (nextTransitionMs <= nowMs) {
-      nextTransitionMs = Long.MAX_VALUE;
-      for (Worker worker : new ArrayList<>(workers.values())) {
-        if (worker.transitionMs > nowMs) {
-          nextTransitionMs = Math.min(nextTransitionMs, worker.transitionMs);
-        } else if (worker.resumeFailed) {
-          removeWorker(worker);
-        } else {
-          setState(worker, PoolState.HOT, nowMs);
-        }
-      }
+  /** Completes the transitions and failures that are due at {@code nowMs}. */
+  void advanceTime(long nowMs) {
+    while (!tasksByTimeMs.isEmpty() && tasksByTimeMs.firstKey() <= nowMs) {
+      tasksByTimeMs.pollFirstEntry().getValue().forEach(Runnable::run);
     }
-    hotWorkerMs += stepMs * getCount(PoolState.HOT);
-    startingWorkerMs += stepMs * getPendingCount();
-    warmWorkerMs += stepMs * getCount(PoolState.WARM);
-  }
-
-  /** Returns the number of starting and resuming workers. */
-  public int getPendingCount() {
-    return getCount(PoolState.STARTING) + getCount(PoolState.RESUMING);
   }
 
   /** Returns the pools, and the launches since the previous call. */
   FleetSample takeSample() {
     FleetSample sample =
         new FleetSample(
-            getCount(PoolState.HOT),
-            getPendingCount(),
-            getCount(PoolState.WARM),
+            pools.getCount(PoolState.HOT),
+            pools.getPendingCount(),
+            pools.getCount(PoolState.WARM) + pools.getCount(PoolState.SUSPENDING),
             unreportedLaunchCount,
-            getHotCapacity());
+            pools.getHotCapacity());
     unreportedLaunchCount = 0;
     return sample;
   }
@@ -141,72 +121,169 @@ public final class SimulatedFleet {
     return resumeCount;
   }
 
-  Report.Cost computeCost(int durationS) {
-    PricesConfig prices = config.prices();
-    return Report.Cost.sumParts(
-        prices.hot() * hotWorkerMs / 1000,
-        prices.starting() * startingWorkerMs / 1000,
-        prices.warm() * warmWorkerMs / 1000,
-        prices.brokerCores() * durationS);
+  /** Ends the run's billing. Call it once. */
+  Report.Cost closeBill(int durationS) {
+    pools.getWorkers().forEach(worker -> bill.addFinalState(worker, durationS * 1000L));
+    return bill.computeCost(durationS);
+  }
+
+  private void addOpeningWorkers(int count, PoolState state, int tierIndex) {
+    for (int index = 0; index < count; index++) {
+      createWorker(state, tierIndex, -OPENING_FLEET_AGE_MS);
+    }
   }
 
   private void launchWorkers(int count, long nowMs) {
     for (int index = 0; index < count; index++) {
-      scheduleTransition(createWorker(PoolState.STARTING, nowMs), nowMs + machines.coldStartMs());
+      scheduleTransition(
+          createWorker(PoolState.STARTING, 0, nowMs),
+          PoolState.HOT,
+          nowMs + machines.commandDelayMs() + machines.coldStartMs());
       unreportedLaunchCount++;
     }
   }
 
-  private void resumeWorker(Worker worker, long nowMs) {
-    if (worker.view.state() != PoolState.WARM) {
+  private void resumeWorker(SimulatedWorker worker, long nowMs) {
+    long startMs = nowMs + machines.commandDelayMs();
+    if (worker.view.state() == PoolState.SUSPENDING) {
+      startMs = Math.max(startMs, worker.transitionEndMs);
+    } else if (worker.view.state() != PoolState.WARM) {
       throw new IllegalStateException("cannot resume " + worker.view);
     }
-    resumeCount++;
-    setState(worker, PoolState.RESUMING, nowMs);
-    worker.resumeFailed |= random.nextDouble() < config.simulation().resumeFailureShare();
-    scheduleTransition(
-        worker, nowMs + (worker.resumeFailed ? ASSIGNMENT_TIMEOUT_MS : machines.resumeMs()));
-  }
-
-  private void suspendWorker(Worker worker, long nowMs) {
-    if (worker.view.state() == PoolState.STARTING) {
-      throw new IllegalStateException("cannot suspend " + worker.view);
+    WarmTier tier = machines.tiers().get(worker.tierIndex);
+    if (tier.kind() != WarmTier.Kind.FROZEN) {
+      startMs = acquireStartToken(startMs);
     }
-    setState(worker, PoolState.WARM, nowMs);
+    resumeCount++;
+    setState(worker, PoolState.RESUMING, worker.tierIndex, nowMs);
+    if (!tier.minBilling().isZero()) {
+      worker.prepaidUntilMs =
+          Math.max(worker.prepaidUntilMs, startMs + tier.minBilling().toMillis());
+    }
+    worker.resumeHangs |= random.nextDouble() < config.resumeFailureShare();
+    scheduleTransition(
+        worker,
+        PoolState.HOT,
+        startMs + (worker.resumeHangs ? ASSIGNMENT_TIMEOUT_MS : tier.resume().toMillis()));
   }
 
-  private Worker createWorker(PoolState state, long nowMs) {
-    double spread = config.simulation().rateSpread();
+  /** Returns when the provider accepts a machine start that is requested at {@code requestMs}. */
+  private long acquireStartToken(long requestMs) {
+    double refillMs = config.startRate().map(rate -> 1000 / rate.perSecond()).orElse(0.0);
+    if (refillMs == 0) {
+      return requestMs;
+    }
+    startBucketFullMs = Math.max(startBucketFullMs, (double) requestMs) + refillMs;
+    return Math.max(requestMs, Math.round(startBucketFullMs - config.startBurst() * refillMs));
+  }
+
+  /** A resuming worker can only return to its own tier, which cancels the resume. */
+  private void suspendWorker(SimulatedWorker worker, int tierIndex, long nowMs) {
+    PoolState state = worker.view.state();
+    if (state != PoolState.HOT && !(state == PoolState.RESUMING && tierIndex == worker.tierIndex)) {
+      throw new IllegalStateException("cannot suspend " + worker.view + " into tier " + tierIndex);
+    }
+    WarmTier tier = machines.tiers().get(tierIndex);
+    long endMs =
+        Math.max(nowMs, worker.launchMs + tier.minAge().toMillis()) + tier.suspend().toMillis();
+    setState(worker, endMs > nowMs ? PoolState.SUSPENDING : PoolState.WARM, tierIndex, nowMs);
+    if (endMs > nowMs) {
+      scheduleTransition(worker, PoolState.WARM, endMs + machines.commandDelayMs());
+    }
+  }
+
+  /** Stops the machine with the most hot workers. Its workers stay listed until detection. */
+  private void failBusiestMachine(long nowMs) {
+    Map<String, Integer> hotCounts = new TreeMap<>(Map.of("", 0));
+    pools
+        .listOldestFirst(PoolState.HOT, 0)
+        .forEach(worker -> hotCounts.merge(worker.view.machineId(), 1, Integer::sum));
+    String machineId = Collections.max(hotCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
+    workerCountsByMachine.remove(machineId);
+    for (SimulatedWorker worker : listWorkersOn(machineId)) {
+      worker.resumeHangs = true;
+      pools.updateWorker(worker, () -> worker.rate = 0);
+    }
+    long detectionMs = nowMs + FAILURE_DETECTION_MS;
+    scheduleTask(
+        detectionMs,
+        () -> listWorkersOn(machineId).forEach(worker -> removeWorker(worker, detectionMs)));
+  }
+
+  private List<SimulatedWorker> listWorkersOn(String machineId) {
+    return pools.getWorkers().stream()
+        .filter(worker -> worker.view.machineId().equals(machineId))
+        .toList();
+  }
+
+  /** Creates a worker on the machine that has the fewest. */
+  private SimulatedWorker createWorker(PoolState state, int tierIndex, long launchMs) {
+    String id = "w" + createdCount++;
+    String machineId =
+        workerCountsByMachine.entrySet().stream()
+            .min(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .orElse(id);
+    workerCountsByMachine.computeIfPresent(machineId, (unused, count) -> count + 1);
+    double spread = config.rateSpread();
     double relativeRate = (1 + (spread - 1) * random.nextDouble()) * 2 / (1 + spread);
-    Worker worker =
-        new Worker(
+    SimulatedWorker worker =
+        new SimulatedWorker(
+            new PoolWorker(
+                id, state, Math.max(0, launchMs), getTierName(state, tierIndex), machineId),
             machines.workerRate() * relativeRate,
-            new PoolWorker("w" + createdCount++, state, nowMs));
-    workers.put(worker.view.id(), worker);
-    updateTotals(worker, 1);
+            launchMs);
+    worker.tierIndex = tierIndex;
+    pools.addWorker(worker);
     return worker;
   }
 
-  private void removeWorker(Worker worker) {
-    workers.remove(worker.view.id());
-    updateTotals(worker, -1);
+  private void removeWorker(SimulatedWorker worker, long nowMs) {
+    bill.addFinalState(worker, nowMs);
+    worker.transitionCount++;
+    workerCountsByMachine.computeIfPresent(worker.view.machineId(), (unused, count) -> count - 1);
+    pools.removeWorker(worker);
   }
 
-  private void setState(Worker worker, PoolState state, long nowMs) {
-    updateTotals(worker, -1);
-    worker.view = new PoolWorker(worker.view.id(), state, nowMs);
-    worker.transitionMs = Long.MAX_VALUE;
-    updateTotals(worker, 1);
+  private void setState(SimulatedWorker worker, PoolState state, int tierIndex, long nowMs) {
+    bill.addState(worker, nowMs);
+    worker.transitionCount++;
+    PoolWorker view =
+        new PoolWorker(
+            worker.getId(), state, nowMs, getTierName(state, tierIndex), worker.view.machineId());
+    pools.updateWorker(
+        worker,
+        () -> {
+          worker.view = view;
+          worker.tierIndex = tierIndex;
+        });
   }
 
-  private void scheduleTransition(Worker worker, long timeMs) {
-    worker.transitionMs = timeMs + machines.commandDelayMs();
-    nextTransitionMs = Math.min(nextTransitionMs, worker.transitionMs);
+  private String getTierName(PoolState state, int tierIndex) {
+    return state == PoolState.HOT || state == PoolState.STARTING
+        ? ""
+        : machines.tiers().get(tierIndex).name();
   }
 
-  private void updateTotals(Worker worker, int sign) {
-    counts.merge(worker.view.state(), sign, Integer::sum);
-    hotCapacity += worker.view.state() == PoolState.HOT ? sign * worker.rate : 0;
-    cachedViews = null;
+  /** Moves {@code worker} to {@code state} at {@code endMs}, unless its state changes earlier. */
+  private void scheduleTransition(SimulatedWorker worker, PoolState state, long endMs) {
+    long expectedCount = worker.transitionCount;
+    worker.transitionEndMs = endMs;
+    scheduleTask(
+        endMs,
+        () -> {
+          if (worker.transitionCount != expectedCount) {
+            return;
+          }
+          if (worker.resumeHangs && state == PoolState.HOT) {
+            removeWorker(worker, endMs);
+          } else {
+            setState(worker, state, state == PoolState.HOT ? 0 : worker.tierIndex, endMs);
+          }
+        });
+  }
+
+  private void scheduleTask(long timeMs, Runnable task) {
+    tasksByTimeMs.computeIfAbsent(timeMs, unused -> new ArrayList<>()).add(task);
   }
 }

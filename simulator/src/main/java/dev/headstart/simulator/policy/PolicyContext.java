@@ -4,6 +4,7 @@ import dev.headstart.autoscaler.FleetSizing;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.cluster.MachineModel;
 import dev.headstart.simulator.traffic.Workload;
+import java.util.Arrays;
 import java.util.Map;
 
 /**
@@ -44,8 +45,14 @@ public record PolicyContext(Workload workload, HeadstartConfig config, Map<Strin
    */
   long getScaleUpDelayMs() {
     MachineModel machines = getMachines();
-    boolean resumesAll = config.autoscaler().maxWarmWorkers() >= countPeakWorkers();
-    return machines.commandDelayMs() + (resumesAll ? machines.resumeMs() : machines.coldStartMs());
+    long delayMs = machines.coldStartMs();
+    int[] counts = new ReserveLayout(this).distributeWorkers(countPeakWorkers());
+    if (Arrays.stream(counts).sum() == countPeakWorkers()) {
+      for (int index = 0; index < counts.length; index++) {
+        delayMs = counts[index] > 0 ? machines.tiers().get(index).resume().toMillis() : delayMs;
+      }
+    }
+    return machines.commandDelayMs() + delayMs;
   }
 
   Parameter createMinWorkersParameter() {

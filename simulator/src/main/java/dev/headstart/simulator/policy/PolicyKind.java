@@ -61,6 +61,7 @@ public enum PolicyKind {
             });
     if (!isProduction()) {
       parameters.add(1, ReplicaPolicy.FLEET_CAP);
+      parameters.addAll(ReserveLayout.listParameters(context));
     }
     return parameters;
   }

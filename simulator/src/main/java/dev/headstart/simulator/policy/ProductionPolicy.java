@@ -51,6 +51,8 @@ final class ProductionPolicy implements ScalingPolicy {
   private final FleetSizing sizing;
   private final long maxWaitMs;
   private double unreportedBusyMs;
+  private double unreportedMessageCount;
+  private double unreportedTextBytes;
 
   ProductionPolicy(PolicyContext context, AutoscalerConfig.Policy mode) {
     HeadstartConfig config = context.config().with("autoscaler.policy", Names.formatName(mode));
@@ -81,23 +83,29 @@ final class ProductionPolicy implements ScalingPolicy {
 
   @Override
   public OpeningFleet getOpeningFleet() {
-    return new OpeningFleet(sizing.hotWorkers(), sizing.warmWorkers());
+    return new OpeningFleet(sizing.hotWorkers(), List.of(sizing.warmWorkers()));
   }
 
   @Override
   public Response decideActions(
       Interval interval, ClusterMetrics metrics, SimulatedFleet fleet, long nowMs) {
     unreportedBusyMs += metrics.utilization() * Interval.DURATION_MS;
+    unreportedMessageCount += metrics.scoredCount();
+    unreportedTextBytes += metrics.scoredTextBytes();
     List<WorkerThroughput> throughput = List.of();
     if (nowMs % 1000 == 0) {
-      throughput = fleet.reportThroughput(unreportedBusyMs);
+      throughput =
+          fleet.reportThroughput(
+              unreportedBusyMs, unreportedTextBytes / Math.max(1, unreportedMessageCount));
+      unreportedMessageCount = 0;
+      unreportedTextBytes = 0;
       unreportedBusyMs = 0;
     }
     Observation observation =
         new Observation(
             interval.digests(),
             interval.events().stream().map(EventLine::toMatchEvent).toList(),
-            fleet.listWorkers(),
+            fleet.getPools().listViews(),
             fleet.getColdSlotCount(),
             throughput,
             metrics.backlog(),

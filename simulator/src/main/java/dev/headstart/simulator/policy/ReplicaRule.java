@@ -1,6 +1,7 @@
 package dev.headstart.simulator.policy;
 
 import dev.headstart.simulator.cluster.ClusterMetrics;
+import dev.headstart.simulator.traffic.Interval;
 
 /** The algorithm of a baseline: how many workers should be hot or becoming hot. */
 interface ReplicaRule {
@@ -18,6 +19,9 @@ interface ReplicaRule {
 
   /** Returns the replicas that the rule settles on at the opening rate; the caller rounds up. */
   double getOpeningReplicas();
+
+  /** Receives the traffic of each match, before {@link #chooseReplicas}. */
+  default void observeInterval(Interval interval) {}
 
   /** Returns the replicas to run; called after every control interval. The caller rounds up. */
   double chooseReplicas(ClusterMetrics metrics, Replicas replicas, long nowMs);

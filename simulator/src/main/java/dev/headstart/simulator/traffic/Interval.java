@@ -14,6 +14,7 @@ import java.util.Map;
 public record Interval(
     long startMs,
     Map<String, long[]> countsByMatch,
+    double meanTextBytes,
     List<TrafficDigest> digests,
     List<EventLine> events) {
   public static final long DURATION_MS = TrafficDigest.INTERVAL_MS;

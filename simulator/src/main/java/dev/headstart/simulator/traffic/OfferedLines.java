@@ -5,6 +5,7 @@ import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.MessageSpan;
 import dev.headstart.workload.trace.TraceExpander;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,7 +35,19 @@ final class OfferedLines implements TraceExpander.Sink {
   }
 
   Interval toInterval(List<TrafficDigest> digests) {
-    return new Interval(startMs, countsByMatch, digests, List.copyOf(events));
+    double textByteCount = 0;
+    long messageCount = 0;
+    for (Offer offer : offers) {
+      textByteCount +=
+          (double) offer.count * offer.line.text().getBytes(StandardCharsets.UTF_8).length;
+      messageCount += offer.count;
+    }
+    return new Interval(
+        startMs,
+        countsByMatch,
+        textByteCount / Math.max(1, messageCount),
+        digests,
+        List.copyOf(events));
   }
 
   @Override
