@@ -22,9 +22,9 @@ public record Trial(
     PolicyKind policy, HeadstartConfig config, boolean warmPool, Map<String, Double> values) {
   private static final double MAX_PARAMETER_VALUE = 1e6;
 
-  /** Returns the policy as shipped: only the production policies have a warm pool. */
+  /** Returns the policy as shipped. */
   public static Trial ofDefaults(PolicyKind policy, HeadstartConfig config) {
-    return new Trial(policy, config, policy.isProduction(), Map.of());
+    return new Trial(policy, config, policy.hasWarmPoolByDefault(), Map.of());
   }
 
   /** Returns the policy that a cluster with {@code config} runs. */

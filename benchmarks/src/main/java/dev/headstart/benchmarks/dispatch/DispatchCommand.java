@@ -69,7 +69,7 @@ public final class DispatchCommand implements Callable<Integer> {
         WorkerTestbed testbed = new WorkerTestbed(directory.path(), config)) {
       List<String> texts = TextsOption.readTexts(textsOption.prepareFile(directory.path()));
       measureLifeCycle(testbed);
-      try (LoadGenerator load = new LoadGenerator(testbed.getNodes(), texts, rate)) {
+      try (DispatchLoad load = new DispatchLoad(testbed.getNodes(), texts, rate)) {
         measureLoad(testbed, load);
       }
     }
@@ -100,7 +100,7 @@ public final class DispatchCommand implements Callable<Integer> {
         (System.nanoTime() - resumeNs) / 1e6);
   }
 
-  private void measureLoad(WorkerTestbed testbed, LoadGenerator load)
+  private void measureLoad(WorkerTestbed testbed, DispatchLoad load)
       throws IOException, InterruptedException {
     List<ProcessHandle> workers = testbed.getWorkerProcesses();
     UsageSample resumed = UsageSample.collect(testbed, workers);
@@ -127,7 +127,7 @@ public final class DispatchCommand implements Callable<Integer> {
     }
   }
 
-  private void injectFault(List<ProcessHandle> faultyWorkers, LoadGenerator load)
+  private void injectFault(List<ProcessHandle> faultyWorkers, DispatchLoad load)
       throws IOException {
     switch (fault) {
       case NONE -> {}

@@ -30,7 +30,7 @@ record JobRecord(
     return new JobRecord(match, player, id, text, newScore, keySequence, keyScore);
   }
 
-  JobRecord withKeyState(KeyState state) {
+  JobRecord withKeyState(StreamsKeyState state) {
     return new JobRecord(match, player, id, text, score, state.sequence(), state.score());
   }
 

@@ -117,7 +117,8 @@ public final class KafkaCommand implements Callable<Integer> {
     if (cases.contains(Case.LATENCY)) {
       for (int commitMs : name == SystemName.HEADSTART ? commitsMs.subList(0, 1) : commitsMs) {
         system.prepareFleet(workerCount, new StreamsTuning(commitMs, true));
-        Trial trial = runner.runTrial(warmUpFleet(runner, workerCount, warmUpS / 3), durationS, 0);
+        RateTrial trial =
+            runner.runTrial(warmUpFleet(runner, workerCount, warmUpS / 3), durationS, 0);
         rows.add(
             label
                 + " latency "

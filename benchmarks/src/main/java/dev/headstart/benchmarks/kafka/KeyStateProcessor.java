@@ -29,7 +29,8 @@ final class KeyStateProcessor implements Processor<String, JobRecord, String, Jo
 
     @Override
     public Set<StoreBuilder<?>> stores() {
-      StoreBuilder<?> states = createStore(STATE_STORE, JobRecord.createJsonSerde(KeyState.class));
+      StoreBuilder<?> states =
+          createStore(STATE_STORE, JobRecord.createJsonSerde(StreamsKeyState.class));
       return reordering
           ? Set.of(states, createStore(PENDING_STORE, JobRecord.SERDE))
           : Set.of(states);
@@ -43,7 +44,7 @@ final class KeyStateProcessor implements Processor<String, JobRecord, String, Jo
 
   private final boolean reordering;
   private ProcessorContext<String, JobRecord> context;
-  private KeyValueStore<String, KeyState> states;
+  private KeyValueStore<String, StreamsKeyState> states;
   private @Nullable KeyValueStore<String, JobRecord> pendingRecords;
 
   @SuppressWarnings("NullAway.Init") // Kafka Streams calls init before process.
@@ -60,7 +61,7 @@ final class KeyStateProcessor implements Processor<String, JobRecord, String, Jo
 
   @Override
   public void process(Record<String, JobRecord> input) {
-    KeyState state = requireNonNullElse(states.get(input.key()), KeyState.INITIAL);
+    StreamsKeyState state = requireNonNullElse(states.get(input.key()), StreamsKeyState.INITIAL);
     JobRecord next = input.value();
     if (pendingRecords != null && next.keySequence() > state.sequence() + 1) {
       pendingRecords.put(formatPendingKey(input.key(), next.keySequence()), next);

@@ -24,7 +24,7 @@ final class TrialRunner {
   private static final int MAX_ATTEMPT_COUNT = 8;
 
   /** {@code durationMs} runs from the request to grow until every worker is assigned work. */
-  record Growth(Trial trial, long durationMs) {}
+  record Growth(RateTrial trial, long durationMs) {}
 
   private final SystemUnderTest system;
   private final ConstantRateTrace trace;
@@ -44,7 +44,7 @@ final class TrialRunner {
    *
    * @throws IOException if the audit finds a violation or the replay stops early
    */
-  Trial runTrial(double ratePerSecond, int durationS, double hotShare)
+  RateTrial runTrial(double ratePerSecond, int durationS, double hotShare)
       throws IOException, InterruptedException {
     int roundedRate = Math.max(1, (int) ratePerSecond / 10) * 10;
     trace.writeTrace(system.getTraceFile(), roundedRate, durationS, hotShare);
@@ -55,8 +55,8 @@ final class TrialRunner {
           "the replay at " + roundedRate + "/s failed: " + result.formatSummary());
     }
     auditedCount += result.audit().acknowledged();
-    Trial trial =
-        new Trial(roundedRate, result, (sumChildCpuMs() - startCpuMs) / 1000.0 / durationS);
+    RateTrial trial =
+        new RateTrial(roundedRate, result, (sumChildCpuMs() - startCpuMs) / 1000.0 / durationS);
     System.out.println("Trial: " + trial.formatFigures());
     return trial;
   }
@@ -67,13 +67,14 @@ final class TrialRunner {
    *
    * @param upperBound the rate at which the busiest worker would score without interruption
    */
-  Trial findHighestRate(double upperBound, int durationS, double hotShare)
+  RateTrial findHighestRate(double upperBound, int durationS, double hotShare)
       throws IOException, InterruptedException {
-    Trial overload = runTrial(OVERLOAD_FACTOR * upperBound, OVERLOAD_DURATION_S, hotShare);
+    RateTrial overload = runTrial(OVERLOAD_FACTOR * upperBound, OVERLOAD_DURATION_S, hotShare);
     double throughput =
         Math.min(
-            upperBound, Trial.estimateThroughput(overload.ratePerSecond(), overload.listP99sMs()));
-    Trial trial = runTrial(FIRST_ATTEMPT_FACTOR * throughput, durationS, hotShare);
+            upperBound,
+            RateTrial.estimateThroughput(overload.ratePerSecond(), overload.listP99sMs()));
+    RateTrial trial = runTrial(FIRST_ATTEMPT_FACTOR * throughput, durationS, hotShare);
     for (int count = 1; count < MAX_ATTEMPT_COUNT && !trial.result().isSuccess(); count++) {
       trial = runTrial(NEXT_ATTEMPT_FACTOR * trial.ratePerSecond(), durationS, hotShare);
     }
@@ -96,7 +97,7 @@ final class TrialRunner {
                 waitForWorkers(workerCount);
                 durationMs.set((System.nanoTime() - startNs) / 1_000_000);
               });
-      Trial trial = runTrial(ratePerSecond, GROWTH_DELAY_S + durationS, 0);
+      RateTrial trial = runTrial(ratePerSecond, GROWTH_DELAY_S + durationS, 0);
       if (tasks.getFailure() != null) {
         throw new IOException("the fleet cannot grow: " + tasks.getFailure(), tasks.getFailure());
       } else if (!growth.isDone()) {

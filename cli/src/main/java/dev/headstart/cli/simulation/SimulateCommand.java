@@ -39,7 +39,7 @@ public final class SimulateCommand implements Callable<Integer> {
       names = "--policy",
       paramLabel = "NAME",
       description =
-          "signal, feedback, static, schedule, hpa, keda, knative, flink or oracle (default: autoscaler.policy, which is signal).")
+          "signal, feedback, hedged, static, schedule, hpa, keda, knative, flink or oracle (default: autoscaler.policy, which is signal).")
   @Nullable String policyName;
 
   @Option(
@@ -67,7 +67,7 @@ public final class SimulateCommand implements Callable<Integer> {
             "policy",
             policyName == null ? config.autoscaler().policy().name() : policyName);
     Workload workload = workloadOptions.loadWorkload(reportFile);
-    Trial trial = new Trial(policy, config, warmPool || policy.isProduction(), values);
+    Trial trial = new Trial(policy, config, warmPool || policy.hasWarmPoolByDefault(), values);
     if (tune) {
       trial = Tuner.tunePolicy(workload, trial).trial();
       System.out.println("Tuned parameters: " + trial.formatValues());

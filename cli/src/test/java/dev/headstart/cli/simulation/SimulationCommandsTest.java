@@ -56,9 +56,9 @@ class SimulationCommandsTest {
     runCommand("generate hot-key --output ~/trace.jsonl");
     assertThat(runCommand("compare ~/trace.jsonl --threads 2 --report ~/comparison.json")).isZero();
     assertThat(readJson("comparison.json").get("rows"))
-        .hasSize(25)
+        .hasSize(28)
         .filteredOn(row -> row.get("setup").asText().startsWith("tuned"))
-        .hasSize(16)
+        .hasSize(18)
         .allMatch(row -> row.get("contract_held").asBoolean());
   }
 

@@ -6,6 +6,7 @@ import dev.headstart.simulator.cluster.MachineModel;
 import dev.headstart.simulator.traffic.Workload;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * What a policy is built from.
@@ -45,14 +46,19 @@ public record PolicyContext(Workload workload, HeadstartConfig config, Map<Strin
    */
   long getScaleUpDelayMs() {
     MachineModel machines = getMachines();
-    long delayMs = machines.coldStartMs();
     int[] counts = new ReserveLayout(this).distributeWorkers(countPeakWorkers());
-    if (Arrays.stream(counts).sum() == countPeakWorkers()) {
-      for (int index = 0; index < counts.length; index++) {
-        delayMs = counts[index] > 0 ? machines.tiers().get(index).resume().toMillis() : delayMs;
-      }
-    }
-    return machines.commandDelayMs() + delayMs;
+    return Arrays.stream(counts).sum() == countPeakWorkers()
+        ? getResumeDelayMs()
+        : machines.commandDelayMs() + machines.coldStartMs();
+  }
+
+  /** Returns the time from a decision until the slowest tier in use has resumed. */
+  long getResumeDelayMs() {
+    int[] counts = new ReserveLayout(this).distributeWorkers(countPeakWorkers());
+    int tierIndex =
+        IntStream.range(0, counts.length).filter(index -> counts[index] > 0).max().orElse(0);
+    MachineModel machines = getMachines();
+    return machines.commandDelayMs() + machines.tiers().get(tierIndex).resume().toMillis();
   }
 
   Parameter createMinWorkersParameter() {

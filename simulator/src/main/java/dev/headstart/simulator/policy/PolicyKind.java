@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 public enum PolicyKind {
   SIGNAL,
   FEEDBACK,
+  HEDGED,
   STATIC,
   SCHEDULE,
   HPA,
@@ -24,6 +25,10 @@ public enum PolicyKind {
     return this == SIGNAL || this == FEEDBACK;
   }
 
+  public boolean hasWarmPoolByDefault() {
+    return isProduction() || this == HEDGED;
+  }
+
   /** Returns whether {@code signal} is compared with this policy. */
   public boolean isRival() {
     return this != SIGNAL && this != ORACLE;
@@ -33,6 +38,7 @@ public enum PolicyKind {
     return switch (this) {
       case SIGNAL -> new ProductionPolicy(context, AutoscalerConfig.Policy.SIGNAL);
       case FEEDBACK -> new ProductionPolicy(context, AutoscalerConfig.Policy.FEEDBACK);
+      case HEDGED -> new ReplicaPolicy(context, new HedgedRule(context));
       case STATIC -> new ReplicaPolicy(context, PlannedRule.createStatic(context));
       case SCHEDULE -> new ReplicaPolicy(context, PlannedRule.createSchedule(context));
       case HPA -> new ReplicaPolicy(context, new HpaRule(context, HpaRule.Metric.UTILIZATION));
@@ -51,6 +57,7 @@ public enum PolicyKind {
             switch (this) {
               case SIGNAL -> ProductionPolicy.SIGNAL_PARAMETERS;
               case FEEDBACK -> ProductionPolicy.listFeedbackParameters(context);
+              case HEDGED -> prependParameter(minWorkers, HedgedRule.PARAMETERS);
               case STATIC -> PlannedRule.STATIC_PARAMETERS;
               case SCHEDULE -> PlannedRule.SCHEDULE_PARAMETERS;
               case HPA -> prependParameter(minWorkers, HpaRule.HPA_PARAMETERS);
@@ -128,6 +135,7 @@ public enum PolicyKind {
               0.02,
               "target_utilization",
               0.3);
+      case HEDGED -> Map.of("standing_hedge", 0.0);
       case SIGNAL, FEEDBACK, STATIC, SCHEDULE, ORACLE -> Map.of();
     };
   }

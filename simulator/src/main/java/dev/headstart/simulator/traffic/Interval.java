@@ -21,6 +21,14 @@ public record Interval(
   public static final long STEP_MS = 50;
   public static final int STEP_COUNT = (int) (DURATION_MS / STEP_MS);
 
+  public long countMessages(String match) {
+    long total = 0;
+    for (long count : countsByMatch.getOrDefault(match, new long[0])) {
+      total += count;
+    }
+    return total;
+  }
+
   public long countMessages() {
     long total = 0;
     for (long[] counts : countsByMatch.values()) {

@@ -20,7 +20,7 @@ final class Incident {
   final boolean warningSustained;
 
   Topic topic;
-  Warning warning;
+  WarningKind warning;
   double leadS;
   double peakRate;
   double rampS;
@@ -40,7 +40,9 @@ final class Incident {
     warningSustained = random.nextBoolean();
     double topicDraw = random.nextDouble();
     topic = topicDraw < 0.7 ? Topic.GOAL : topicDraw < 0.88 ? Topic.RED_CARD : Topic.PENALTY;
-    warning = List.of(Warning.TEXT, Warning.EVENT, Warning.TEXT_AND_EVENT).get(random.nextInt(3));
+    warning =
+        List.of(WarningKind.TEXT, WarningKind.EVENT, WarningKind.TEXT_AND_EVENT)
+            .get(random.nextInt(3));
     leadS = random.nextDouble(30, 90);
     peakRate = random.nextDouble(150_000, PlanBuilder.CEILING);
     rampS = random.nextDouble(10, 20);
@@ -52,7 +54,7 @@ final class Incident {
   }
 
   /** Makes this a goal that is announced {@code leadS} before the peak. */
-  Incident setGoalWarning(Warning warning, double leadS) {
+  Incident setGoalWarning(WarningKind warning, double leadS) {
     this.topic = Topic.GOAL;
     this.warning = warning;
     this.leadS = leadS;
@@ -79,7 +81,7 @@ final class Incident {
   }
 
   double getWarningS() {
-    return warning == Warning.NONE ? getOnsetS() : peakS - leadS;
+    return warning == WarningKind.NONE ? getOnsetS() : peakS - leadS;
   }
 
   double getOnsetS() {

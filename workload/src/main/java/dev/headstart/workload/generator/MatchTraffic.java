@@ -26,14 +26,14 @@ final class MatchTraffic {
   private final ArrayDeque<Episode> upcomingEpisodes;
   private final List<Episode> activeEpisodes = new ArrayList<>();
 
-  MatchTraffic(TracePlan plan, int matchIndex, Grammar grammar, SplittableRandom random) {
+  MatchTraffic(TrafficModel model, int matchIndex, Grammar grammar, SplittableRandom random) {
     this.random = random;
     matchId = TracePlan.formatMatchId(matchIndex);
-    baselineRate = plan.baselineRates[matchIndex];
-    noise = new RateNoise(plan.durationS, random.split());
+    baselineRate = model.baselineRates().get(matchIndex);
+    noise = new RateNoise(model.durationS(), random.split());
     texts = new MatchTexts(grammar, random.split());
     upcomingEpisodes =
-        plan.episodes.stream()
+        model.episodes().stream()
             .filter(episode -> episode.matchIndex() == matchIndex)
             .sorted(Comparator.comparingDouble(episode -> episode.envelope().startS()))
             .collect(Collectors.toCollection(ArrayDeque::new));

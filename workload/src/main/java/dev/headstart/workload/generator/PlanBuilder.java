@@ -43,7 +43,7 @@ final class PlanBuilder {
   }
 
   /** Draws a goal whose burst rises linearly to the ceiling in 20 s. */
-  Incident drawCeilingGoal(int matchIndex, double peakS, Warning warning, double leadS) {
+  Incident drawCeilingGoal(int matchIndex, double peakS, WarningKind warning, double leadS) {
     return drawIncident(matchIndex, peakS)
         .setGoalWarning(warning, leadS)
         .setRamp(CEILING, 20, RampShape.LINEAR);
@@ -178,14 +178,14 @@ final class PlanBuilder {
             Names.formatName(vocabulary),
             List.copyOf(bursts),
             List.copyOf(decoys));
-    return new TracePlan(
-        durationS,
-        baselineRates,
-        maxRate,
-        List.copyOf(episodes),
-        List.copyOf(events),
-        vocabulary,
-        truth);
+    TrafficModel model =
+        new TrafficModel(
+            durationS,
+            Arrays.stream(baselineRates).boxed().toList(),
+            maxRate,
+            List.copyOf(episodes),
+            vocabulary);
+    return new TracePlan(durationS, events, truth, () -> new TraceGenerator(model, events, seed));
   }
 
   private static long toMillis(double seconds) {

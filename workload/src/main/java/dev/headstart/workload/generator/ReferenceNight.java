@@ -65,7 +65,7 @@ final class ReferenceNight {
       return incident.setRamp(PlanBuilder.CEILING, index == 0 ? 20 : 10, incident.shape);
     }
     if (index < 4) {
-      incident.warning = index == 2 ? Warning.TEXT : Warning.EVENT;
+      incident.warning = index == 2 ? WarningKind.TEXT : WarningKind.EVENT;
     }
     return incident;
   }

@@ -1,12 +1,14 @@
 package dev.headstart.workload.generator;
 
 import dev.headstart.workload.Names;
+import dev.headstart.workload.independent.IndependentNight;
 
 /** The synthetic workloads. All have a baseline of 40,000 messages/s over their matches. */
 public enum Scenario {
   DEMO(170, "one match: a decoy, then a warned goal with a 15x burst"),
   REFERENCE_NIGHT(ReferenceNight.DURATION_S, "10 to 14 bursts and three decoys per burst"),
   REFERENCE_NIGHT_20S(ReferenceNight.DURATION_S, "the same night with linear 20 s ramps only"),
+  INDEPENDENT_NIGHT(IndependentNight.DURATION_S, "a held-out night from a second generator"),
   STEADY(120, "the baseline alone"),
   HOT_KEY(100, "one burst to 600,000/s with 80% on one key"),
   EVEN_KEYS(100, "the same burst spread over 22 keys"),
@@ -60,6 +62,14 @@ public enum Scenario {
       case DEMO -> ScenarioScripts.addDemo(plan);
       case REFERENCE_NIGHT -> ReferenceNight.addNight(plan, false);
       case REFERENCE_NIGHT_20S -> ReferenceNight.addNight(plan, true);
+      case INDEPENDENT_NIGHT -> {
+        IndependentNight night = new IndependentNight(seed);
+        return new TracePlan(
+            durationS,
+            night.listPendingEvents(),
+            night.getGroundTruth(),
+            () -> new IndependentNight(seed));
+      }
       case STEADY -> {}
       case HOT_KEY -> ScenarioScripts.addSingleBurst(plan, 0.8);
       case EVEN_KEYS -> ScenarioScripts.addSingleBurst(plan, 1.0 / MatchTexts.PLAYER_COUNT);
@@ -69,10 +79,11 @@ public enum Scenario {
       case BURST_AFTER_DECOYS -> ScenarioScripts.addBurstAfterDecoys(plan);
       case BACK_TO_BACK -> ScenarioScripts.addBackToBack(plan);
       case SIMULTANEOUS_GOALS -> ScenarioScripts.addSimultaneousGoals(plan);
-      case LONG_WARNING -> plan.addBurst(plan.drawCeilingGoal(0, 210, Warning.TEXT_AND_EVENT, 90));
+      case LONG_WARNING ->
+          plan.addBurst(plan.drawCeilingGoal(0, 210, WarningKind.TEXT_AND_EVENT, 90));
       case FAULTY_EVENTS -> ScenarioScripts.addFaultyEvents(plan);
       case UNLISTED_WORDS, SPANISH, CHINESE -> ScenarioScripts.addTextWarnings(plan);
-      case UNWARNED -> plan.addBurst(plan.drawCeilingGoal(0, 80, Warning.NONE, 0));
+      case UNWARNED -> plan.addBurst(plan.drawCeilingGoal(0, 80, WarningKind.NONE, 0));
       case OVERLOAD -> ScenarioScripts.addOverload(plan);
       case REPEATED_BURSTS -> ScenarioScripts.addRepeatedBursts(plan);
       case REAL_SHAPES -> ScenarioScripts.addRealShapes(plan);

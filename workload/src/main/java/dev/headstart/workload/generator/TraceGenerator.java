@@ -5,6 +5,7 @@ import dev.headstart.workload.trace.LineSource;
 import dev.headstart.workload.trace.TraceLine;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -16,22 +17,22 @@ final class TraceGenerator implements LineSource {
   private static final double MIN_LINE_INTERVAL_MS = 5;
   private static final double MAX_LINE_INTERVAL_MS = 14.7;
 
-  private final TracePlan plan;
+  private final TrafficModel model;
   private final SplittableRandom random;
   private final MatchTraffic[] matches;
   private final long[] nextTimesMs;
   private final double[] carriedWeights;
   private final ArrayDeque<EventLine> events;
 
-  TraceGenerator(TracePlan plan) {
-    this.plan = plan;
-    random = new SplittableRandom(plan.getTruth().seed()).split();
-    Grammar grammar = plan.vocabulary.loadGrammar();
-    matches = new MatchTraffic[plan.baselineRates.length];
-    Arrays.setAll(matches, index -> new MatchTraffic(plan, index, grammar, random.split()));
+  TraceGenerator(TrafficModel model, List<EventLine> events, long seed) {
+    this.model = model;
+    random = new SplittableRandom(seed).split();
+    Grammar grammar = model.vocabulary().loadGrammar();
+    matches = new MatchTraffic[model.baselineRates().size()];
+    Arrays.setAll(matches, index -> new MatchTraffic(model, index, grammar, random.split()));
     nextTimesMs = new long[matches.length];
     carriedWeights = new double[matches.length];
-    events = new ArrayDeque<>(plan.getEvents());
+    this.events = new ArrayDeque<>(events);
   }
 
   @Override
@@ -41,7 +42,7 @@ final class TraceGenerator implements LineSource {
       matchIndex = nextTimesMs[index] < nextTimesMs[matchIndex] ? index : matchIndex;
     }
     long timeMs = nextTimesMs[matchIndex];
-    long remainingMs = plan.durationS * 1000L - timeMs;
+    long remainingMs = model.durationS() * 1000L - timeMs;
     if (!events.isEmpty() && events.getFirst().timeMs() <= timeMs) {
       return events.removeFirst();
     }
@@ -68,6 +69,6 @@ final class TraceGenerator implements LineSource {
       totalRate += rate;
       matchRate = index == matchIndex ? rate : matchRate;
     }
-    return matchRate * Math.min(1, plan.maxRate / totalRate);
+    return matchRate * Math.min(1, model.maxRate() / totalRate);
   }
 }

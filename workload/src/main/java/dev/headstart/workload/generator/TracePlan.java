@@ -7,38 +7,27 @@ import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Everything about a synthetic trace except its lines. Immutable; each stream of it is identical.
  */
 public final class TracePlan {
-  final int durationS;
-  final double[] baselineRates;
-  final double maxRate;
-  final List<Episode> episodes;
-  final Vocabulary vocabulary;
+  private final int durationS;
   private final List<EventLine> events;
   private final GroundTruth truth;
+  private final Supplier<LineSource> lineSources;
 
   TracePlan(
-      int durationS,
-      double[] baselineRates,
-      double maxRate,
-      List<Episode> episodes,
-      List<EventLine> events,
-      Vocabulary vocabulary,
-      GroundTruth truth) {
+      int durationS, List<EventLine> events, GroundTruth truth, Supplier<LineSource> lineSources) {
     this.durationS = durationS;
-    this.baselineRates = baselineRates;
-    this.maxRate = maxRate;
-    this.episodes = episodes;
-    this.events = events;
-    this.vocabulary = vocabulary;
+    this.events = List.copyOf(events);
     this.truth = truth;
+    this.lineSources = lineSources;
   }
 
   public LineSource openLines() {
-    return new TraceGenerator(this);
+    return lineSources.get();
   }
 
   /** Writes the trace and its ground truth, and returns the trace's line count. */

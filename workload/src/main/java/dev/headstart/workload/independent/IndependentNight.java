@@ -82,6 +82,11 @@ public final class IndependentNight implements LineSource {
     events.sort(Comparator.comparingLong(EventLine::timeMs));
   }
 
+  /** Returns the events that {@link #readLine} has not returned yet. */
+  public List<EventLine> listPendingEvents() {
+    return List.copyOf(events);
+  }
+
   /** Returns the bursts and decoys, each in time order. */
   public GroundTruth getGroundTruth() {
     return new GroundTruth(

@@ -24,12 +24,12 @@ final class BurstFinder {
 
   static List<GroundTruth.Burst> findBursts(TrafficCounts traffic) {
     List<GroundTruth.Burst> bursts = new ArrayList<>();
-    long[] totalRates = traffic.sumMatches().offered;
+    long[] totalRates = traffic.streamSeconds(traffic.sumMatches()::getOffered).toArray();
     for (String match : traffic.getMatches()) {
-      long[] rates = traffic.getSeries(match).offered;
+      long[] rates = traffic.streamSeconds(traffic.getSeries(match)::getOffered).toArray();
       int startS = MIN_HISTORY_S;
       while (startS < rates.length) {
-        long baseline = rates[startS] == 0 ? 0 : computeBaseline(rates, startS);
+        long baseline = exceedsBaseline(rates, startS) ? computeBaseline(rates, startS) : 0;
         int endS = startS;
         int peakS = startS;
         int limitS = Math.min(rates.length, startS + BASELINE_S);
@@ -54,6 +54,19 @@ final class BurstFinder {
     }
     bursts.sort(Comparator.comparingLong(GroundTruth.Burst::onsetMs));
     return bursts;
+  }
+
+  /**
+   * Returns whether the rate is positive and {@link #BURST_RATIO} times the baseline, without a
+   * sort.
+   */
+  private static boolean exceedsBaseline(long[] rates, int second) {
+    int historyS = rates[second] == 0 ? 0 : Math.min(second, BASELINE_S);
+    int lowerCount = 0;
+    for (int age = 1; age <= historyS; age++) {
+      lowerCount += rates[second] >= BURST_RATIO * rates[second - age] ? 1 : 0;
+    }
+    return lowerCount > historyS / 2;
   }
 
   private static long computeBaseline(long[] rates, int second) {

@@ -85,11 +85,11 @@ public final class ContractEvaluator {
     int startS = 0;
     double excessCount = 0;
     for (int second = 0; second < traffic.getDurationS(); second++) {
-      if (total.offered[second] <= ceilingPerSecond) {
+      if (total.getOffered(second) <= ceilingPerSecond) {
         startS = second + 1;
         excessCount = 0;
       } else {
-        excessCount += total.offered[second] - ceilingPerSecond;
+        excessCount += total.getOffered(second) - ceilingPerSecond;
         overloadSeconds.set(
             startS, second + 1, excessCount > MIN_OVERLOAD_EXCESS_S * ceilingPerSecond);
       }
@@ -145,10 +145,10 @@ public final class ContractEvaluator {
     long onTime = 0;
     for (int second = startS; second < Math.min(endS, traffic.getDurationS()); second++) {
       if (filter.test(second)) {
-        offered += series.offered[second];
-        refused += series.refused[second];
-        onTime += series.onTime[second];
-        permittedRefusals += refusalPermittedSeconds.get(second) ? series.refused[second] : 0;
+        offered += series.getOffered(second);
+        refused += series.getRefused(second);
+        onTime += series.getOnTime(second);
+        permittedRefusals += refusalPermittedSeconds.get(second) ? series.getRefused(second) : 0;
       }
     }
     return new Sums(offered, refused, offered - permittedRefusals, onTime);

@@ -23,7 +23,7 @@ public record Report(
     Contract contract,
     Map<String, Object> parameters,
     List<ContractWindow> windows,
-    List<SignalStatistics> signals,
+    List<SignalAccuracy> signals,
     List<GroundTruth.Burst> bursts,
     List<GroundTruth.Decoy> decoys,
     List<EventLine> events,

@@ -2,16 +2,15 @@ package dev.headstart.workload.report;
 
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
+import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +19,13 @@ import org.jspecify.annotations.Nullable;
  * scheduled send time. Thread-safe through one lock, so callers should record runs of messages.
  */
 public final class ReportBuilder {
-  private static final int SIGNIFICANT_DIGITS = 2;
 
   private final String mode;
   private final String policy;
   private final Contract contract;
   private final int durationS;
   private final TrafficCounts traffic;
-  private final Histogram[] latenciesMs;
+  private final LatencyCounts latencies;
   private final NavigableMap<Integer, FleetSample> fleetBySecond = new TreeMap<>();
   private final SignalHistory signals = new SignalHistory();
   private final List<EventLine> events = new ArrayList<>();
@@ -41,8 +39,7 @@ public final class ReportBuilder {
     this.contract = contract;
     this.durationS = durationS;
     traffic = new TrafficCounts(durationS);
-    latenciesMs = new Histogram[durationS];
-    Arrays.setAll(latenciesMs, second -> new Histogram(SIGNIFICANT_DIGITS));
+    latencies = new LatencyCounts(durationS);
   }
 
   public synchronized void addOffered(String match, int second, long count) {
@@ -56,7 +53,7 @@ public final class ReportBuilder {
 
   /** Counts messages that reached a consumer with a score. All other offered messages are late. */
   public synchronized void addScored(String match, int second, long latencyMs, long count) {
-    latenciesMs[second].recordValueWithCount(Math.max(0, latencyMs), count);
+    latencies.addLatency(second, latencyMs, count);
     if (latencyMs <= contract.deadlineMs()) {
       traffic.getSeries(match).addOnTime(second, count);
     }
@@ -93,7 +90,10 @@ public final class ReportBuilder {
     parameters.put(name, value);
   }
 
-  /** Judges the run. The contract holds if every window holds and the audit has no violation. */
+  /**
+   * Judges the run. The contract holds if every window holds and the audit has no violation. The
+   * timeline is a view whose rows are built on access, so add no measurement afterwards.
+   */
   public synchronized Report build(
       Report.Cost cost, Report.@Nullable Audit audit, Optional<GroundTruth> truth) {
     List<GroundTruth.Burst> injected = truth.map(GroundTruth::bursts).orElse(List.of());
@@ -103,7 +103,18 @@ public final class ReportBuilder {
     boolean held =
         windows.stream().allMatch(ContractWindow::held)
             && (audit == null || audit.countViolations() == 0);
-    List<TimelineRow> timeline = IntStream.range(0, durationS).mapToObj(this::buildRow).toList();
+    List<TimelineRow> timeline =
+        new AbstractList<>() {
+          @Override
+          public TimelineRow get(int second) {
+            return buildRow(Objects.checkIndex(second, durationS));
+          }
+
+          @Override
+          public int size() {
+            return durationS;
+          }
+        };
     parameters.put("ground_truth", truth.isPresent());
     return new Report(
         mode,
@@ -111,7 +122,7 @@ public final class ReportBuilder {
         held,
         cost,
         audit,
-        computeTotals(timeline, bursts),
+        computeTotals(bursts),
         contract,
         new LinkedHashMap<>(parameters),
         windows,
@@ -123,11 +134,10 @@ public final class ReportBuilder {
         timeline);
   }
 
-  private TimelineRow buildRow(int second) {
+  private synchronized TimelineRow buildRow(int second) {
     Map.Entry<Integer, FleetSample> entry = fleetBySecond.floorEntry(second);
     FleetSample fleet = entry == null ? new FleetSample(0, 0, 0, 0, 0) : entry.getValue();
-    Histogram latency = latenciesMs[second];
-    boolean hasLatency = latency.getTotalCount() > 0;
+    boolean hasLatency = latencies.hasLatency(second);
     return new TimelineRow(
         second,
         fleet.hot(),
@@ -135,39 +145,33 @@ public final class ReportBuilder {
         fleet.warm(),
         fleetBySecond.containsKey(second) ? fleet.coldStarts() : 0,
         Math.round(fleet.capacityPerSecond()),
-        hasLatency ? latency.getValueAtPercentile(50) : null,
-        hasLatency ? latency.getValueAtPercentile(99) : null,
+        hasLatency ? latencies.computePercentileMs(50, second, second + 1) : null,
+        hasLatency ? latencies.computePercentileMs(99, second, second + 1) : null,
         traffic.getCounts(second),
         signals.getLevels(second));
   }
 
-  private Report.Totals computeTotals(List<TimelineRow> timeline, List<GroundTruth.Burst> bursts) {
+  private Report.Totals computeTotals(List<GroundTruth.Burst> bursts) {
     TrafficCounts.Series total = traffic.sumMatches();
-    long offered = Arrays.stream(total.offered).sum();
-    long onTime = Arrays.stream(total.onTime).sum();
+    long offered = traffic.streamSeconds(total::getOffered).sum();
+    long onTime = traffic.streamSeconds(total::getOnTime).sum();
     long worstBurstP99Ms =
         bursts.stream()
             .mapToLong(
                 burst ->
-                    computeP99Ms(
-                        ContractEvaluator.getStartS(burst), ContractEvaluator.getEndS(burst)))
+                    latencies.computePercentileMs(
+                        99, ContractEvaluator.getStartS(burst), ContractEvaluator.getEndS(burst)))
             .max()
             .orElse(0);
     return new Report.Totals(
         offered,
-        Arrays.stream(total.refused).sum(),
+        traffic.streamSeconds(total::getRefused).sum(),
         onTime,
         offered - onTime,
-        computeP99Ms(0, durationS),
+        latencies.computePercentileMs(99, 0, durationS),
         worstBurstP99Ms,
-        timeline.stream().mapToLong(TimelineRow::coldStarts).sum());
-  }
-
-  private long computeP99Ms(int startS, int endS) {
-    Histogram sum = new Histogram(SIGNIFICANT_DIGITS);
-    for (int second = startS; second < Math.min(endS, durationS); second++) {
-      sum.add(latenciesMs[second]);
-    }
-    return sum.getValueAtPercentile(99);
+        fleetBySecond.subMap(0, durationS).values().stream()
+            .mapToLong(FleetSample::coldStarts)
+            .sum());
   }
 }

@@ -5,13 +5,16 @@ import dev.headstart.core.Json;
 import dev.headstart.core.io.Resources;
 import dev.headstart.workload.trace.OutputFiles;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.Reader;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
 /** Writes a report as JSON, and as a self-contained HTML page of the same name beside it. */
 public final class ReportFiles {
+  private static final String DATA_PLACEHOLDER = "/*DATA*/";
+
   private ReportFiles() {}
 
   /** Checks that both files can be written, and that neither is one of {@code inputs}. */
@@ -35,9 +38,7 @@ public final class ReportFiles {
   public static Path writeDocument(Object document, String script, Path jsonFile)
       throws IOException {
     OutputFiles.prepareOutput(jsonFile);
-    byte[] json = Json.encode(document);
-    Files.write(jsonFile, json);
-    // The data is substituted last, and escaping "<" keeps it from closing its script element.
+    Json.MAPPER.writeValue(jsonFile.toFile(), document);
     String page =
         readResource("page.html")
             .replace(
@@ -48,9 +49,19 @@ public final class ReportFiles {
                 "/*SCRIPT*/",
                 readResource(Resources.UPLOT_DIRECTORY + "uPlot.iife.min.js")
                     + readResource("page.js")
-                    + script)
-            .replace("/*DATA*/", new String(json, StandardCharsets.UTF_8).replace("<", "\\u003c"));
-    return Files.writeString(resolvePageFile(jsonFile), page);
+                    + script);
+    int dataIndex = page.indexOf(DATA_PLACEHOLDER);
+    try (Reader json = Files.newBufferedReader(jsonFile);
+        Writer html = Files.newBufferedWriter(resolvePageFile(jsonFile))) {
+      html.write(page, 0, dataIndex);
+      char[] buffer = new char[1 << 16];
+      for (int length = json.read(buffer); length >= 0; length = json.read(buffer)) {
+        // Escaping "<" keeps the data from closing its script element.
+        html.write(new String(buffer, 0, length).replace("<", "\\u003c"));
+      }
+      html.write(page.substring(dataIndex + DATA_PLACEHOLDER.length()));
+    }
+    return resolvePageFile(jsonFile);
   }
 
   private static Path resolvePageFile(Path jsonFile) {

@@ -36,13 +36,13 @@ final class SignalHistory {
     return levelsBySecond.getOrDefault(second, Map.of());
   }
 
-  List<SignalStatistics> computeStatistics(List<GroundTruth.Burst> bursts) {
+  List<SignalAccuracy> computeStatistics(List<GroundTruth.Burst> bursts) {
     return firingSecondsBySignal.entrySet().stream()
         .map(entry -> evaluateSignal(entry.getKey(), entry.getValue(), bursts))
         .toList();
   }
 
-  private static SignalStatistics evaluateSignal(
+  private static SignalAccuracy evaluateSignal(
       String signal, Map<String, BitSet> firingSecondsByMatch, List<GroundTruth.Burst> bursts) {
     int firingCount = 0;
     int hitCount = 0;
@@ -61,7 +61,7 @@ final class SignalHistory {
         }
       }
     }
-    return new SignalStatistics(
+    return new SignalAccuracy(
         signal,
         firingCount,
         hitCount,

@@ -5,33 +5,65 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Offered, refused and on-time messages by match and scheduled second. Not thread-safe. */
 public final class TrafficCounts {
-  /** One match's counters, indexed by second. */
+  /** One match's counters by second. Memory is allocated only for periods with traffic. */
   public static final class Series {
-    final long[] offered;
-    final long[] refused;
-    final long[] onTime;
+    private static final int PAGE_S = 256;
+    private static final int OFFERED = 0;
+    private static final int REFUSED = 1;
+    private static final int ON_TIME = 2;
+    private static final int COUNTER_COUNT = 3;
+
+    private final long[][] pages;
 
     private Series(int durationS) {
-      offered = new long[durationS];
-      refused = new long[durationS];
-      onTime = new long[durationS];
+      pages = new long[durationS / PAGE_S + 1][];
     }
 
     public void addOffered(int second, long count) {
-      offered[second] += count;
+      addCount(OFFERED, second, count);
     }
 
     public void addRefused(int second, long count) {
-      refused[second] += count;
+      addCount(REFUSED, second, count);
     }
 
     public void addOnTime(int second, long count) {
-      onTime[second] += count;
+      addCount(ON_TIME, second, count);
+    }
+
+    long getOffered(int second) {
+      return getCount(OFFERED, second);
+    }
+
+    long getRefused(int second) {
+      return getCount(REFUSED, second);
+    }
+
+    long getOnTime(int second) {
+      return getCount(ON_TIME, second);
+    }
+
+    private void addCount(int counter, int second, long count) {
+      if (pages[second / PAGE_S] == null) {
+        pages[second / PAGE_S] = new long[COUNTER_COUNT * PAGE_S];
+      }
+      pages[second / PAGE_S][counter * PAGE_S + second % PAGE_S] += count;
+    }
+
+    private long getCount(int counter, int second) {
+      long[] page = pages[second / PAGE_S];
+      return page == null ? 0 : page[counter * PAGE_S + second % PAGE_S];
     }
   }
+
+  /** With more matches than this, a timeline row omits those without messages. */
+  private static final int MAX_DENSE_MATCH_COUNT = 16;
 
   private final int durationS;
   private final Map<String, Series> seriesByMatch = new LinkedHashMap<>();
@@ -53,13 +85,18 @@ public final class TrafficCounts {
     return new TreeSet<>(seriesByMatch.keySet());
   }
 
+  /** Returns {@code counter} for each second of the trace. */
+  LongStream streamSeconds(IntToLongFunction counter) {
+    return IntStream.range(0, durationS).mapToLong(counter);
+  }
+
   Series sumMatches() {
     Series total = new Series(durationS);
     for (Series series : seriesByMatch.values()) {
       for (int second = 0; second < durationS; second++) {
-        total.addOffered(second, series.offered[second]);
-        total.addRefused(second, series.refused[second]);
-        total.addOnTime(second, series.onTime[second]);
+        total.addOffered(second, series.getOffered(second));
+        total.addRefused(second, series.getRefused(second));
+        total.addOnTime(second, series.getOnTime(second));
       }
     }
     return total;
@@ -68,11 +105,16 @@ public final class TrafficCounts {
   Map<String, MatchCounts> getCounts(int second) {
     Map<String, MatchCounts> counts = new TreeMap<>();
     seriesByMatch.forEach(
-        (match, series) ->
+        (match, series) -> {
+          if (series.getOffered(second) > 0 || seriesByMatch.size() <= MAX_DENSE_MATCH_COUNT) {
             counts.put(
                 match,
                 new MatchCounts(
-                    series.offered[second], series.refused[second], series.onTime[second])));
+                    series.getOffered(second),
+                    series.getRefused(second),
+                    series.getOnTime(second)));
+          }
+        });
     return counts;
   }
 }

@@ -126,7 +126,7 @@ class ReportBuilderTest {
         .forEach(second -> builder.recordSignal(second, "m1", "keyword", 1.5));
     builder.recordSignal(200, "m1", "keyword", 0.9);
     assertThat(builder.build(COST, null, createTruth("text")).signals())
-        .containsExactly(new SignalStatistics("keyword", 2, 1, 0.5, 1, 18.0, 38.0));
+        .containsExactly(new SignalAccuracy("keyword", 2, 1, 0.5, 1, 18.0, 38.0));
   }
 
   @Test

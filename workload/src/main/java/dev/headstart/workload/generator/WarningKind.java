@@ -1,7 +1,7 @@
 package dev.headstart.workload.generator;
 
 /** The channels on which a burst is announced. */
-enum Warning {
+enum WarningKind {
   TEXT,
   EVENT,
   TEXT_AND_EVENT,

@@ -12,7 +12,7 @@ import java.util.Objects;
  *
  * @param cores the CPU time of brokers and workers together, per second of the trace
  */
-record Trial(int ratePerSecond, ReplayResult result, double cores) {
+record RateTrial(int ratePerSecond, ReplayResult result, double cores) {
   /**
    * Returns the rate that an overloaded system processes, from the p99 of each scheduled second: in
    * a FIFO queue, latency grows by {@code offered / processed - 1} seconds per second.

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
 /** Offers messages every 25 ms, as shard leaders do: 80% to one dispatcher, 10% to each other. */
-final class LoadGenerator implements AutoCloseable {
+final class DispatchLoad implements AutoCloseable {
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final double[] SHARES = {0.8, 0.1, 0.1};
   private static final int BLOCK_MESSAGES = 100;
@@ -29,7 +29,7 @@ final class LoadGenerator implements AutoCloseable {
   private long scheduledNs;
   private int blockIndex;
 
-  LoadGenerator(List<DispatchNode> nodes, List<String> texts, Rate rate) {
+  DispatchLoad(List<DispatchNode> nodes, List<String> texts, Rate rate) {
     feeds = nodes.stream().map(node -> new FeedLoad(node, (offset, scores) -> {})).toList();
     Random random = new Random(1);
     for (int index = 0; index < 1000; index++) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param burstsWarned bursts that had at least one hit
  * @param medianLeadToOnsetS from a burst's first hit to its onset; negative if the signal was later
  */
-public record SignalStatistics(
+public record SignalAccuracy(
     String signal,
     int firings,
     int hits,
