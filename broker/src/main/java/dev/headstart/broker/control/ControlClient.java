@@ -1,7 +1,8 @@
 package dev.headstart.broker.control;
 
-import dev.headstart.broker.control.state.ControlCodec;
 import dev.headstart.broker.control.state.ControlEntry;
+import dev.headstart.broker.shard.RetentionOverride;
+import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.core.Json;
 import dev.headstart.core.net.MessageType;
 import dev.headstart.replication.GroupId;
@@ -12,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -46,13 +48,32 @@ final class ControlClient {
 
   /** Completes once {@code request} is on the disks of two replicas. */
   CompletableFuture<?> appendRequest(ControlEntry.Request request) {
-    return callLeader(ControlMessages.APPEND, ControlCodec.encodeValue(request));
+    return appendVersioned(request, ControlView::nextVersion);
+  }
+
+  /** Appends {@code retention} with its own version. */
+  CompletableFuture<?> appendRetention(RetentionOverride retention) {
+    return appendVersioned(
+        new ControlEntry.SetRetention(createRequestId(), retention.retentionMs()),
+        view -> retention.version());
   }
 
   /** Reads the settings and the last {@code decisionCount} decisions. */
   CompletableFuture<ControlView> readView(int decisionCount) {
     return callLeader(ControlMessages.READ, Json.encode(decisionCount))
         .thenApply(json -> Json.decode(json, ControlView.class));
+  }
+
+  private CompletableFuture<?> appendVersioned(
+      ControlEntry.Request request, Function<ControlView, SettingVersion> version) {
+    return readView(0)
+        .thenCompose(
+            view ->
+                callLeader(
+                    ControlMessages.APPEND,
+                    Json.encode(
+                        new ControlEntry.VersionedRequest(
+                            version.apply(view), view.requestCount(), request))));
   }
 
   private CompletableFuture<byte[]> callLeader(MessageType type, byte[] payload) {

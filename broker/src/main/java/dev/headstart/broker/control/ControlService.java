@@ -7,9 +7,7 @@ import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.LoadReport;
-import dev.headstart.broker.control.state.ControlCodec;
 import dev.headstart.broker.control.state.ControlEntry;
-import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.ControlStateMachine;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.WorkerStatistics;
@@ -30,7 +28,6 @@ import dev.headstart.replication.peer.ClusterHandlers;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +54,8 @@ public final class ControlService implements AutoCloseable {
   private final BrokerReporter reporter;
   private final StatusWarnings warnings;
   private final StatusSource status;
+  private final ControlClient client;
+  private final RetentionReconciler retention;
   private volatile @Nullable ControllerRunner runner;
   private volatile boolean workerConnected;
   private volatile boolean startUpFinished;
@@ -72,6 +71,10 @@ public final class ControlService implements AutoCloseable {
     HeadstartConfig config = context.config();
     int brokerId = context.address().id();
     peers = new PeerConnections(context.transport(), context.cluster());
+    client = new ControlClient(replication, peers, context.transport().getEventLoops());
+    retention =
+        new RetentionReconciler(
+            shards, config.storage().retention().toMillis(), client::appendRetention);
     fence =
         new EpochFence(
             config.node().dataDirectory().resolve("controller-epoch"), diskTimer::executeTask);
@@ -107,11 +110,10 @@ public final class ControlService implements AutoCloseable {
     ControlService service = new ControlService(context, replication, shards, dispatcher);
     service.warnings.checkConfiguredCeiling();
     service.registerHandlers(context.getClusterHandlers());
-    ControlClient client =
-        new ControlClient(replication, service.peers, context.transport().getEventLoops());
+    ControlClient client = service.client;
     StatusRoutes.registerRoutes(router, service.status, service.history, client);
     EventRoute.registerRoute(router, client);
-    new SettingsRoutes(context.config(), client, shards).registerRoutes(router);
+    new SettingsRoutes(context.config(), client, shards, service.retention).registerRoutes(router);
     replication.setBurstSignal(service.status::isBurstExpected);
     replication.setHighestEpochSource(service::getHighestEpoch);
     replication.register(
@@ -181,21 +183,14 @@ public final class ControlService implements AutoCloseable {
         ControlMessages.CONTROLLER_UPDATE,
         ControllerUpdate.class,
         (connection, update) -> acceptUpdate(update));
-    handlers.onRequest(
+    handlers.onJsonRequest(
         ControlMessages.APPEND,
-        (connection, entry) -> {
-          // An entry that does not decode would stop every replica, so it never enters the log.
-          ControlCodec.decodeValue(entry, ControlEntry.Request.class);
-          return getLeadingRunner().appendEntry(entry);
-        });
+        ControlEntry.VersionedRequest.class,
+        (connection, request) -> getLeadingRunner().appendRequest(request));
     handlers.onJsonRequest(
         ControlMessages.READ,
         Integer.class,
-        (connection, decisionCount) -> {
-          ControlState state = getLeadingRunner().getState();
-          return CompletableFuture.completedFuture(
-              new ControlView(state.settings(), state.decisions().getLastItems(decisionCount)));
-        });
+        (connection, decisionCount) -> getLeadingRunner().readView(decisionCount));
   }
 
   private synchronized void acceptUpdate(ControllerUpdate update) {
@@ -235,6 +230,9 @@ public final class ControlService implements AutoCloseable {
         brokerId -> replicaIds.contains(brokerId) ? complete : admissionOnly);
     if (++intervalCount % INTERVALS_PER_SECOND == 0) {
       agents.closeIdleConnections(nowMs);
+      getRunner()
+          .filter(ControllerRunner::isLeader)
+          .ifPresent(leader -> retention.reconcileCopies(leader.getState().getRetention()));
       ClusterStatus current = status.getStatus();
       warnings.logLastingWarnings(current.warnings());
       if (current.controller() != null) {

@@ -9,10 +9,12 @@ import dev.headstart.broker.control.state.ControlCodec;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.ControlStateMachine;
+import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.Json;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
+import dev.headstart.replication.NotLeaderException;
 import dev.headstart.replication.ReplicatedGroup;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +58,7 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
   private final BlockingQueue<LoadReport> brokerReports =
       new ArrayBlockingQueue<>(MAX_QUEUED_BROKER_REPORTS);
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final AtomicLong viewCount = new AtomicLong();
   private volatile ReplicaView replica =
       new ReplicaView(ControlState.INITIAL, OptionalLong.empty());
 
@@ -92,8 +96,36 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
     return group.isLeader();
   }
 
-  CompletableFuture<byte[]> appendEntry(byte[] entry) {
-    return group.append(entry, APPEND_TIMEOUT);
+  /** Confirms the leadership with a majority first, so a deposed leader returns no old value. */
+  CompletableFuture<ControlView> readView(int decisionCount) {
+    return group
+        .awaitReadBarrier(APPEND_TIMEOUT)
+        .thenApply(
+            ignored -> {
+              ReplicaView view = replica;
+              long term = group.getTerm();
+              if (!view.epoch().equals(OptionalLong.of(term))) {
+                throw new NotLeaderException(group.getId());
+              }
+              ControlState state = view.state();
+              return new ControlView(
+                  state.settings(),
+                  state.getRetention(),
+                  state.decisions().getLastItems(decisionCount),
+                  new SettingVersion(term, viewCount.incrementAndGet()),
+                  state.requestIds().totalCount());
+            });
+  }
+
+  CompletableFuture<Boolean> appendRequest(ControlEntry.VersionedRequest versioned) {
+    return appendEntry(versioned)
+        .thenApply(
+            ignored -> {
+              if (!getState().hasRequest(versioned.request().requestId())) {
+                throw new IllegalStateException("too many later requests have overtaken this one");
+              }
+              return true;
+            });
   }
 
   void acceptAgentReport(AgentReport report) {
@@ -135,7 +167,7 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The controller retries on its own timeout.
   public void appendProposal(ControlEntry.Proposal proposal) {
-    appendEntry(ControlCodec.encodeValue(proposal))
+    appendEntry(proposal)
         .whenComplete(
             (result, failure) -> {
               if (failure != null) {
@@ -154,6 +186,10 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
   public void publishUpdate(ControllerUpdate update) {
     byte[] payload = Json.encode(update);
     peers.broadcastMessage(ControlMessages.CONTROLLER_UPDATE, brokerId -> payload);
+  }
+
+  private CompletableFuture<byte[]> appendEntry(ControlEntry entry) {
+    return group.append(ControlCodec.encodeValue(entry), APPEND_TIMEOUT);
   }
 
   private void scheduleDrain() {

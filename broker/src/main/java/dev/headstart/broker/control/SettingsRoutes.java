@@ -3,19 +3,19 @@ package dev.headstart.broker.control;
 import dev.headstart.autoscaler.RuntimeSettings;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.http.AccessRole;
+import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.HttpRouter;
-import dev.headstart.broker.http.RouteHandler;
 import dev.headstart.broker.shard.ShardService;
-import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.control.SettingsStatus;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,15 +31,25 @@ final class SettingsRoutes {
   private final HeadstartConfig config;
   private final ControlClient client;
   private final ShardService shards;
+  private final RetentionReconciler retention;
 
-  SettingsRoutes(HeadstartConfig config, ControlClient client, ShardService shards) {
+  SettingsRoutes(
+      HeadstartConfig config,
+      ControlClient client,
+      ShardService shards,
+      RetentionReconciler retention) {
     this.config = config;
     this.client = client;
     this.shards = shards;
+    this.retention = retention;
   }
 
   void registerRoutes(HttpRouter router) {
-    router.addRoute("GET", PATH, AccessRole.CONSUME, request -> readSettings(findRetentionMs()));
+    router.addRoute(
+        "GET",
+        PATH,
+        AccessRole.CONSUME,
+        request -> client.readView(0).thenApply(this::formatSettings));
     addSetting(
         router,
         "ceiling",
@@ -48,8 +58,8 @@ final class SettingsRoutes {
     addSetting(
         router,
         "retention",
-        request -> setRetention(Optional.of(SettingsParser.parseRetention(request))),
-        request -> setRetention(Optional.empty()));
+        request -> setRetention(SettingsParser.parseRetention(request)),
+        request -> setRetention(Duration.ZERO));
     addSetting(
         router,
         "schedule",
@@ -62,13 +72,22 @@ final class SettingsRoutes {
         request -> setPin(null));
   }
 
-  private static void addSetting(
-      HttpRouter router, String name, RouteHandler set, RouteHandler reset) {
-    router.addRoute("PUT", PATH + "/" + name, AccessRole.ADMIN, set);
-    router.addRoute("DELETE", PATH + "/" + name, AccessRole.ADMIN, reset);
+  private void addSetting(
+      HttpRouter router,
+      String name,
+      Function<ApiRequest, CompletableFuture<ControlView>> set,
+      Function<ApiRequest, CompletableFuture<ControlView>> reset) {
+    Map.of("PUT", set, "DELETE", reset)
+        .forEach(
+            (method, change) ->
+                router.addRoute(
+                    method,
+                    PATH + "/" + name,
+                    AccessRole.ADMIN,
+                    request -> change.apply(request).thenApply(this::formatSettings)));
   }
 
-  private CompletableFuture<ApiResponse> setCeiling(@Nullable Double ceiling) {
+  private CompletableFuture<ControlView> setCeiling(@Nullable Double ceiling) {
     return commitChange(
         new ControlEntry.SetCeiling(ControlClient.createRequestId(), ceiling),
         ceiling == null
@@ -76,13 +95,13 @@ final class SettingsRoutes {
             : "Set the ceiling to " + new Rate(ceiling));
   }
 
-  private CompletableFuture<ApiResponse> setSchedule(List<RuntimeSettings.Fixture> fixtures) {
+  private CompletableFuture<ControlView> setSchedule(List<RuntimeSettings.Fixture> fixtures) {
     return commitChange(
         new ControlEntry.SetSchedule(ControlClient.createRequestId(), fixtures),
         "Set a schedule of " + fixtures.size() + " fixtures");
   }
 
-  private CompletableFuture<ApiResponse> setPin(RuntimeSettings.@Nullable Pin pin) {
+  private CompletableFuture<ControlView> setPin(RuntimeSettings.@Nullable Pin pin) {
     return commitChange(
         new ControlEntry.SetPin(ControlClient.createRequestId(), pin),
         pin == null
@@ -90,58 +109,45 @@ final class SettingsRoutes {
             : "Pinned " + pin.workerCount() + " hot workers until " + formatTime(pin.untilMs()));
   }
 
-  private CompletableFuture<ApiResponse> setRetention(Optional<Duration> override) {
-    Duration retention = override.orElse(config.storage().retention());
-    return shards
-        .setRetention(override)
-        .thenCompose(
-            committed -> {
-              LOG.info("Set the retention to {} s", retention.toSeconds());
-              return readSettings(retention.toMillis());
-            });
+  /** Also waits for the shards, so that none deletes by an earlier value after the 200. */
+  private CompletableFuture<ControlView> setRetention(Duration override) {
+    return commitChange(
+            new ControlEntry.SetRetention(ControlClient.createRequestId(), override.toMillis()),
+            override.isZero()
+                ? "Restored the configured retention"
+                : "Set the retention to " + override.toSeconds() + " s")
+        .thenCompose(view -> shards.setRetention(view.retention()).thenApply(committed -> view));
   }
 
-  private CompletableFuture<ApiResponse> commitChange(
+  private CompletableFuture<ControlView> commitChange(
       ControlEntry.Request change, String description) {
     return client
         .appendRequest(change)
         .thenCompose(
             committed -> {
               LOG.info("{}", description);
-              return readSettings(findRetentionMs());
+              return client.readView(0);
             });
   }
 
-  private CompletableFuture<ApiResponse> readSettings(@Nullable Long retentionMs) {
-    return client
-        .readView(0)
-        .thenApply(
-            view -> {
-              RuntimeSettings settings = view.settings();
-              RuntimeSettings.Pin pin = settings.pin();
-              return ApiResponse.ofJson(
-                  new SettingsStatus(
-                      settings.resolveCeiling(config.admission()),
-                      retentionMs,
-                      pin == null || pin.untilMs() <= System.currentTimeMillis()
-                          ? null
-                          : new SettingsStatus.Pin(pin.workerCount(), formatTime(pin.untilMs())),
-                      settings.fixtures().stream()
-                          .map(
-                              fixture ->
-                                  new SettingsStatus.Fixture(
-                                      fixture.match(),
-                                      formatTime(fixture.startMs()),
-                                      formatTime(fixture.endMs())))
-                          .toList()));
-            });
-  }
-
-  private @Nullable Long findRetentionMs() {
-    return shards.getStatistics().stream()
-        .map(ShardStatistics::retentionMs)
-        .min(Long::compare)
-        .orElse(null);
+  private ApiResponse formatSettings(ControlView view) {
+    RuntimeSettings settings = view.settings();
+    RuntimeSettings.Pin pin = settings.pin();
+    return ApiResponse.ofJson(
+        new SettingsStatus(
+            settings.resolveCeiling(config.admission()),
+            retention.findRetentionMs(view.retention()).orElse(null),
+            pin == null || pin.untilMs() <= System.currentTimeMillis()
+                ? null
+                : new SettingsStatus.Pin(pin.workerCount(), formatTime(pin.untilMs())),
+            settings.fixtures().stream()
+                .map(
+                    fixture ->
+                        new SettingsStatus.Fixture(
+                            fixture.match(),
+                            formatTime(fixture.startMs()),
+                            formatTime(fixture.endMs())))
+                .toList()));
   }
 
   private static String formatTime(long timeMs) {

@@ -63,6 +63,6 @@ public interface ShardService {
    */
   List<ShardStatistics> getStatistics();
 
-  /** Commits {@code retention} on every shard. Empty restores {@code storage.retention}. */
-  CompletableFuture<Void> setRetention(Optional<Duration> retention);
+  /** Commits {@code retention} on every shard that has no later version. */
+  CompletableFuture<Void> setRetention(RetentionOverride retention);
 }

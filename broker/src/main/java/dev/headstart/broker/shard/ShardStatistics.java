@@ -10,7 +10,7 @@ package dev.headstart.broker.shard;
  * @param latencyP50Ms the median time from admission to committed score, over the last 1 to 2 s; 0
  *     if nothing was scored
  * @param latencyP99Ms the 99th percentile of the same
- * @param retentionMs the retention in force
+ * @param retention the shard's copy of the retention override
  */
 public record ShardStatistics(
     int shard,
@@ -21,7 +21,7 @@ public record ShardStatistics(
     long oldestUnscoredAgeMs,
     long latencyP50Ms,
     long latencyP99Ms,
-    long retentionMs) {
+    RetentionOverride retention) {
   /** Returns the number of committed messages without a committed score. */
   public long getBacklog() {
     return admittedCount - scoredCount;
@@ -37,6 +37,6 @@ public record ShardStatistics(
         oldestUnscoredAgeMs,
         latencyP50Ms,
         latencyP99Ms,
-        retentionMs);
+        retention);
   }
 }

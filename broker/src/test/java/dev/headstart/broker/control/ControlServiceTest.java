@@ -12,8 +12,12 @@ import dev.headstart.broker.http.HttpServer;
 import dev.headstart.broker.ingress.IngressRoutes;
 import dev.headstart.broker.metrics.MetricsRoute;
 import dev.headstart.broker.replication.InMemoryReplication;
+import dev.headstart.broker.shard.RetentionOverride;
+import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.routing.ShardRouter;
+import dev.headstart.broker.shard.state.LogEntry;
+import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
@@ -27,6 +31,7 @@ import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.Transport;
+import dev.headstart.replication.GroupId;
 import dev.headstart.replication.peer.ClusterScope;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -37,6 +42,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +62,8 @@ class ControlServiceTest {
   private Transport transport;
   private BrokerAddress address;
   private ControlService control;
+  private InMemoryReplication replication;
+  private ShardService shards;
 
   @BeforeEach
   void startBroker(@TempDir Path directory) throws Exception {
@@ -73,10 +81,10 @@ class ControlServiceTest {
     BrokerContext context =
         new BrokerContext(
             config, address, transport, handlers, new ClusterScope(() -> "cluster"), meters);
-    InMemoryReplication replication =
+    replication =
         resources.add(new InMemoryReplication(address, config.cluster().shards(), directory));
     Dispatcher dispatcher = resources.add(DispatchService.start(context, replication::getBrokers));
-    ShardService shards = resources.add(ShardRouter.start(context, replication, dispatcher));
+    shards = resources.add(ShardRouter.start(context, replication, dispatcher));
     server = resources.add(HttpServer.start(config, 0, router, meters));
     control = resources.add(ControlService.start(context, replication, shards, dispatcher, router));
     IngressRoutes.registerRoutes(router, config.limits(), shards, control.getIngressGate(), meters);
@@ -201,6 +209,36 @@ class ControlServiceTest {
     }
     assertThat(parseResponse(sendRequest("DELETE", "/v1/settings/retention", "")))
         .isEqualTo(configured);
+  }
+
+  @Test
+  void retentionIsReadBackAtOnce() throws Exception {
+    for (int hours = 1; hours <= 5; hours++) {
+      sendRequest("PUT", "/v1/settings/retention", "{\"retention\": \"" + hours + "h\"}");
+
+      assertThat(getJson("/v1/settings").get("retention_ms").asLong())
+          .isEqualTo(TimeUnit.HOURS.toMillis(hours));
+    }
+  }
+
+  @Test
+  void unversionedRetentionOfOneShardBecomesTheClusterWideValueIfItIsTheLongest() throws Exception {
+    long retentionMs = TimeUnit.DAYS.toMillis(30);
+    ShardCommand command =
+        new ShardCommand.SetRetention(new RetentionOverride(retentionMs, SettingVersion.INITIAL));
+    LogEntry entry =
+        new LogEntry(
+            0, LogEntry.Settings.from(HeadstartConfig.DEFAULTS.storage()), List.of(command));
+
+    replication.getGroup(GroupId.ofShard(1)).append(entry.encode(), Duration.ZERO).join();
+
+    waitUntil(
+        () ->
+            shards.getStatistics().stream()
+                    .filter(shard -> shard.retention().retentionMs() == retentionMs)
+                    .count()
+                == shards.getShardCount());
+    assertThat(getJson("/v1/settings").get("retention_ms").asLong()).isEqualTo(retentionMs);
   }
 
   @Test

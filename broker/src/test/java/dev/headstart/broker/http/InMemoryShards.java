@@ -9,6 +9,7 @@ import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.Registration.Outcome;
+import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ScoredRecords;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardService;
@@ -128,7 +129,7 @@ public final class InMemoryShards implements ShardService {
   }
 
   @Override
-  public CompletableFuture<Void> setRetention(Optional<Duration> retention) {
+  public CompletableFuture<Void> setRetention(RetentionOverride retention) {
     throw new UnsupportedOperationException();
   }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The body of {@code GET /v1/settings}: the values in force. Times are ISO 8601, in UTC.
  *
  * @param ceiling messages per second
- * @param retentionMs null while no shard has reported
+ * @param retentionMs null while it is unknown, which it is only before every shard has reported
  * @param pin null unless a pin is in force
  */
 public record SettingsStatus(

@@ -15,6 +15,7 @@ import dev.headstart.broker.control.state.RecentItems;
 import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.broker.dispatch.FeedQueue;
 import dev.headstart.broker.dispatch.TaskScheduler;
+import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentCommand;
@@ -147,7 +148,7 @@ final class SimulatedBroker implements ControllerOutput {
                         0,
                         0,
                         0,
-                        0))
+                        RetentionOverride.NONE))
             .toList();
     LoadReport report =
         reporter.createReport(

@@ -10,7 +10,8 @@ import java.util.Arrays;
  * layer adds the checksums.
  */
 public final class ControlCodec {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte MIN_FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
 
   private ControlCodec() {}
 
@@ -24,9 +25,10 @@ public final class ControlCodec {
 
   /** Decodes {@code bytes}, or throws {@link CorruptDataException}. */
   public static <T> T decodeValue(byte[] bytes, Class<T> type) {
-    if (bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
+    if (bytes.length == 0 || bytes[0] < MIN_FORMAT_VERSION || bytes[0] > FORMAT_VERSION) {
       throw new CorruptDataException(
-          type.getSimpleName() + " does not have format version " + FORMAT_VERSION);
+          "%s does not have a format version from %d to %d"
+              .formatted(type.getSimpleName(), MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
     try {
       return Json.decode(Arrays.copyOfRange(bytes, 1, bytes.length), type);

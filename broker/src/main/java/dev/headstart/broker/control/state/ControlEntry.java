@@ -3,6 +3,7 @@ package dev.headstart.broker.control.state;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.headstart.autoscaler.RuntimeSettings;
+import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.core.control.ScalingDecision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = ControlEntry.AddEvent.class, name = "add_event"),
   @JsonSubTypes.Type(value = ControlEntry.SetCeiling.class, name = "set_ceiling"),
   @JsonSubTypes.Type(value = ControlEntry.SetSchedule.class, name = "set_schedule"),
-  @JsonSubTypes.Type(value = ControlEntry.SetPin.class, name = "set_pin")
+  @JsonSubTypes.Type(value = ControlEntry.SetPin.class, name = "set_pin"),
+  @JsonSubTypes.Type(value = ControlEntry.SetRetention.class, name = "set_retention"),
+  @JsonSubTypes.Type(value = ControlEntry.VersionedRequest.class, name = "versioned_request")
 })
 public sealed interface ControlEntry {
   /**
@@ -32,7 +35,16 @@ public sealed interface ControlEntry {
       ControllerCheckpoint checkpoint)
       implements ControlEntry {}
 
-  /** An entry that any broker submits, and retries with the same random {@code requestId}. */
+  /**
+   * A request as a broker submits it. A copy can reach the log at any later time, and then changes
+   * nothing if the request, or a later change of the same setting, has taken effect.
+   *
+   * @param baseRequestCount how many requests had taken effect before the first copy was sent
+   */
+  record VersionedRequest(SettingVersion version, long baseRequestCount, Request request)
+      implements ControlEntry {}
+
+  /** A change with a random {@code requestId}. Format version 1 stored it without a version. */
   sealed interface Request extends ControlEntry {
     long requestId();
   }
@@ -48,4 +60,7 @@ public sealed interface ControlEntry {
 
   /** Replaces the pinned minimum fleet, or removes it if {@code pin} is null. */
   record SetPin(long requestId, RuntimeSettings.@Nullable Pin pin) implements Request {}
+
+  /** Overrides the configured retention, or restores it if {@code retentionMs} is 0. */
+  record SetRetention(long requestId, long retentionMs) implements Request {}
 }

@@ -1,9 +1,14 @@
 package dev.headstart.broker.control.state;
 
 import dev.headstart.autoscaler.RuntimeSettings;
+import dev.headstart.broker.shard.RetentionOverride;
+import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.ScalingDecision;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * The replicated state of the control group: an immutable, deterministic function of the log.
@@ -11,6 +16,8 @@ import java.util.List;
  * @param position the last entry that took effect
  * @param version the number of proposals that took effect
  * @param requestIds the latest requests, whose retries are ignored
+ * @param retentionOverrideMs the retention that was set at run time, or 0
+ * @param settingVersions the version of each setting that has been changed, by name
  */
 public record ControlState(
     LogPosition position,
@@ -20,10 +27,22 @@ public record ControlState(
     RecentItems<ScalingDecision> decisions,
     RuntimeSettings settings,
     RecentItems<RecordedEvent> events,
-    RecentItems<Long> requestIds) {
+    RecentItems<Long> requestIds,
+    long retentionOverrideMs,
+    Map<String, SettingVersion> settingVersions) {
   public static final int MAX_DECISIONS = 2000;
   static final int MAX_EVENTS = 1000;
   private static final int MAX_REQUEST_IDS = 1000;
+  private static final Map<Class<?>, String> SETTING_NAMES =
+      Map.of(
+          ControlEntry.SetCeiling.class,
+          "ceiling",
+          ControlEntry.SetSchedule.class,
+          "schedule",
+          ControlEntry.SetPin.class,
+          "pin",
+          ControlEntry.SetRetention.class,
+          "retention");
 
   public static final ControlState INITIAL =
       new ControlState(
@@ -34,15 +53,36 @@ public record ControlState(
           RecentItems.createEmpty(),
           RuntimeSettings.NONE,
           RecentItems.createEmpty(),
-          RecentItems.createEmpty());
+          RecentItems.createEmpty(),
+          0,
+          Map.of());
+
+  public ControlState {
+    settingVersions = Objects.requireNonNullElse(settingVersions, Map.of()); // Format version 1.
+  }
+
+  public RetentionOverride getRetention() {
+    return new RetentionOverride(retentionOverrideMs, getSettingVersion("retention"));
+  }
+
+  /** Returns whether the request is among the latest that were applied or superseded. */
+  public boolean hasRequest(long requestId) {
+    return requestIds.items().contains(requestId);
+  }
 
   /**
    * Returns the state after {@code entry}. A stale proposal or repeated request changes nothing.
    */
   public ControlState applyEntry(ControlEntry entry, LogPosition entryPosition) {
-    return entry instanceof ControlEntry.Proposal proposal
-        ? applyProposal(proposal, entryPosition)
-        : applyRequest((ControlEntry.Request) entry, entryPosition);
+    if (entry instanceof ControlEntry.Proposal proposal) {
+      return applyProposal(proposal, entryPosition);
+    } else if (entry instanceof ControlEntry.VersionedRequest versioned) {
+      // Beyond this bound, requestIds may no longer hold the id of an earlier copy.
+      return requestIds.totalCount() - versioned.baseRequestCount() > MAX_REQUEST_IDS
+          ? this
+          : applyRequest(versioned.request(), versioned.version(), entryPosition);
+    }
+    return applyRequest((ControlEntry.Request) entry, SettingVersion.INITIAL, entryPosition);
   }
 
   private ControlState applyProposal(ControlEntry.Proposal proposal, LogPosition entryPosition) {
@@ -61,12 +101,27 @@ public record ControlState(
         decisions.appendItems(indexed, MAX_DECISIONS),
         settings,
         events,
-        requestIds);
+        requestIds,
+        retentionOverrideMs,
+        settingVersions);
   }
 
-  private ControlState applyRequest(ControlEntry.Request request, LogPosition entryPosition) {
-    if (requestIds.items().contains(request.requestId())) {
+  private SettingVersion getSettingVersion(String name) {
+    return settingVersions.getOrDefault(name, SettingVersion.INITIAL);
+  }
+
+  private ControlState applyRequest(
+      ControlEntry.Request submitted, SettingVersion requestVersion, LogPosition entryPosition) {
+    if (hasRequest(submitted.requestId())) {
       return this;
+    }
+    String settingName = SETTING_NAMES.get(submitted.getClass());
+    boolean isSuperseded =
+        settingName != null && getSettingVersion(settingName).isAfter(requestVersion);
+    ControlEntry.Request request = isSuperseded ? null : submitted;
+    Map<String, SettingVersion> nextVersions = new TreeMap<>(settingVersions);
+    if (settingName != null && !isSuperseded) {
+      nextVersions.put(settingName, requestVersion);
     }
     RuntimeSettings nextSettings =
         new RuntimeSettings(
@@ -87,6 +142,10 @@ public record ControlState(
         decisions,
         nextSettings,
         events.appendItems(addedEvents, MAX_EVENTS),
-        requestIds.appendItems(List.of(request.requestId()), MAX_REQUEST_IDS));
+        requestIds.appendItems(List.of(submitted.requestId()), MAX_REQUEST_IDS),
+        request instanceof ControlEntry.SetRetention change
+            ? change.retentionMs()
+            : retentionOverrideMs,
+        nextVersions);
   }
 }

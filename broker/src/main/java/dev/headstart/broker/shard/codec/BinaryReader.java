@@ -23,17 +23,15 @@ public final class BinaryReader {
     this(ByteBuffer.wrap(bytes));
   }
 
-  /** Reads one byte and checks that it is {@code expectedVersion}. */
-  public void readVersion(String formatName, int expectedVersion) {
+  /** Reads one byte, and checks that it is from {@code minVersion} to {@code maxVersion}. */
+  public int readVersion(String formatName, int minVersion, int maxVersion) {
     int version = readByte();
-    if (version != expectedVersion) {
+    if (version < minVersion || version > maxVersion) {
       throw new IllegalStateException(
-          formatName
-              + " has format version "
-              + version
-              + "; this release reads version "
-              + expectedVersion);
+          "%s has format version %d; this release reads versions %d to %d"
+              .formatted(formatName, version, minVersion, maxVersion));
     }
+    return version;
   }
 
   public int readByte() {

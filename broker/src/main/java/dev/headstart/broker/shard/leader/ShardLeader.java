@@ -7,7 +7,6 @@ import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.state.FileRepairer;
-import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.config.StorageConfig;
@@ -23,7 +22,6 @@ import org.HdrHistogram.Histogram;
 public final class ShardLeader implements AutoCloseable {
   private final ReplicatedGroup group;
   private final ShardState state;
-  private final StorageConfig config;
   private final LongSupplier clockMs;
   private final LatencyTracker latency = new LatencyTracker();
   private final KeyReservations reservations;
@@ -47,7 +45,6 @@ public final class ShardLeader implements AutoCloseable {
       long lastApplyNs) {
     this.group = group;
     this.state = state;
-    this.config = config;
     long lastClockMs = state.getClockMs();
     clockMs = () -> lastClockMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastApplyNs);
     reservations = new KeyReservations(state.getKeys(), config);
@@ -97,7 +94,7 @@ public final class ShardLeader implements AutoCloseable {
         Math.max(0, nowMs - state.getOldestUnscoredClockMs()),
         latencies.getValueAtPercentile(50),
         latencies.getValueAtPercentile(99),
-        state.getRetentionMs(LogEntry.Settings.from(config)));
+        state.getRetentionOverride());
   }
 
   @Override

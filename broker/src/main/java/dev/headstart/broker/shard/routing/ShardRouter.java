@@ -1,7 +1,6 @@
 package dev.headstart.broker.shard.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
@@ -9,6 +8,7 @@ import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ScoredRecords;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardService;
@@ -18,10 +18,8 @@ import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ReadRequest;
 import dev.headstart.broker.shard.state.ShardCommand;
-import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
-import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.message.ShardHash;
 import dev.headstart.core.message.ZstdBlocks;
@@ -189,14 +187,8 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> setRetention(Optional<Duration> retention) {
-    if (retention.isPresent() && retention.get().compareTo(StorageConfig.MIN_RETENTION) < 0) {
-      return failedFuture(
-          new InvalidInputException(
-              "retention must be at least 1s, found " + retention.get().toMillis() + "ms"));
-    }
-    ShardCommand command =
-        new ShardCommand.SetRetention(retention.map(Duration::toMillis).orElse(0L));
+  public CompletableFuture<Void> setRetention(RetentionOverride retention) {
+    ShardCommand command = new ShardCommand.SetRetention(retention);
     return callAllShards(LeaderOperation.SUBMIT, command).thenAccept(results -> {});
   }
 

@@ -47,7 +47,7 @@ public final class SegmentRecord {
     if (reader.readInt() != computeChecksum(bytes) || reader.readInt() != bytes.length) {
       throw new CorruptDataException("a record of " + bytes.length + " bytes fails its checksum");
     }
-    reader.readVersion("a segment record", FORMAT_VERSION);
+    reader.readVersion("a segment record", FORMAT_VERSION, FORMAT_VERSION);
     return new SegmentRecord(bytes, reader.readLong(), reader.readInt(), reader.readLong());
   }
 

@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.codec.BinaryReader;
 import dev.headstart.broker.shard.codec.BinaryWriter;
 import java.util.List;
@@ -7,26 +8,27 @@ import java.util.List;
 /**
  * The in-memory state of a shard at one log index. Its rows are immutable, so the apply thread only
  * copies references, and another thread encodes them.
- *
- * @param retentionOverrideMs the retention set at run time, or 0
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Checkpoint(
     long clockMs,
-    long retentionOverrideMs,
+    RetentionOverride retention,
     List<ProducerTable.Row> registeredBatches,
     List<ProducerTable.Row> appendedBatches,
     List<KeyTable.Row> keys,
     byte[] messageIndex,
     byte[] scoreIndex) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int MIN_FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   static Checkpoint decode(byte[] bytes) {
     BinaryReader reader = new BinaryReader(bytes);
-    reader.readVersion("a shard checkpoint", FORMAT_VERSION);
+    int version = reader.readVersion("a shard checkpoint", MIN_FORMAT_VERSION, FORMAT_VERSION);
     return new Checkpoint(
         reader.readLong(),
-        reader.readLong(),
+        version == 2
+            ? RetentionOverride.readUnversioned(reader)
+            : RetentionOverride.readFrom(reader),
         reader.readList(ProducerTable.Row::readFrom),
         reader.readList(ProducerTable.Row::readFrom),
         reader.readList(KeyTable.Row::readFrom),
@@ -38,7 +40,7 @@ record Checkpoint(
     BinaryWriter writer = new BinaryWriter(4096);
     writer.writeByte(FORMAT_VERSION);
     writer.writeLong(clockMs);
-    writer.writeLong(retentionOverrideMs);
+    retention.writeTo(writer);
     writer.writeList(registeredBatches, ProducerTable.Row::writeTo);
     writer.writeList(appendedBatches, ProducerTable.Row::writeTo);
     writer.writeList(keys, KeyTable.Row::writeTo);

@@ -14,7 +14,8 @@ import java.util.List;
  *     their monotonic clocks, so it never runs ahead of real time, whatever the wall clock does.
  */
 public record LogEntry(long clockMs, Settings settings, List<ShardCommand> commands) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int MIN_FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int HEADER_BYTES = Byte.BYTES + 3 * Long.BYTES + 3 * Integer.BYTES;
 
   /** The leader's values of the {@link StorageConfig} keys that affect replicated state. */
@@ -31,7 +32,7 @@ public record LogEntry(long clockMs, Settings settings, List<ShardCommand> comma
 
   public static LogEntry decode(ByteBuffer bytes) {
     BinaryReader reader = new BinaryReader(bytes);
-    reader.readVersion("a shard log entry", FORMAT_VERSION);
+    reader.readVersion("a shard log entry", MIN_FORMAT_VERSION, FORMAT_VERSION);
     return new LogEntry(
         reader.readLong(),
         new Settings(reader.readLong(), reader.readLong(), reader.readInt(), reader.readInt()),

@@ -1,6 +1,7 @@
 package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.codec.BinaryReader;
 import dev.headstart.broker.shard.codec.BinaryWriter;
@@ -21,7 +22,9 @@ public sealed interface ShardCommand {
       case Append.TYPE ->
           new Append(BatchCodec.readBatch(reader), reader.readList(Append::readChunk));
       case Scores.TYPE -> new Scores(reader.readLong(), reader.readFloats());
-      case SetRetention.TYPE -> new SetRetention(reader.readLong());
+      case SetRetention.UNVERSIONED_TYPE ->
+          new SetRetention(RetentionOverride.readUnversioned(reader));
+      case SetRetention.TYPE -> new SetRetention(RetentionOverride.readFrom(reader));
       default -> throw new CorruptDataException("unknown shard command type " + type);
     };
   }
@@ -98,19 +101,20 @@ public sealed interface ShardCommand {
     }
   }
 
-  /** Overrides the configured retention; 0 removes the override. */
-  record SetRetention(long retentionMs) implements ShardCommand {
-    private static final int TYPE = 4;
+  /** Replaces the retention override, unless the shard has one with a higher version. */
+  record SetRetention(RetentionOverride retention) implements ShardCommand {
+    private static final int UNVERSIONED_TYPE = 4;
+    private static final int TYPE = 5;
 
     @Override
     public void writeTo(BinaryWriter writer) {
       writer.writeByte(TYPE);
-      writer.writeLong(retentionMs);
+      retention.writeTo(writer);
     }
 
     @Override
     public int getEncodedBytes() {
-      return Byte.BYTES + Long.BYTES;
+      return Byte.BYTES + RetentionOverride.ENCODED_BYTES;
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.replication.StateSnapshot;
@@ -36,7 +37,7 @@ public final class ShardState {
   private final MessageScanner scanner;
   private final ScoreApplier scoreApplier;
   private volatile long clockMs;
-  private volatile long retentionOverrideMs;
+  private volatile RetentionOverride retention = RetentionOverride.NONE;
   private volatile long oldestUnscoredClockMs = Long.MAX_VALUE;
 
   /** Restores {@code snapshot}, whose files are in {@code directory}, or the initial state. */
@@ -48,7 +49,7 @@ public final class ShardState {
     if (snapshot.isPresent()) {
       Checkpoint checkpoint = Checkpoint.decode(snapshot.get().checkpoint());
       clockMs = checkpoint.clockMs();
-      retentionOverrideMs = checkpoint.retentionOverrideMs();
+      retention = checkpoint.retention();
       checkpoint.registeredBatches().forEach(registeredBatches::putRow);
       checkpoint.appendedBatches().forEach(appendedBatches::putRow);
       checkpoint.keys().forEach(keys::putRow);
@@ -84,7 +85,7 @@ public final class ShardState {
     Checkpoint checkpoint =
         new Checkpoint(
             clockMs,
-            retentionOverrideMs,
+            retention,
             registeredBatches.copyRows(),
             appendedBatches.copyRows(),
             keys.copyRows(),
@@ -136,9 +137,12 @@ public final class ShardState {
     return oldestUnscoredClockMs;
   }
 
-  public long getRetentionMs(LogEntry.Settings settings) {
-    long overrideMs = retentionOverrideMs;
-    return overrideMs > 0 ? overrideMs : settings.retentionMs();
+  public RetentionOverride getRetentionOverride() {
+    return retention;
+  }
+
+  private long getRetentionMs(LogEntry.Settings settings) {
+    return retention.resolveRetentionMs(settings.retentionMs());
   }
 
   private Registration applyCommand(ShardCommand command, LogEntry.Settings settings)
@@ -160,8 +164,9 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.Scores newScores
         && newScores.getEndOffset() <= getAdmittedCount()) {
       scoreApplier.applyScores(newScores, clockMs, policy);
-    } else if (command instanceof ShardCommand.SetRetention setRetention) {
-      retentionOverrideMs = setRetention.retentionMs();
+    } else if (command instanceof ShardCommand.SetRetention change
+        && !retention.version().isAfter(change.retention().version())) {
+      retention = change.retention();
     }
     return APPLIED;
   }

@@ -5,6 +5,7 @@ import dev.headstart.autoscaler.signal.MatchDigest;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
+import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentCommand;
@@ -85,7 +86,7 @@ final class ControllerHarness implements ControllerOutput {
               null),
           nowMs);
       controller.makeDecision(
-          List.of(new ShardStatistics(0, 0, 0, nowMs, nowMs, 0, 10, 20, 1000)),
+          List.of(new ShardStatistics(0, 0, 0, nowMs, nowMs, 0, 10, 20, RetentionOverride.NONE)),
           nowMs + wallClockOffsetMs,
           nowMs);
       while (committing && !uncommitted.isEmpty()) {

@@ -1,14 +1,18 @@
 package dev.headstart.broker.control.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.headstart.autoscaler.RuntimeSettings;
+import dev.headstart.broker.shard.RetentionOverride;
+import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.ScalingDecision;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -16,6 +20,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControlStateTest {
   private static final FleetChange LAUNCH_TWO =
@@ -34,7 +40,7 @@ class ControlStateTest {
       List.of(
           createProposal(1, 0),
           createEvent(1),
-          new ControlEntry.SetCeiling(2, 500.0),
+          createVersioned(1, new ControlEntry.SetCeiling(2, 500.0)),
           new ControlEntry.SetPin(3, new RuntimeSettings.Pin(4, 99)),
           new ControlEntry.SetSchedule(4, List.of(new RuntimeSettings.Fixture("m1", 1, 2))));
 
@@ -71,6 +77,69 @@ class ControlStateTest {
                 .settings()
                 .ceiling())
         .isEqualTo(200);
+  }
+
+  @Test
+  void changeWhoseFirstCopyIsDelayedDoesNotUndoALaterChange() {
+    RuntimeSettings later =
+        new RuntimeSettings(
+            200.0,
+            List.of(new RuntimeSettings.Fixture("m1", 1, 2)),
+            new RuntimeSettings.Pin(4, 99));
+
+    ControlState state =
+        applyEntries(
+            List.of(
+                createVersioned(5, new ControlEntry.SetCeiling(5, later.ceiling())),
+                createVersioned(6, new ControlEntry.SetSchedule(6, later.fixtures())),
+                createVersioned(8, new ControlEntry.SetRetention(8, 86_400_000)),
+                createVersioned(7, new ControlEntry.SetPin(7, later.pin())),
+                createVersioned(1, new ControlEntry.SetCeiling(1, 100.0)),
+                createVersioned(2, new ControlEntry.SetSchedule(2, List.of())),
+                createVersioned(3, new ControlEntry.SetPin(3, null)),
+                createVersioned(4, new ControlEntry.SetRetention(4, 2000))));
+
+    assertThat(state.settings()).isEqualTo(later);
+    assertThat(state.retentionOverrideMs()).isEqualTo(86_400_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 999, 1000, 1001})
+  void retriedEventIsRecordedOnce(int laterEventCount) {
+    ControlEntry event =
+        createVersioned(
+            1,
+            new ControlEntry.AddEvent(
+                -1, new RecordedEvent(5, new MatchEvent("m2", MatchEventType.GOAL, null))));
+    List<ControlEntry> entries = new ArrayList<>(List.of(event));
+    IntStream.range(0, laterEventCount).forEach(id -> entries.add(createEvent(id)));
+    entries.add(event);
+
+    assertThat(applyEntries(entries).events().totalCount()).isEqualTo(1 + laterEventCount);
+  }
+
+  @Test
+  void snapshotAndEntryInFormatVersion1AreRead() {
+    // Both were written by release 0.1.
+    String snapshot =
+        """
+        {"position":{"term":1, "index":1}, "version":0, "fleet":{"workers":{}, "cold_starts":0,
+        "resumes":0, "failed_workers":0}, "checkpoint":{"autoscaler":{"warnings":{},
+        "bursting":false, "idle_ms":0, "cover_hold_ms":0, "signal_outcomes":[]},
+        "cost":{"core_seconds":0.0, "hot":0.0, "starting":0.0, "warm":0.0, "broker":0.0},
+        "handled_event_count":0}, "decisions":{"total_count":0, "items":[]},
+        "settings":{"ceiling":500.0, "fixtures":[]}, "events":{"total_count":0, "items":[]},
+        "request_ids":{"total_count":1, "items":[2]}}
+        """;
+    String entry = "\1{\"type\":\"set_ceiling\",\"request_id\":3,\"ceiling\":700.0}";
+
+    ControlState state =
+        ControlCodec.decodeValue(("\1" + snapshot).getBytes(UTF_8), ControlState.class);
+
+    assertThat(state.settings().ceiling()).isEqualTo(500);
+    assertThat(state.getRetention()).isEqualTo(RetentionOverride.NONE);
+    ControlEntry change = ControlCodec.decodeValue(entry.getBytes(UTF_8), ControlEntry.class);
+    assertThat(state.applyEntry(change, new LogPosition(1, 2)).settings().ceiling()).isEqualTo(700);
   }
 
   @Test
@@ -117,6 +186,10 @@ class ControlStateTest {
       state = state.applyEntry(entries.get(index), new LogPosition(1, index + 1));
     }
     return state;
+  }
+
+  private static ControlEntry createVersioned(long sequence, ControlEntry.Request request) {
+    return new ControlEntry.VersionedRequest(new SettingVersion(1, sequence), 0, request);
   }
 
   private static ControlEntry createProposal(long epoch, long baseVersion) {

@@ -9,7 +9,9 @@ import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetExpiredException;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
+import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ScoredRecords;
+import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.ShardModel;
@@ -22,7 +24,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -172,7 +173,7 @@ class ShardRouterTest {
   @Test
   void shortenedRetentionExpiresTheOutputOfAnIdleShard() throws Exception {
     saveMessages(1, 10);
-    cluster.remote.setRetention(Optional.of(Duration.ofSeconds(1))).get();
+    cluster.remote.setRetention(new RetentionOverride(1000, new SettingVersion(1, 1))).get();
     waitUntil(() -> cluster.remote.getOffsets(0).join().equals(new OffsetRange(10, 10)));
     for (ShardService service : List.of(cluster.leader, cluster.remote)) {
       assertThatThrownBy(() -> service.read(0, 9, 1000, Duration.ZERO).get())

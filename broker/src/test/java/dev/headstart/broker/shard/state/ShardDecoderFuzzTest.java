@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.RetentionOverride;
+import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.codec.BinaryReader;
 import dev.headstart.broker.shard.codec.BinaryWriter;
@@ -39,7 +41,8 @@ class ShardDecoderFuzzTest {
                   ShardFixtures.encodeBlock(0, ShardFixtures.createMessages(new Random(1), 3, 2))
                       .chunks()),
               new ShardCommand.Scores(0, new float[] {0.5f, Float.NaN}),
-              new ShardCommand.SetRetention(9000)));
+              new ShardCommand.SetRetention(
+                  new RetentionOverride(9000, new SettingVersion(1, 2)))));
 
   @Test
   void commandsReportTheirEncodedLength() {

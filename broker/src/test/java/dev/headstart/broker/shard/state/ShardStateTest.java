@@ -9,13 +9,17 @@ import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.RetentionOverride;
+import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.segment.SegmentRecord;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,13 +105,47 @@ class ShardStateTest {
         0,
         createAppend("a", 1, List.of(GOAL)),
         createScores(0, 0.5f),
-        new ShardCommand.SetRetention(10 * RETENTION_MS));
+        createRetention(10 * RETENTION_MS, 1, 1));
     replica.takeSnapshot();
     replica.restart();
     apply(9 * RETENTION_MS);
     assertThat(replica.getState().getOffsets().earliest()).isZero();
-    apply(9 * RETENTION_MS, new ShardCommand.SetRetention(0));
+    apply(9 * RETENTION_MS, createRetention(0, 1, 2));
     assertThat(StoredRecords.read(replica.getState(), 0, 1, SegmentLog::read).isExpired()).isTrue();
+  }
+
+  @Test
+  void delayedRetentionDoesNotOverwriteALaterOne() throws IOException {
+    apply(0, createRetention(1000, 1, 9), createRetention(10 * RETENTION_MS, 2, 1));
+    apply(0, createAppend("a", 1, List.of(GOAL)), createScores(0, 0.5f));
+    replica.takeSnapshot();
+    replica.restart();
+
+    apply(9 * RETENTION_MS, createRetention(1000, 1, 9));
+
+    assertThat(replica.getState().getOffsets().earliest()).isZero();
+  }
+
+  @Test
+  void retentionInFormatVersion2IsRead() throws IOException {
+    // Both were written by release 0.1.
+    byte[] checkpoint =
+        HexFormat.of()
+            .parseHex(
+                "0200000000000000050000000000001b58000000000000000000000000000000"
+                    + "0c0000000000000000000000000000000c000000000000000000000000");
+    byte[] entry =
+        HexFormat.of()
+            .parseHex(
+                "02000000000000000500000000000003e800000000000007d000001000000000"
+                    + "0a00000002040000000000002328040000000000001b58");
+
+    assertThat(Checkpoint.decode(checkpoint).retention())
+        .isEqualTo(new RetentionOverride(7000, SettingVersion.INITIAL));
+    replica.apply(LogEntry.decode(ByteBuffer.wrap(entry)));
+    assertThat(replica.getState().getRetentionOverride().retentionMs())
+        .as("the second of two commands")
+        .isEqualTo(7000);
   }
 
   @Test
@@ -182,6 +220,11 @@ class ShardStateTest {
       String producer, long sequence, List<ShardFixtures.Message> messages) {
     return new ShardCommand.Append(
         new BatchId(producer, sequence, 1), ShardFixtures.encodeBlock(0, messages).chunks());
+  }
+
+  private static ShardCommand createRetention(long retentionMs, long term, long sequence) {
+    return new ShardCommand.SetRetention(
+        new RetentionOverride(retentionMs, new SettingVersion(term, sequence)));
   }
 
   private static ShardCommand createScores(long firstOffset, float... scores) {
