@@ -466,7 +466,7 @@ components:
         load: {$ref: "#/components/schemas/Load"}
         fleet:
           type: object
-          required: [agents, slots, worker_rate, reserve_complete, ceiling_reachable, cold_starts, resumes, failed_workers, rejected_commands]
+          required: [agents, slots, worker_rate, reserve_complete, ceiling_reachable, cold_starts, resumes, failed_workers, rejected_commands, recent_launch_failures]
           properties:
             agents: {type: integer}
             slots: {type: integer}
@@ -477,6 +477,8 @@ components:
             resumes: {type: integer}
             failed_workers: {type: integer}
             rejected_commands: {type: integer}
+            recent_launch_failures: {type: integer, description: Launches and resumes that have failed since their agent's last successful one.}
+            last_launch_error: {type: string}
         cost:
           type: object
           required: [core_seconds, hot, starting, warm, broker]

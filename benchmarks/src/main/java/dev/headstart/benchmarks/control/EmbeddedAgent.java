@@ -16,7 +16,6 @@ import dev.headstart.worker.process.WorkerDirective;
 import dev.headstart.worker.provision.WorkerDriver;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -51,7 +50,7 @@ final class EmbeddedAgent implements WorkerDriver, FenceStore {
     brokers = new BrokerLinks(new TransportDialer(config.security()));
     AgentCore core =
         new AgentCore(
-            new AgentSettings(agentId, 1, config.agent(), Duration.ofSeconds(10)),
+            new AgentSettings(agentId, agentId, 1, config.agent()),
             this,
             this,
             report -> brokers.broadcastMessage(AgentMessages.AGENT_REPORT, Json.encode(report)),

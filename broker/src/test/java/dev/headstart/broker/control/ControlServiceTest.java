@@ -24,6 +24,7 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
@@ -310,11 +311,13 @@ class ControlServiceTest {
                   last.workers().stream()
                       .map(
                           intent ->
-                              new WorkerReport(intent.workerId(), WorkerState.STARTING, false))
+                              new WorkerReport(
+                                  intent.workerId(), WorkerState.STARTING, false, false))
                       .toList();
               connection.sendJson(
                   AgentMessages.AGENT_REPORT,
                   new AgentReport(
+                      "a1",
                       "a1",
                       incarnation,
                       System.nanoTime(),
@@ -322,6 +325,7 @@ class ControlServiceTest {
                       last.epoch(),
                       last.position(),
                       0,
+                      LaunchFailures.NONE,
                       workers));
             },
             0,

@@ -2,6 +2,7 @@ package dev.headstart.core.control;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The complete state of one agent.
@@ -18,6 +19,7 @@ import java.util.List;
  * </ul>
  *
  * @param agentId unique in the cluster and stable across restarts
+ * @param machineId the machine of all its workers; null if each worker has its own
  * @param incarnation a random number chosen when the agent process starts
  * @param sequence increases with every report of an incarnation, so that a delayed one is ignored
  * @param slots the most workers, in any state, that the agent runs
@@ -29,12 +31,14 @@ import java.util.List;
  */
 public record AgentReport(
     String agentId,
+    @Nullable String machineId,
     long incarnation,
     long sequence,
     int slots,
     long epoch,
     LogPosition position,
     long rejectedCommands,
+    LaunchFailures launchFailures,
     List<WorkerReport> workers) {
   /** The time between periodic reports. */
   public static final Duration INTERVAL = Duration.ofSeconds(1);

@@ -1,5 +1,7 @@
 package dev.headstart.core.control;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The agents and the reserve.
  *
@@ -13,6 +15,9 @@ package dev.headstart.core.control;
  * @param resumes resumes since the cluster was created
  * @param failedWorkers workers that exited, froze or lost their agent since the cluster was created
  * @param rejectedCommands stale commands that the running agents have rejected
+ * @param recentLaunchFailures launches and resumes that have failed since their agent's last
+ *     successful one; an agent's count returns to 0 after three minutes without a failure
+ * @param lastLaunchError null if {@code recentLaunchFailures} is 0
  */
 public record FleetStatus(
     int agents,
@@ -23,6 +28,9 @@ public record FleetStatus(
     long coldStarts,
     long resumes,
     long failedWorkers,
-    long rejectedCommands) {
-  public static final FleetStatus EMPTY = new FleetStatus(0, 0, 0, false, false, 0, 0, 0, 0);
+    long rejectedCommands,
+    int recentLaunchFailures,
+    @Nullable String lastLaunchError) {
+  public static final FleetStatus EMPTY =
+      new FleetStatus(0, 0, 0, false, false, 0, 0, 0, 0, 0, null);
 }

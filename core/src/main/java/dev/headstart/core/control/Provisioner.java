@@ -8,7 +8,8 @@ import java.util.concurrent.CompletableFuture;
  * its fence. It accepts these verbs only, never a command line.
  *
  * <p>No method blocks. A future completes, on any thread, when the operation has taken effect, and
- * completes exceptionally when the operation has failed for good. Every verb is idempotent.
+ * completes exceptionally when the operation has failed for good. Cancelling it ends any retries.
+ * Every verb is idempotent.
  */
 public interface Provisioner extends AutoCloseable {
   /** Starts a worker. {@code workerId} is unique in the cluster and is never reused. */

@@ -82,6 +82,10 @@ final class AgentHistoryChecker {
           rejectedCount++;
         }
       }
+      case "reset" -> {
+        epoch = 0;
+        position = new long[] {0, 0};
+      }
       case "spawn" -> {
         pidsByWorker.put(workerId, event.required("pid").asLong());
         spawnTimesMsByPid.put(event.required("pid").asLong(), event.required("time_ms").asLong());

@@ -10,7 +10,6 @@ import dev.headstart.worker.agent.Fence;
 import dev.headstart.worker.agent.FenceStore;
 import dev.headstart.worker.process.WorkerDirective;
 import dev.headstart.worker.provision.WorkerDriver;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,9 +35,9 @@ final class SimulatedAgent implements WorkerDriver {
         new AgentCore(
             new AgentSettings(
                 agentId,
+                agentId,
                 cluster.clock.random.nextLong(),
-                ClusterSimulation.CONFIG.agent(),
-                Duration.ofSeconds(10)),
+                ClusterSimulation.CONFIG.agent()),
             fenceStore,
             this,
             report -> cluster.brokers.forEach(broker -> sendReport(report, broker)),
@@ -57,7 +56,7 @@ final class SimulatedAgent implements WorkerDriver {
 
   void crashWorker(String workerId) {
     workers.remove(workerId).exitProcess();
-    process.scheduleAction(0, () -> core.onWorkerExit(workerId, "crash"));
+    process.scheduleAction(0, () -> core.onWorkerExit(workerId, "crash", cluster.clock.getNowMs()));
   }
 
   @Override
@@ -121,7 +120,8 @@ final class SimulatedAgent implements WorkerDriver {
 
   private void checkEvent(AgentEvent event) {
     if (event instanceof AgentEvent.Command command && command.accepted()) {
-      Fence accepted = new Fence(command.epoch(), new LogPosition(command.term(), command.index()));
+      Fence accepted =
+          new Fence(null, command.epoch(), new LogPosition(command.term(), command.index()));
       Fence previous =
           Objects.requireNonNullElse(
               cluster.acceptedFences.put(process.machine, accepted), Fence.INITIAL);

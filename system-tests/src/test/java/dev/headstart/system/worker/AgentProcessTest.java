@@ -90,6 +90,15 @@ class AgentProcessTest {
   }
 
   @Test
+  void launchesAfterItsDataDirectoryIsLost() throws IOException {
+    try (WorkerTestbed testbed = new WorkerTestbed(directory, CONFIG)) {
+      Files.move(directory.resolve("agent"), directory.resolve("lost"));
+      testbed.sendCommand(1, 0, 1, WorkerTarget.HOT);
+      testbed.waitForWorkers(1, WorkerState.HOT);
+    }
+  }
+
+  @Test
   void refusesToStartWithAnUnknownScorer() {
     assertThatThrownBy(
             () -> new WorkerTestbed(directory, CONFIG.with("worker.scorer", "absent")).close())

@@ -17,7 +17,6 @@ import dev.headstart.worker.provision.WorkerDriver;
 import dev.headstart.worker.provision.WorkerListener;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +29,6 @@ public final class Agent implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
   private static final long CYCLE_INTERVAL_MS = 50;
   private static final long MAX_HISTORY_FILE_BYTES = 32 << 20;
-  private static final Duration CHILD_STATUS_TIMEOUT = Duration.ofSeconds(10);
 
   private final ResourceStack resources;
   private final EventThread events = new EventThread();
@@ -59,15 +57,13 @@ public final class Agent implements AutoCloseable {
         remote
             ? new CommandProvisioner(agentId, config.provisioner(), brokers, new CoreListener())
             : new ProcessProvisioner(config, brokers::getBrokers, new CoreListener());
-    // A remote worker's silence may be the agent's own network failure.
-    Duration statusTimeout = remote ? config.agent().assignmentTimeout() : CHILD_STATUS_TIMEOUT;
     core =
         new AgentCore(
             new AgentSettings(
                 agentId,
+                remote ? null : config.node().machineId().orElse(agentId),
                 UUID.randomUUID().getLeastSignificantBits(),
-                config.agent(),
-                statusTimeout),
+                config.agent()),
             stateFile,
             driver,
             report -> brokers.broadcastMessage(AgentMessages.AGENT_REPORT, Json.encode(report)),
@@ -107,7 +103,7 @@ public final class Agent implements AutoCloseable {
   private void stopWorkers(WorkerDriver driver) {
     events.close();
     driver.close();
-    for (WorkerReport worker : core.createReport().workers()) {
+    for (WorkerReport worker : core.getWorkerReports()) {
       history.appendEvent(new AgentEvent.Exit(worker.workerId(), worker.state(), "agent_shutdown"));
     }
     history.flush();
@@ -139,7 +135,7 @@ public final class Agent implements AutoCloseable {
 
     @Override
     public void onExit(String workerId, int exitCode) {
-      events.submit(nowMs -> core.onWorkerExit(workerId, "exit_code " + exitCode));
+      events.submit(nowMs -> core.onWorkerExit(workerId, "exit_code " + exitCode, nowMs));
     }
   }
 }

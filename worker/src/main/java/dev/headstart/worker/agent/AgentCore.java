@@ -2,6 +2,7 @@ package dev.headstart.worker.agent;
 
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
@@ -14,7 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +38,11 @@ public final class AgentCore {
   private final Consumer<AgentReport> allBrokers;
   private final Consumer<AgentEvent> history;
   private final InventoryPoller inventory;
+  private final AgentHealth health = new AgentHealth();
   private final Map<String, ManagedWorker> workers = new LinkedHashMap<>();
   private Consumer<AgentReport> controller = report -> {};
   private List<WorkerReport> workersKnownToController = List.of();
+  private @Nullable String clusterId;
   private long reportSequence;
   private long rejectedCommands;
   private long nextPeriodicReportMs = Long.MIN_VALUE;
@@ -56,16 +59,24 @@ public final class AgentCore {
     this.settings = settings;
     this.slotCount = settings.config().getSlotCount();
     this.fenceStore = fenceStore;
+    this.clusterId = fenceStore.getFence().clusterId();
     this.driver = driver;
     this.allBrokers = allBrokers;
     this.history = history;
     this.inventory = new InventoryPoller(driver);
   }
 
+  /**
+   * Sets the cluster of all further commands. Recreated brokers count their epochs from 1 again.
+   */
+  void followCluster(String followedId) {
+    clusterId = followedId;
+  }
+
   /** Handles {@code command} as {@link AgentCommand} specifies, and replies to {@code sender}. */
   public void onCommand(AgentCommand command, Consumer<AgentReport> sender, long nowMs) {
     detectPause(nowMs);
-    LogPosition previousPosition = fenceStore.getFence().position();
+    LogPosition previousPosition = getFence().position();
     String rejection = advanceFence(command);
     long hotCount =
         command.workers().stream().filter(intent -> intent.target() == WorkerTarget.HOT).count();
@@ -86,7 +97,7 @@ public final class AgentCore {
     } else {
       rejectedCommands++;
     }
-    sender.accept(createReport());
+    sender.accept(createReport(nowMs));
   }
 
   public void onWorkerStatus(String workerId, WorkerStatus status, long nowMs) {
@@ -98,10 +109,10 @@ public final class AgentCore {
   }
 
   /** Forgets a worker that no longer exists. */
-  public void onWorkerExit(String workerId, String reason) {
+  public void onWorkerExit(String workerId, String reason, long nowMs) {
     ManagedWorker worker = workers.remove(workerId);
     if (worker != null) {
-      history.accept(new AgentEvent.Exit(workerId, worker.getReport().state(), reason));
+      worker.recordExit(reason, nowMs);
     }
   }
 
@@ -109,36 +120,49 @@ public final class AgentCore {
   public void runCycle(long nowMs) {
     detectPause(nowMs);
     inventory
-        .pollDifference(workers.keySet(), nowMs)
-        .ifPresent(difference -> reconcileInventory(difference, nowMs));
+        .pollInventory(workers.keySet(), nowMs)
+        .ifPresent(result -> reconcileInventory(result, nowMs));
     advanceWorkers(nowMs);
     if (nowMs >= nextPeriodicReportMs) {
       nextPeriodicReportMs = nowMs + AgentReport.INTERVAL.toMillis();
-      sendReport(allBrokers);
+      sendReport(allBrokers, nowMs);
     } else if (nowMs >= nextChangeReportMs) {
       nextChangeReportMs = nowMs + MIN_CHANGE_REPORT_INTERVAL_MS;
       if (!getWorkerReports().equals(workersKnownToController)) {
-        sendReport(controller);
+        sendReport(controller, nowMs);
       }
     }
   }
 
-  public AgentReport createReport() {
-    Fence fence = fenceStore.getFence();
+  public AgentReport createReport(long nowMs) {
+    Fence fence = getFence();
     return new AgentReport(
         settings.agentId(),
+        settings.machineId(),
         settings.incarnation(),
         ++reportSequence,
         slotCount,
         fence.epoch(),
         fence.position(),
         rejectedCommands,
+        workers.values().stream()
+            .map(ManagedWorker::getRetriedLaunch)
+            .reduce(health.getLaunchFailures(nowMs), LaunchFailures::plus),
         getWorkerReports());
+  }
+
+  private Fence getFence() {
+    return isStoredFenceForeign() ? Fence.INITIAL : fenceStore.getFence();
+  }
+
+  private boolean isStoredFenceForeign() {
+    String storedId = fenceStore.getFence().clusterId();
+    return storedId != null && !storedId.equals(clusterId);
   }
 
   /** Saves the command's fence, or returns the reason to reject the command. */
   private @Nullable String advanceFence(AgentCommand command) {
-    Fence fence = fenceStore.getFence();
+    Fence fence = getFence();
     if (command.epoch() < fence.epoch()) {
       return "stale_epoch";
     }
@@ -150,10 +174,14 @@ public final class AgentCore {
         .allMatch(InstanceId.WORKER_ID.asMatchPredicate())) {
       return "invalid_worker_id";
     }
-    Fence next = new Fence(command.epoch(), command.position());
+    Fence next = new Fence(clusterId, command.epoch(), command.position());
+    boolean clusterChanged = isStoredFenceForeign();
     try {
       if (!next.equals(fence)) {
         fenceStore.saveFence(next);
+      }
+      if (clusterChanged) {
+        history.accept(new AgentEvent.Reset(clusterId));
       }
       return null;
     } catch (IOException e) {
@@ -177,20 +205,30 @@ public final class AgentCore {
     }
   }
 
-  private void reconcileInventory(InventoryPoller.Difference difference, long nowMs) {
-    difference.orphanIds().forEach(workerId -> addWorker(workerId).terminate("orphan", nowMs));
-    for (String workerId : difference.missingIds()) {
-      Objects.requireNonNull(workers.get(workerId)).terminate("missing", nowMs);
+  private void reconcileInventory(InventoryPoller.Inventory result, long nowMs) {
+    Set<String> listedIds = result.listedIds();
+    // An answer that is empty or omits a responding worker says nothing about the silent ones.
+    if (!listedIds.isEmpty()
+        && workers.values().stream()
+            .noneMatch(worker -> worker.contradictsList(listedIds, nowMs))) {
+      workers.forEach((workerId, worker) -> worker.recordListing(listedIds.contains(workerId)));
     }
+    result.orphanIds().forEach(workerId -> addWorker(workerId).terminate("orphan", nowMs));
   }
 
   private ManagedWorker addWorker(String workerId) {
-    ManagedWorker worker = new ManagedWorker(workerId, settings, driver, history);
+    ManagedWorker worker = new ManagedWorker(workerId, settings, driver, health, history);
     workers.put(workerId, worker);
     return worker;
   }
 
   private void advanceWorkers(long nowMs) {
+    List<ManagedWorker> hotWorkers =
+        workers.values().stream().filter(ManagedWorker::isHot).toList();
+    if (2 * hotWorkers.stream().filter(worker -> worker.isSilent(nowMs)).count()
+        > hotWorkers.size()) {
+      health.recordMajoritySilence(nowMs);
+    }
     List<String> terminatedIds = new ArrayList<>();
     workers.forEach(
         (workerId, worker) -> {
@@ -199,7 +237,7 @@ public final class AgentCore {
             terminatedIds.add(workerId);
           }
         });
-    terminatedIds.forEach(workerId -> onWorkerExit(workerId, "terminated"));
+    terminatedIds.forEach(workerId -> onWorkerExit(workerId, "terminated", nowMs));
   }
 
   private void detectPause(long nowMs) {
@@ -210,13 +248,13 @@ public final class AgentCore {
     }
   }
 
-  private void sendReport(Consumer<AgentReport> destination) {
-    AgentReport report = createReport();
+  private void sendReport(Consumer<AgentReport> destination, long nowMs) {
+    AgentReport report = createReport(nowMs);
     workersKnownToController = report.workers();
     destination.accept(report);
   }
 
-  private List<WorkerReport> getWorkerReports() {
+  List<WorkerReport> getWorkerReports() {
     return workers.values().stream().map(ManagedWorker::getReport).toList();
   }
 }

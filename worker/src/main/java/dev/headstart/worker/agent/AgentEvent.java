@@ -25,6 +25,9 @@ public sealed interface AgentEvent {
       long warm)
       implements AgentEvent {}
 
+  /** The agent serves another cluster, whose epochs replace those of the fence. */
+  record Reset(@Nullable String clusterId) implements AgentEvent {}
+
   /** A worker has changed state; {@code from} is absent at its launch. */
   record Transition(String workerId, @Nullable WorkerState from, WorkerState to, String reason)
       implements AgentEvent {}

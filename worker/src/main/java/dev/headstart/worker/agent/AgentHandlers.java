@@ -2,30 +2,53 @@ package dev.headstart.worker.agent;
 
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentMessages;
+import dev.headstart.core.net.Connection;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.worker.process.BrokerLinks;
+import java.util.HashSet;
+import java.util.Set;
 
 /** The agent's side of the control protocol. */
 public final class AgentHandlers {
-  private AgentHandlers() {}
+  private final AgentCore core;
+
+  // Confined to the event thread. A command may still be queued when its cluster is replaced.
+  private final Set<Connection> clusterConnections = new HashSet<>();
+  private String clusterId = "";
+
+  private AgentHandlers(AgentCore core) {
+    this.core = core;
+  }
 
   /** Passes each command to {@code core} on {@code events}, and reports on each new connection. */
   public static void registerHandlers(BrokerLinks brokers, EventThread events, AgentCore core) {
+    AgentHandlers handlers = new AgentHandlers(core);
     brokers
         .getHandlers()
         .onJsonMessage(
             AgentMessages.AGENT_COMMAND,
             AgentCommand.class,
             (connection, command) ->
-                events.submit(
-                    nowMs ->
-                        core.onCommand(
-                            command,
-                            report -> connection.sendJson(AgentMessages.AGENT_REPORT, report),
-                            nowMs)));
+                events.submit(nowMs -> handlers.handleCommand(connection, command, nowMs)));
     brokers.addConnectListener(
-        connection ->
-            events.submit(
-                nowMs -> connection.sendJson(AgentMessages.AGENT_REPORT, core.createReport())));
+        connection -> {
+          String connectedId = brokers.getClusterId();
+          events.submit(nowMs -> handlers.addConnection(connection, connectedId, nowMs));
+        });
+  }
+
+  private void addConnection(Connection connection, String connectedId, long nowMs) {
+    clusterConnections.removeIf(known -> !known.isOpen() || !connectedId.equals(clusterId));
+    clusterConnections.add(connection);
+    clusterId = connectedId;
+    core.followCluster(clusterId);
+    connection.sendJson(AgentMessages.AGENT_REPORT, core.createReport(nowMs));
+  }
+
+  private void handleCommand(Connection connection, AgentCommand command, long nowMs) {
+    if (clusterConnections.contains(connection)) {
+      core.onCommand(
+          command, report -> connection.sendJson(AgentMessages.AGENT_REPORT, report), nowMs);
+    }
   }
 }

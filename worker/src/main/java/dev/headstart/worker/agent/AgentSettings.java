@@ -1,13 +1,13 @@
 package dev.headstart.worker.agent;
 
 import dev.headstart.core.config.AgentConfig;
-import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fixed inputs of an {@link AgentCore}.
  *
+ * @param machineId the machine of all workers; null if each is remote, on its own machine
  * @param incarnation a random number that identifies this run of the agent
- * @param statusTimeout a hot worker that sends no status for this long is terminated
  */
 public record AgentSettings(
-    String agentId, long incarnation, AgentConfig config, Duration statusTimeout) {}
+    String agentId, @Nullable String machineId, long incarnation, AgentConfig config) {}

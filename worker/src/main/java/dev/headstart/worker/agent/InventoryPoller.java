@@ -13,22 +13,22 @@ final class InventoryPoller {
 
   /**
    * @param orphanIds workers that exist and that the agent does not manage
-   * @param missingIds managed workers that an earlier list contained and this one lacks
+   * @param listedIds every worker in the provisioner's answer
    */
-  record Difference(Set<String> orphanIds, Set<String> missingIds) {}
+  record Inventory(Set<String> orphanIds, Set<String> listedIds) {}
 
   private final Provisioner provisioner;
   private @Nullable CompletableFuture<Set<String>> listing;
   private Set<String> managedAtRequest = Set.of();
-  private Set<String> previouslyListed = Set.of();
+
   private long nextRequestMs = Long.MIN_VALUE;
 
   InventoryPoller(Provisioner provisioner) {
     this.provisioner = provisioner;
   }
 
-  /** Starts a listing when one is due, and returns the difference when one has completed. */
-  Optional<Difference> pollDifference(Set<String> managedIds, long nowMs) {
+  /** Starts a listing when one is due, and returns its result when one has completed. */
+  Optional<Inventory> pollInventory(Set<String> managedIds, long nowMs) {
     if (listing == null && nowMs >= nextRequestMs) {
       nextRequestMs = nowMs + INTERVAL_MS;
       managedAtRequest = Set.copyOf(managedIds);
@@ -46,11 +46,6 @@ final class InventoryPoller {
     Set<String> orphanIds = new TreeSet<>(listed);
     orphanIds.removeAll(managedIds);
     orphanIds.removeAll(managedAtRequest);
-    // A cloud's list can lag behind a launch, so a worker that was never listed is not missing.
-    Set<String> missingIds = new TreeSet<>(previouslyListed);
-    missingIds.removeAll(listed);
-    missingIds.retainAll(managedIds);
-    previouslyListed = listed;
-    return Optional.of(new Difference(orphanIds, missingIds));
+    return Optional.of(new Inventory(orphanIds, listed));
   }
 }

@@ -1,12 +1,15 @@
 package dev.headstart.worker.agent;
 
+import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.control.WorkerTarget;
 import dev.headstart.worker.process.WorkerDirective;
 import dev.headstart.worker.process.WorkerStatus;
+import dev.headstart.worker.provision.CallFailure;
 import dev.headstart.worker.provision.WorkerDriver;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,17 +17,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state machine of one worker inside an {@link AgentCore}. It polls the provisioner's futures
  * instead of attaching callbacks, so all its code runs on the core's thread.
+ *
+ * <p>A failing suspend or resume call, or an omission from the provisioner's list, never ends a
+ * worker by itself. Each needs a second piece of evidence that this machine is at fault.
  */
 final class ManagedWorker {
   /** A worker that gets no live task in this time counts as proven by its calibration task. */
   static final long LIVE_TASK_TIMEOUT_MS = 2_000;
 
   static final long DRAIN_TIMEOUT_MS = 10_000;
+
+  /** After this long a silent worker, or one whose call keeps failing, is reported unavailable. */
+  static final long UNAVAILABLE_AFTER_MS = 3_000;
+
+  static final long STATUS_TIMEOUT_MS = 10_000;
+
+  /** A launch that fails for this long is given up, so that another agent can take it. */
+  static final long LAUNCH_RETRY_TIMEOUT_MS = 10_000;
+
   private static final long TERMINATE_RETRY_MS = 1_000;
+  private static final int MISSING_AFTER_LIST_COUNT = 2;
 
   private final String workerId;
   private final AgentSettings settings;
   private final WorkerDriver driver;
+  private final AgentHealth health;
   private final Consumer<AgentEvent> history;
 
   private WorkerState state = WorkerState.STARTING;
@@ -39,17 +56,34 @@ final class ManagedWorker {
   /** The provisioner call of the current state; null while the worker is hot or draining. */
   private @Nullable CompletableFuture<Void> operation;
 
+  /** The last failed attempt of {@code operation}, while the driver retries it. */
+  private @Nullable CallFailure callFailure;
+
+  private long callFailingSinceMs;
   private long operationStartMs;
   private long activationMs;
   private long unassignedSinceMs;
   private long lastStatusMs;
   private boolean scored;
+  private boolean unavailable;
+  private boolean everListed;
+  private int omittingListCount;
+
+  /**
+   * Set once the worker has responded although it was missing, as lists may omit stopped machines.
+   */
+  private boolean listDisproved;
 
   ManagedWorker(
-      String workerId, AgentSettings settings, WorkerDriver driver, Consumer<AgentEvent> history) {
+      String workerId,
+      AgentSettings settings,
+      WorkerDriver driver,
+      AgentHealth health,
+      Consumer<AgentEvent> history) {
     this.workerId = workerId;
     this.settings = settings;
     this.driver = driver;
+    this.health = health;
     this.history = history;
   }
 
@@ -64,7 +98,39 @@ final class ManagedWorker {
   }
 
   WorkerReport getReport() {
-    return new WorkerReport(workerId, state, scored);
+    return new WorkerReport(workerId, state, scored, unavailable);
+  }
+
+  /** Returns one failure while the call that launches or resumes this worker is being retried. */
+  LaunchFailures getRetriedLaunch() {
+    return isActivating() && callFailure != null
+        ? new LaunchFailures(1, callFailure.message())
+        : LaunchFailures.NONE;
+  }
+
+  boolean isHot() {
+    return state == WorkerState.HOT;
+  }
+
+  boolean isSilent(long nowMs) {
+    return status == null || nowMs - lastStatusMs >= UNAVAILABLE_AFTER_MS;
+  }
+
+  /** A cloud's list can lag behind a launch, so it need not contain a worker that is new to it. */
+  boolean contradictsList(Set<String> listedIds, long nowMs) {
+    return everListed && isHot() && !isSilent(nowMs) && !listedIds.contains(workerId);
+  }
+
+  void recordListing(boolean listed) {
+    everListed |= listed;
+    omittingListCount = listed ? 0 : omittingListCount + 1;
+  }
+
+  void recordExit(String reason, long nowMs) {
+    if (isActivating()) {
+      health.recordLaunchFailure(reason, nowMs);
+    }
+    history.accept(new AgentEvent.Exit(workerId, state, reason));
   }
 
   boolean isTerminated() {
@@ -73,6 +139,7 @@ final class ManagedWorker {
 
   void recordStatus(WorkerStatus reported, long nowMs) {
     lastStatusMs = nowMs;
+    listDisproved |= isMissing();
     if (reported.sequence() == directive.sequence()) {
       status = reported;
       if (reported.assigned()) {
@@ -85,7 +152,9 @@ final class ManagedWorker {
 
   /** Discounts a pause of the agent itself, during which it could not read any status. */
   void discountPause(long pauseMs) {
-    lastStatusMs += pauseMs;
+    if (state != WorkerState.WARM) {
+      lastStatusMs += pauseMs;
+    }
     if (isAssigned()) {
       unassignedSinceMs += pauseMs;
     }
@@ -103,7 +172,7 @@ final class ManagedWorker {
   void advanceState(long nowMs) {
     if (operation != null && operation.isCompletedExceptionally()) {
       if (state != WorkerState.STOPPING || nowMs - operationStartMs >= TERMINATE_RETRY_MS) {
-        terminate(
+        fail(
             operation
                 .handle((result, failure) -> "provisioner_failure: " + failure.getMessage())
                 .join(),
@@ -111,6 +180,7 @@ final class ManagedWorker {
       }
       return;
     }
+    pollCallFailure(nowMs);
     switch (state) {
       case STARTING, RESUMING -> advanceActivation(nowMs);
       case HOT -> advanceHot(nowMs);
@@ -123,13 +193,38 @@ final class ManagedWorker {
         }
       }
     }
+    unavailable =
+        isSilent(nowMs)
+            && (isHot()
+                || (state != WorkerState.STARTING
+                    && hasCallFailedFor(UNAVAILABLE_AFTER_MS, nowMs)));
+  }
+
+  private void pollCallFailure(long nowMs) {
+    if (callFailure == null) {
+      callFailingSinceMs = nowMs;
+    }
+    callFailure = operation == null ? null : driver.findCallFailure(workerId).orElse(null);
+    // While the provider starts no machine at all, its failures do not count against this one.
+    if (callFailure != null
+        && state != WorkerState.STARTING
+        && !health.hasActivatedSince(callFailingSinceMs + UNAVAILABLE_AFTER_MS)) {
+      unassignedSinceMs = nowMs;
+    }
   }
 
   private void advanceActivation(long nowMs) {
     if (isAssigned()) {
       enterState(WorkerState.HOT, "assigned", nowMs);
-    } else if (isAssignmentOverdue(nowMs)) {
-      terminate("assignment_timeout", nowMs);
+      health.recordActivation(nowMs);
+    } else if (isAssignmentOverdue(nowMs) || hasLaunchFailed(nowMs)) {
+      fail(
+          callFailure == null
+              ? "assignment_timeout"
+              : "provisioner_failure: " + callFailure.message(),
+          nowMs);
+    } else if (unavailable && isMissing()) {
+      terminate("missing", nowMs);
     } else if (target == null) {
       terminate("command", nowMs);
     } else if (status != null && nowMs >= activationMs && !directive.active()) {
@@ -140,8 +235,15 @@ final class ManagedWorker {
   private void advanceHot(long nowMs) {
     scored |=
         (status != null && status.scoredLiveTask()) || nowMs - stateSinceMs >= LIVE_TASK_TIMEOUT_MS;
-    if (nowMs - lastStatusMs >= settings.statusTimeout().toMillis()) {
+    // The silence of most remote workers may be the agent's own network failure.
+    long silentSinceMs =
+        settings.machineId() == null
+            ? Math.max(lastStatusMs, health.getLastMajoritySilenceMs())
+            : lastStatusMs;
+    if (nowMs - silentSinceMs >= STATUS_TIMEOUT_MS) {
       terminate("status_timeout", nowMs);
+    } else if (unavailable && isMissing()) {
+      terminate("missing", nowMs);
     } else if (isAssignmentOverdue(nowMs)) {
       terminate("assignment_timeout", nowMs);
     } else if (target == null || (target == WorkerTarget.WARM && scored)) {
@@ -155,7 +257,14 @@ final class ManagedWorker {
       enterState(WorkerState.WARM, "suspended", nowMs);
       advanceWarm(nowMs);
     } else if (operation != null) {
-      if (isAssignmentOverdue(nowMs)) {
+      if (target == null) {
+        terminate("command", nowMs);
+      } else if (target == WorkerTarget.HOT && driver.cancelQueuedCall(workerId)) {
+        // A failed attempt may have suspended the machine nevertheless.
+        resume(Duration.ZERO, "command", nowMs);
+      } else if (!unavailable) {
+        unassignedSinceMs = nowMs;
+      } else if (isMissing() || isAssignmentOverdue(nowMs)) {
         terminate("suspend_timeout", nowMs);
       }
     } else if (target == WorkerTarget.HOT) {
@@ -172,11 +281,27 @@ final class ManagedWorker {
     if (target == null) {
       terminate("command", nowMs);
     } else if (target == WorkerTarget.HOT) {
-      enterState(WorkerState.RESUMING, "command", nowMs);
-      beginActivation(settings.config().resumeDelay(), nowMs);
-      operation = driver.resume(workerId);
-      advanceActivation(nowMs);
+      resume(settings.config().resumeDelay(), "command", nowMs);
+    } else if (isMissing()) {
+      // Only a resume shows whether a suspended machine still exists.
+      resume(settings.config().resumeDelay(), "unlisted", nowMs);
+    } else if (lastStatusMs - stateSinceMs >= UNAVAILABLE_AFTER_MS) {
+      enterState(WorkerState.SUSPENDING, "still_running", nowMs);
     }
+  }
+
+  private void resume(Duration delay, String reason, long nowMs) {
+    enterState(WorkerState.RESUMING, reason, nowMs);
+    beginActivation(delay, nowMs);
+    operation = driver.resume(workerId);
+    advanceActivation(nowMs);
+  }
+
+  private void fail(String reason, long nowMs) {
+    if (isActivating()) {
+      health.recordLaunchFailure(reason, nowMs);
+    }
+    terminate(reason, nowMs);
   }
 
   private void beginActivation(Duration delay, long nowMs) {
@@ -188,12 +313,37 @@ final class ManagedWorker {
     history.accept(new AgentEvent.Transition(workerId, state, next, reason));
     state = next;
     stateSinceMs = nowMs;
+    if (operation != null) {
+      operation.cancel(false);
+    }
     operation = null;
+    callFailure = null;
+    unavailable = false;
   }
 
   private void sendDirective(boolean active) {
     directive = new WorkerDirective(directive.sequence() + 1, active);
     driver.sendDirective(workerId, directive);
+  }
+
+  private boolean isActivating() {
+    return state == WorkerState.STARTING || state == WorkerState.RESUMING;
+  }
+
+  private boolean isMissing() {
+    return everListed && !listDisproved && omittingListCount >= MISSING_AFTER_LIST_COUNT;
+  }
+
+  private boolean hasLaunchFailed(long nowMs) {
+    return status == null
+        && !everListed
+        && callFailure != null
+        && !callFailure.throttled()
+        && hasCallFailedFor(LAUNCH_RETRY_TIMEOUT_MS, nowMs);
+  }
+
+  private boolean hasCallFailedFor(long durationMs, long nowMs) {
+    return callFailure != null && nowMs - callFailingSinceMs >= durationMs;
   }
 
   private boolean isDirectiveApplied() {

@@ -122,8 +122,9 @@ public final class BrokerLinks implements AutoCloseable {
   private final List<Consumer<Connection>> connectListeners = new CopyOnWriteArrayList<>();
   private final Map<BrokerAddress, Link> links = new ConcurrentHashMap<>();
 
+  private volatile String clusterId = "";
+
   // Confined to the timer's thread.
-  private String clusterId = "";
   private boolean firstIntervalElapsed;
 
   public BrokerLinks(Dialer dialer) {
@@ -161,6 +162,11 @@ public final class BrokerLinks implements AutoCloseable {
   /** Connects to {@code brokers}, until the responsive brokers turn out not to list them. */
   public void addBrokers(List<BrokerAddress> brokers) {
     dialer.getTimer().execute(() -> brokers.forEach(this::openLink));
+  }
+
+  /** Returns the followed cluster. In a connect listener, that is the connection's cluster. */
+  public String getClusterId() {
+    return clusterId;
   }
 
   public List<BrokerAddress> getBrokers() {

@@ -2,9 +2,8 @@ package dev.headstart.worker.provision;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,39 +18,57 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one {@link OperatorCommand} on batches of instance ids. A throttled call is retried with
- * exponential backoff until it succeeds or its future is cancelled. Any other failure is tried
- * three times, the last time with each id alone, so that one bad instance does not fail its batch.
- * Thread-safe; callers queue at most two requests per instance.
+ * Runs one {@link OperatorCommand} on batches of instance ids, and retries each id until it
+ * succeeds or its request is cancelled. Thread-safe; callers queue at most two requests per
+ * instance.
+ *
+ * <p>An exit code does not say whether one instance or the whole provider failed a batch. So the
+ * size of retried batches halves after each failure, which isolates a bad instance, and doubles
+ * after consecutive successes, which recovers quickly from an outage. The backoff grows only while
+ * single ids fail. First attempts never wait for retries or share a batch with them.
  */
 final class CommandBatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CommandBatcher.class);
-  private static final int MAX_FAILURES = 3;
-  private static final long LINGER_MS = 20;
-  private static final long MIN_BACKOFF_MS = 200;
-  private static final long MAX_BACKOFF_MS = 4_000;
+  private static final long LINGER_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long MAX_BACKOFF_NS = TimeUnit.SECONDS.toNanos(4);
 
-  private static final class Request {
-    final String instanceId;
+  /** One instance's part in the calls of a command. */
+  final class Request {
     final CompletableFuture<Void> completion = new CompletableFuture<>();
-    int failureCount;
+    private final String instanceId;
+    private int failureCount;
+    private volatile @Nullable CallFailure lastFailure;
 
-    Request(String instanceId) {
+    private Request(String instanceId) {
       this.instanceId = instanceId;
     }
 
-    boolean isLastAttempt() {
-      return failureCount == MAX_FAILURES - 1;
+    Optional<CallFailure> findFailure() {
+      return Optional.ofNullable(completion.isDone() ? null : lastFailure);
+    }
+
+    boolean cancelIfQueued() {
+      synchronized (CommandBatcher.this) {
+        return (firstAttempts.remove(this) || retries.remove(this)) && completion.cancel(false);
+      }
     }
   }
 
   private final OperatorCommand command;
   private final int batchSize;
   private final ExecutorService threads;
-  private final Deque<Request> queue = new ArrayDeque<>();
+  private final List<Request> firstAttempts = new ArrayList<>();
+
+  /** Sorted by failure count, so that an instance that always fails comes last. */
+  private final List<Request> retries = new ArrayList<>();
+
   private final Map<String, CompletableFuture<Void>> runningCallsById = new HashMap<>();
-  private long nextCallNs = System.nanoTime();
-  private long backoffMs = MIN_BACKOFF_MS;
+  private long lingerEndNs;
+  private long backoffEndNs;
+  private long lastProgressNs;
+  private int retryBatchSize = 1;
+  private boolean lastCallSucceeded;
 
   CommandBatcher(OperatorCommand command, int batchSize, int maxConcurrentCalls) {
     this.command = command;
@@ -64,15 +81,15 @@ final class CommandBatcher implements AutoCloseable {
     }
   }
 
-  synchronized CompletableFuture<Void> submitInstance(String instanceId) {
-    queue.removeIf(request -> request.completion.isDone());
-    if (queue.isEmpty()) {
-      delayCalls(LINGER_MS);
+  synchronized Request submitInstance(String instanceId) {
+    firstAttempts.removeIf(request -> request.completion.isDone());
+    if (firstAttempts.isEmpty()) {
+      lingerEndNs = System.nanoTime() + LINGER_NS;
     }
     Request request = new Request(instanceId);
-    queue.add(request);
+    firstAttempts.add(request);
     notifyAll();
-    return request.completion;
+    return request;
   }
 
   /** Returns a future of the end of the call that is running for {@code instanceId}, if any. */
@@ -90,19 +107,16 @@ final class CommandBatcher implements AutoCloseable {
       while (true) {
         CompletableFuture<Void> call = new CompletableFuture<>();
         List<Request> batch = takeBatch(call);
-        IOException failure = null;
         try {
           command.run(batch.stream().map(request -> request.instanceId).distinct().toList());
+          recordSuccess(batch);
+          batch.forEach(request -> request.completion.complete(null));
         } catch (IOException e) {
           LOG.warn("A call for {} instances failed: {}", batch.size(), e.getMessage());
-          failure = e;
-        }
-        for (Request request : finishBatch(batch, failure)) {
-          if (failure == null) {
-            request.completion.complete(null);
-          } else {
-            request.completion.completeExceptionally(failure);
-          }
+          scheduleRetry(
+              batch,
+              new CallFailure(
+                  String.valueOf(e.getMessage()), e instanceof OperatorCommand.ThrottledException));
         }
         call.complete(null);
       }
@@ -114,53 +128,62 @@ final class CommandBatcher implements AutoCloseable {
   private synchronized List<Request> takeBatch(CompletableFuture<Void> call)
       throws InterruptedException {
     while (true) {
-      queue.removeIf(request -> request.completion.isDone());
-      if (queue.isEmpty()) {
-        wait();
-      } else if (nextCallNs - System.nanoTime() > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, nextCallNs - System.nanoTime());
-      } else {
-        break;
+      long lingerNs = computeDelayNs(firstAttempts, lingerEndNs);
+      long backoffNs = computeDelayNs(retries, backoffEndNs);
+      if (lingerNs <= 0) {
+        return startBatch(firstAttempts, batchSize, call);
       }
+      if (backoffNs <= 0) {
+        return startBatch(retries, retryBatchSize, call);
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, Math.min(lingerNs, backoffNs));
     }
-    List<Request> batch = new ArrayList<>(List.of(queue.remove()));
-    while (batch.size() < batchSize
-        && !queue.isEmpty()
-        && !batch.get(0).isLastAttempt()
-        && !queue.element().isLastAttempt()) {
-      batch.add(queue.remove());
-    }
+  }
+
+  /** Drops the cancelled requests of {@code queue}, and returns the time until it is due. */
+  private static long computeDelayNs(List<Request> queue, long dueNs) {
+    queue.removeIf(request -> request.completion.isDone());
+    return queue.isEmpty() ? Long.MAX_VALUE : dueNs - System.nanoTime();
+  }
+
+  private List<Request> startBatch(List<Request> queue, int maxSize, CompletableFuture<Void> call) {
+    List<Request> head = queue.subList(0, Math.min(maxSize, queue.size()));
+    List<Request> batch = List.copyOf(head);
+    head.clear();
     batch.forEach(request -> runningCallsById.put(request.instanceId, call));
     return batch;
   }
 
-  /** Queues the requests that get another attempt, and returns the others. */
-  private synchronized List<Request> finishBatch(
-      List<Request> batch, @Nullable IOException failure) {
+  private synchronized void recordSuccess(List<Request> batch) {
     batch.forEach(request -> runningCallsById.remove(request.instanceId));
-    if (failure == null) {
-      backoffMs = MIN_BACKOFF_MS;
-      return batch;
+    if (lastCallSucceeded) {
+      retryBatchSize = Math.min(batchSize, 2 * retryBatchSize);
     }
-    List<Request> failed = new ArrayList<>();
-    for (Request request : batch) {
-      boolean retry =
-          failure instanceof OperatorCommand.ThrottledException
-              || ++request.failureCount < MAX_FAILURES;
-      (retry ? queue : failed).add(request);
-    }
-    if (failed.isEmpty()) {
-      delayCalls(ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs));
-      backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
-    }
+    lastCallSucceeded = true;
+    lastProgressNs = System.nanoTime();
+    backoffEndNs = lastProgressNs;
     notifyAll();
-    return failed;
   }
 
-  private synchronized void delayCalls(long delayMs) {
-    long candidateNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs);
-    if (candidateNs - nextCallNs > 0) {
-      nextCallNs = candidateNs;
+  private synchronized void scheduleRetry(List<Request> batch, CallFailure failure) {
+    long nowNs = System.nanoTime();
+    if (batch.size() > 1 || batch.get(0).failureCount == 0) {
+      lastProgressNs = nowNs;
     }
+    for (Request request : batch) {
+      runningCallsById.remove(request.instanceId);
+      request.failureCount++;
+      request.lastFailure = failure;
+    }
+    retries.addAll(batch);
+    retries.sort(Comparator.comparingInt(request -> request.failureCount));
+    retryBatchSize = (batch.size() + 1) / 2;
+    lastCallSucceeded = false;
+    backoffEndNs = nowNs;
+    if (batch.size() == 1 || failure.throttled()) {
+      long backoffNs = Math.min(MAX_BACKOFF_NS, Math.max(MIN_BACKOFF_NS, nowNs - lastProgressNs));
+      backoffEndNs += ThreadLocalRandom.current().nextLong(backoffNs / 2, backoffNs);
+    }
+    notifyAll();
   }
 }

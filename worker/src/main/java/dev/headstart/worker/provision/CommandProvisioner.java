@@ -45,8 +45,8 @@ public final class CommandProvisioner implements WorkerDriver {
   private final ExecutorService listings =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("list", true));
 
-  /** The latest launch, suspension or resumption of each worker that is not yet terminated. */
-  private final Map<String, CompletableFuture<Void>> latestOperations = new ConcurrentHashMap<>();
+  /** The latest request of each worker that is not yet terminated. */
+  private final Map<String, CommandBatcher.Request> latestRequests = new ConcurrentHashMap<>();
 
   /** Throws {@link InvalidInputException} if the list command fails other than by throttling. */
   public CommandProvisioner(
@@ -95,13 +95,23 @@ public final class CommandProvisioner implements WorkerDriver {
   @Override
   public CompletableFuture<Void> terminate(String workerId) {
     String instanceId = formatInstanceId(workerId);
-    latestOperations.computeIfAbsent(workerId, unused -> new CompletableFuture<>()).cancel(false);
+    findRequest(workerId).ifPresent(request -> request.completion.cancel(false));
     Optional<CompletableFuture<Void>> runningLaunch = launches.findRunningCall(instanceId);
-    CompletableFuture<Void> immediate = terminations.submitInstance(instanceId);
+    CompletableFuture<Void> immediate = submitOperation(terminations, workerId);
     return runningLaunch
-        .map(call -> call.thenCompose(ended -> terminations.submitInstance(instanceId)))
+        .map(call -> call.thenCompose(ended -> submitOperation(terminations, workerId)))
         .orElse(immediate)
-        .thenRun(() -> latestOperations.remove(workerId));
+        .thenRun(() -> latestRequests.remove(workerId));
+  }
+
+  @Override
+  public Optional<CallFailure> findCallFailure(String workerId) {
+    return findRequest(workerId).flatMap(CommandBatcher.Request::findFailure);
+  }
+
+  @Override
+  public boolean cancelQueuedCall(String workerId) {
+    return findRequest(workerId).map(CommandBatcher.Request::cancelIfQueued).orElse(false);
   }
 
   @Override
@@ -129,7 +139,7 @@ public final class CommandProvisioner implements WorkerDriver {
   public void close() {
     try {
       CompletableFuture.allOf(
-              List.copyOf(latestOperations.keySet()).stream()
+              List.copyOf(latestRequests.keySet()).stream()
                   .map(this::terminate)
                   .toArray(CompletableFuture<?>[]::new))
           .orTimeout(2 * config.timeout().toMillis(), TimeUnit.MILLISECONDS)
@@ -138,7 +148,7 @@ public final class CommandProvisioner implements WorkerDriver {
       LOG.error(
           "Instances of agent {} may remain until it starts again: {}",
           agentId,
-          latestOperations.keySet());
+          latestRequests.keySet());
     }
     batchers.close();
     listings.shutdownNow();
@@ -146,7 +156,7 @@ public final class CommandProvisioner implements WorkerDriver {
 
   private void receiveStatus(Connection connection, RelayMessage message, WorkerListener listener) {
     parseWorkerId(message.sender())
-        .filter(latestOperations::containsKey)
+        .filter(latestRequests::containsKey)
         .ifPresent(
             workerId -> {
               // The empty answer tells the worker that its agent is alive.
@@ -171,9 +181,13 @@ public final class CommandProvisioner implements WorkerDriver {
   }
 
   private CompletableFuture<Void> submitOperation(CommandBatcher batcher, String workerId) {
-    CompletableFuture<Void> operation = batcher.submitInstance(formatInstanceId(workerId));
-    latestOperations.put(workerId, operation);
-    return operation;
+    CommandBatcher.Request request = batcher.submitInstance(formatInstanceId(workerId));
+    latestRequests.put(workerId, request);
+    return request.completion;
+  }
+
+  private Optional<CommandBatcher.Request> findRequest(String workerId) {
+    return Optional.ofNullable(latestRequests.get(workerId));
   }
 
   private CommandBatcher createBatcher(String verb, List<String> words) {

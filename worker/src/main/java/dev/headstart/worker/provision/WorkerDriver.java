@@ -2,9 +2,20 @@ package dev.headstart.worker.provision;
 
 import dev.headstart.core.control.Provisioner;
 import dev.headstart.worker.process.WorkerDirective;
+import java.util.Optional;
 
 /** A {@link Provisioner} that also carries the agent's directives to its workers. */
 public interface WorkerDriver extends Provisioner {
   /** Sends {@code directive} without blocking. It may be lost. */
   void sendDirective(String workerId, WorkerDirective directive);
+
+  /** Returns the last failure of the worker's unfinished launch, suspension or resume. */
+  default Optional<CallFailure> findCallFailure(String workerId) {
+    return Optional.empty();
+  }
+
+  /** Cancels the worker's unfinished call, or returns false because an attempt is running. */
+  default boolean cancelQueuedCall(String workerId) {
+    return false;
+  }
 }

@@ -41,7 +41,7 @@ final class WorkerLauncher {
           "-Dslf4j.internal.verbosity=ERROR");
 
   private final Path directory;
-  private final Path settingsFile;
+  private final WorkerSettings settings;
   private final List<String> wrapperPrefix = ExecWrapper.createCommandPrefix();
   private final List<String> commandPrefix = new ArrayList<>();
 
@@ -49,10 +49,9 @@ final class WorkerLauncher {
   WorkerLauncher(Path directory, WorkerSettings settings, Duration startTimeout)
       throws IOException {
     this.directory = directory.toAbsolutePath();
-    settingsFile = this.directory.resolve("settings.properties");
+    this.settings = settings;
     FileTrees.deleteRecursively(directory);
-    Files.createDirectories(directory);
-    settings.writeFile(settingsFile);
+
     commandPrefix.add(JdkExecutables.resolvePath("java"));
     commandPrefix.addAll(JVM_OPTIONS);
     if (settings.worker().scorer().equalsIgnoreCase("paced")) {
@@ -69,11 +68,14 @@ final class WorkerLauncher {
 
   /**
    * Starts a worker whose standard error is merged into its standard output. The worker is killed
-   * when the calling thread ends.
+   * when the calling thread ends. It depends on no earlier file, which may have been deleted.
    */
   Process startProcess(String workerId) throws IOException {
+    Path workerDirectory = Files.createDirectories(directory.resolve(workerId));
+    Path settingsFile = workerDirectory.resolve("settings.properties");
+    settings.writeFile(settingsFile);
     List<String> command = new ArrayList<>(commandPrefix);
-    command.add(1, "-Djava.io.tmpdir=" + Files.createDirectories(directory.resolve(workerId)));
+    command.add(1, "-Djava.io.tmpdir=" + workerDirectory);
     command.addAll(List.of(WorkerMain.class.getName(), settingsFile.toString(), workerId));
     command.addAll(0, wrapperPrefix);
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.core.config.AgentConfig;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
@@ -32,7 +33,7 @@ class AgentCoreTest implements FenceStore {
   private final List<AgentReport> replies = new ArrayList<>();
   private Fence fence = Fence.INITIAL;
   private boolean diskFull;
-  private AgentCore core = createCore();
+  private AgentCore core = createCore("machine");
   private long nowMs;
 
   @Test
@@ -56,13 +57,32 @@ class AgentCoreTest implements FenceStore {
   @Test
   void rejectsStaleCommandsAlsoAfterARestart() {
     sendCommand(5, 9);
-    core = createCore();
+    core = createCore("machine");
     sendCommand(4, 10, HOT);
     sendCommand(5, 8, HOT);
 
     assertThat(driver.calls).isEmpty();
     assertThat(history).extracting("reason").containsExactly(null, "stale_epoch", "stale_position");
     assertThat(replies).extracting(AgentReport::rejectedCommands).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void keepsOneFenceForTheClusterThatItFollows() {
+    sendCommand(1, 500);
+    core.followCluster("first");
+    sendCommand(1, 499);
+    sendCommand(1, 501);
+    core = createCore("machine");
+    core.followCluster("recreated");
+    sendCommand(1, 2, HOT);
+    sendCommand(1, 1);
+
+    assertThat(history)
+        .filteredOn(AgentEvent.Command.class::isInstance)
+        .extracting("accepted")
+        .containsExactly(true, false, true, true, false);
+    assertThat(history).containsOnlyOnce(new AgentEvent.Reset("recreated"));
+    assertThat(driver.calls).containsExactly("launch w0");
   }
 
   @Test
@@ -90,7 +110,7 @@ class AgentCoreTest implements FenceStore {
   @Test
   void launchesEachIdOnceAndWithinItsSlots() {
     sendCommand(1, 1, HOT, HOT, HOT);
-    core.onWorkerExit("w0", "exit_code 137");
+    core.onWorkerExit("w0", "exit_code 137", nowMs);
     sendCommand(1, 1, HOT, HOT, HOT);
     sendCommand(2, 2, HOT, HOT, HOT);
 
@@ -168,16 +188,110 @@ class AgentCoreTest implements FenceStore {
 
   @Test
   void terminatesOrphansAndForgetsMissingWorkers() {
-    startHotWorker();
+    startCloudWorkers(WARM, HOT);
     driver.workers.put("orphan", new WorkerDirective(3, true));
     driver.workers.remove("w0");
-
-    assertStateAfter(InventoryPoller.INTERVAL_MS);
+    driver.retriedCalls.add("resume w0");
+    assertStateAfter(3 * InventoryPoller.INTERVAL_MS, WorkerState.HOT);
     assertThat(history)
         .filteredOn(AgentEvent.Transition.class::isInstance)
         .extracting("reason")
         .contains("orphan", "missing");
-    assertThat(driver.workers).isEmpty();
+    assertThat(driver.workers).containsOnlyKeys("w1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "w1"})
+  void ignoresListsThatOmitAScoringWorker(String listedId) {
+    startCloudWorkers(HOT, WARM);
+    driver.isListed = listedId::equals;
+    assertStateAfter(600_000, WorkerState.HOT, WorkerState.WARM);
+    assertThat(driver.calls).isEmpty();
+  }
+
+  @Test
+  void probesAnUnlistedSuspendedWorkerOnce() {
+    startCloudWorkers(HOT, WARM);
+    driver.isListed = workerId -> !driver.silentIds.contains(workerId);
+    assertStateAfter(600_000, WorkerState.HOT, WorkerState.WARM);
+    assertThat(driver.calls).containsExactly("resume w1", "suspend w1");
+  }
+
+  @Test
+  void keepsThePoolThroughACapacityShortageAndReportsIt() {
+    startCloudWorkers(WARM, WARM);
+    driver.retriedCalls.add("resume");
+    sendCommand(1, 2, HOT, HOT);
+    assertStateAfter(600_000, WorkerState.RESUMING, WorkerState.RESUMING);
+    assertThat(core.getWorkerReports()).allMatch(WorkerReport::unavailable);
+    assertThat(getLaunchFailures()).isEqualTo(new LaunchFailures(2, "no capacity"));
+    driver.retriedCalls.clear();
+    assertStateAfter(500, WorkerState.HOT, WorkerState.HOT);
+    assertThat(getLaunchFailures()).isEqualTo(LaunchFailures.NONE);
+  }
+
+  @Test
+  void terminatesAMachineThatCannotResumeWhileAnotherCan() {
+    startCloudWorkers(WARM, WARM);
+    driver.retriedCalls.add("resume w0");
+    sendCommand(1, 2, HOT, HOT);
+    assertStateAfter(126_000, WorkerState.HOT);
+  }
+
+  @Test
+  void waitsUntilAMachineCanHibernateAndUsesItAtOnceMeanwhile() {
+    startCloudWorkers(HOT, HOT);
+    driver.retriedCalls.add("suspend");
+    sendCommand(1, 2, WARM, WARM);
+    assertStateAfter(10_000, WorkerState.SUSPENDING, WorkerState.SUSPENDING);
+    sendCommand(1, 3, HOT, WARM);
+    assertStateAfter(300, WorkerState.HOT, WorkerState.SUSPENDING);
+    advanceTime(600_000);
+    driver.retriedCalls.clear();
+    assertStateAfter(5000, WorkerState.HOT, WorkerState.WARM);
+    assertThat(driver.silentIds).containsExactly("w1");
+  }
+
+  @Test
+  void repeatsASuspensionThatHadNoEffect() {
+    startCloudWorkers(WARM);
+    driver.silentIds.clear();
+    assertStateAfter(1000, WorkerState.WARM);
+    assertThat(driver.silentIds).containsExactly("w0");
+  }
+
+  @Test
+  void replacesADeadMachineThatIsStillListed() {
+    startCloudWorkers(HOT, HOT);
+    driver.silentIds.add("w0");
+    advanceTime(3000);
+    assertThat(core.getWorkerReports())
+        .extracting(WorkerReport::unavailable)
+        .containsExactly(true, false);
+    assertStateAfter(7000, WorkerState.HOT);
+  }
+
+  @Test
+  void keepsRemoteWorkersThatAllWereSilentAndReturnOneByOne() {
+    startCloudWorkers(HOT, HOT);
+    driver.silentIds.addAll(List.of("w0", "w1"));
+    advanceTime(60_000);
+    driver.silentIds.remove("w0");
+    assertStateAfter(5000, WorkerState.HOT, WorkerState.HOT);
+  }
+
+  @Test
+  void givesUpAFailingLaunchUnlessItIsThrottled() {
+    driver.retriedCalls.add("launch");
+    driver.throttled = true;
+    sendCommand(1, 1, HOT);
+    assertStateAfter(60_000, WorkerState.STARTING);
+    driver.throttled = false;
+    assertStateAfter(100);
+    assertThat(getLaunchFailures())
+        .isEqualTo(new LaunchFailures(1, "provisioner_failure: no capacity"));
+    advanceTime(AgentHealth.FAILURE_RETENTION_MS);
+    assertThat(getLaunchFailures()).isEqualTo(LaunchFailures.NONE);
   }
 
   @Property(seed = "5", tries = 100)
@@ -205,7 +319,7 @@ class AgentCoreTest implements FenceStore {
     fence = next;
   }
 
-  private AgentCore createCore() {
+  private AgentCore createCore(String machineId) {
     AgentConfig config =
         new AgentConfig(
             Optional.empty(),
@@ -214,11 +328,18 @@ class AgentCoreTest implements FenceStore {
             Duration.ofSeconds(10),
             AgentConfig.DEFAULTS.assignmentTimeout());
     return new AgentCore(
-        new AgentSettings("a", 1, config, Duration.ofSeconds(10)),
-        this,
-        driver,
-        report -> {},
-        history::add);
+        new AgentSettings("a", machineId, 1, config), this, driver, report -> {}, history::add);
+  }
+
+  private LaunchFailures getLaunchFailures() {
+    return core.createReport(nowMs).launchFailures();
+  }
+
+  private void startCloudWorkers(WorkerTarget... targets) {
+    core = createCore(null);
+    sendCommand(1, 1, targets);
+    advanceTime(70_000);
+    driver.calls.clear();
   }
 
   private void startHotWorker() {
@@ -245,7 +366,7 @@ class AgentCoreTest implements FenceStore {
 
   private void assertStateAfter(long durationMs, WorkerState... expected) {
     advanceTime(durationMs);
-    assertThat(core.createReport().workers())
+    assertThat(core.createReport(nowMs).workers())
         .extracting(WorkerReport::state)
         .containsExactly(expected);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.worker.process.WorkerDirective;
 import dev.headstart.worker.process.WorkerStatus;
+import dev.headstart.worker.provision.CallFailure;
 import dev.headstart.worker.provision.WorkerDriver;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,8 +12,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Workers in memory that obey directives at once, unless they are suspended or silent. */
 final class FakeDriver implements WorkerDriver {
@@ -20,10 +24,21 @@ final class FakeDriver implements WorkerDriver {
   final Map<String, WorkerDirective> workers = new LinkedHashMap<>();
   final Set<String> silentIds = new HashSet<>();
   final Set<String> failingVerbs = new HashSet<>();
+
+  /** Calls that start with one of these stay unfinished, as if they were being retried. */
+  final Set<String> retriedCalls = new HashSet<>();
+
+  Predicate<String> isListed = workerId -> true;
+  boolean throttled;
   boolean brokersReachable = true;
   boolean trafficPresent = true;
 
+  private record Call(String text, Runnable effect, CompletableFuture<Void> completion) {}
+
+  private final Map<String, Call> latestCalls = new LinkedHashMap<>();
+
   void reportStatuses(AgentCore core, long nowMs) {
+    latestCalls.values().forEach(this::attemptCall);
     workers.forEach(
         (id, directive) -> {
           if (!silentIds.contains(id)) {
@@ -62,7 +77,20 @@ final class FakeDriver implements WorkerDriver {
 
   @Override
   public CompletableFuture<Set<String>> list() {
-    return CompletableFuture.completedFuture(Set.copyOf(workers.keySet()));
+    return CompletableFuture.completedFuture(
+        workers.keySet().stream().filter(isListed).collect(Collectors.toSet()));
+  }
+
+  @Override
+  public Optional<CallFailure> findCallFailure(String workerId) {
+    return latestCalls.get(workerId).completion().isDone()
+        ? Optional.empty()
+        : Optional.of(new CallFailure("no capacity", throttled));
+  }
+
+  @Override
+  public boolean cancelQueuedCall(String workerId) {
+    return latestCalls.get(workerId).completion().cancel(false);
   }
 
   @Override
@@ -80,7 +108,16 @@ final class FakeDriver implements WorkerDriver {
     if (failingVerbs.contains(verb)) {
       return CompletableFuture.failedFuture(new IOException(verb + " failed"));
     }
-    effect.run();
-    return CompletableFuture.completedFuture(null);
+    Call call = new Call(verb + " " + workerId, effect, new CompletableFuture<>());
+    latestCalls.put(workerId, call);
+    attemptCall(call);
+    return call.completion();
+  }
+
+  private void attemptCall(Call call) {
+    if (retriedCalls.stream().noneMatch(call.text()::startsWith)
+        && call.completion().complete(null)) {
+      call.effect().run();
+    }
   }
 }

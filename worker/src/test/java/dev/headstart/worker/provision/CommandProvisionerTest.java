@@ -18,10 +18,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class CommandProvisionerTest implements WorkerListener {
@@ -37,25 +40,47 @@ class CommandProvisionerTest implements WorkerListener {
   void batchesInstancesAndRetriesThrottledCalls() throws Exception {
     CommandProvisioner provisioner =
         createProvisioner(
-            "launch) [ $(wc -l <calls) -gt 5 ] || exit 75; echo $# >>sizes; printf '%s\\n' \"$@\" >>instances",
-            30);
+            "launch) [ $(wc -l <calls) -gt 5 ] || exit 75; printf '%s\\n' \"$@\" >>instances", 30);
     List<String> workerIds = IntStream.range(0, 10).mapToObj(index -> "w" + index).toList();
     workerIds.stream().map(provisioner::launch).toList().forEach(CompletableFuture::join);
 
-    assertThat(readLines("sizes")).containsExactly("4", "4", "2");
+    assertThat(readLines("calls").subList(1, 4))
+        .extracting(call -> call.split(" ", -1).length - 1)
+        .containsExactly(4, 4, 2);
     assertThat(readLines("instances"))
         .containsExactlyInAnyOrderElementsOf(workerIds.stream().map(id -> "a." + id).toList());
   }
 
-  @Test
-  void failsOnlyTheBadInstanceOfABatch() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, OperatorCommand.EXIT_THROTTLED})
+  void retriesABadInstanceWithoutBlockingItsBatch(int exitCode) throws IOException {
     CommandProvisioner provisioner =
-        createProvisioner("resume) case \"$*\" in *bad*) echo no capacity >&2; exit 1;; esac", 30);
+        createProvisioner(
+            "resume) case \"$*\" in *bad*) [ -f stopped ] || { echo still stopping >&2; exit "
+                + exitCode
+                + "; };; esac",
+            30);
     CompletableFuture<Void> bad = provisioner.resume("bad");
-    provisioner.resume("good").join();
+    Stream.of("w1", "w2", "w3").map(provisioner::resume).toList().forEach(CompletableFuture::join);
+    assertThat(provisioner.findCallFailure("bad"))
+        .contains(
+            new CallFailure(
+                "provisioner.resume exited with code " + exitCode + ": still stopping",
+                exitCode != 1));
+    Files.createFile(directory.resolve("stopped"));
+    bad.join();
+    assertThat(provisioner.findCallFailure("bad")).isEmpty();
+  }
 
-    assertThatThrownBy(bad::join)
-        .hasMessageContaining("provisioner.resume exited with code 1: no capacity");
+  @Test
+  void returnsToFullBatchesAfterAnOutage() throws IOException {
+    CommandProvisioner provisioner =
+        createProvisioner("resume) [ $# = 1 ] || [ -f sizes ] || exit 1; echo $# >>sizes", 30);
+    IntStream.range(0, 20)
+        .mapToObj(index -> provisioner.resume("w" + index))
+        .toList()
+        .forEach(CompletableFuture::join);
+    assertThat(readLines("sizes")).startsWith("1").contains("4").hasSizeLessThan(10);
   }
 
   @Test

@@ -42,10 +42,13 @@ final class AgentCommander {
   private final ControllerOutput output;
   private final Map<String, LogPosition> requiredPositions = new HashMap<>();
   private final Map<String, Long> sentAtMs = new HashMap<>();
+  private final Map<String, Long> outdatedSinceMs = new HashMap<>();
+
   private final List<CommandDelivery> deliveries = new ArrayList<>();
   private final CommandDelivery reconciliation;
   private Map<String, List<WorkerIntent>> intentsByAgent;
   private LogPosition position;
+
   private @Nullable Long reconcileMs;
   private ClusterStatus.@Nullable FanOut lastFanOut;
   private ClusterStatus.@Nullable FanOut largestFanOut;
@@ -94,6 +97,7 @@ final class AgentCommander {
   /** Repeats unacknowledged commands, and records the deliveries that have finished. */
   void pollAgents(long nowMs) {
     requiredPositions.keySet().removeIf(agentId -> agents.getEntry(agentId) == null);
+    outdatedSinceMs.keySet().removeIf(agentId -> !agents.isReachable(agentId, nowMs));
     sentAtMs.values().removeIf(timeMs -> nowMs - timeMs >= RESEND_INTERVAL_MS);
     agents.getReachableReports(nowMs).forEach(report -> resendIfOutdated(report, nowMs));
     if (reconcileMs == null && reconciliation.isFinished(DELIVERY_TIMEOUT_MS, nowMs)) {
@@ -111,6 +115,13 @@ final class AgentCommander {
             .toList();
     finished.forEach(this::recordFanOut);
     deliveries.removeAll(finished);
+  }
+
+  /** Returns whether the agent has accepted this epoch and is applying its commands. */
+  boolean isApplyingCommands(AgentReport report, long nowMs) {
+    return report.epoch() == epoch
+        && nowMs - outdatedSinceMs.getOrDefault(report.agentId(), nowMs)
+            <= AgentTable.REPORT_TIMEOUT_MS;
   }
 
   boolean isReconciled(long nowMs) {
@@ -144,7 +155,10 @@ final class AgentCommander {
     LogPosition required = requiredPositions.computeIfAbsent(report.agentId(), agentId -> position);
     boolean outdated =
         report.epoch() < epoch || (report.epoch() == epoch && required.isAfter(report.position()));
-    if (outdated && !sentAtMs.containsKey(report.agentId())) {
+    if (!outdated) {
+      outdatedSinceMs.remove(report.agentId());
+    } else if (!sentAtMs.containsKey(report.agentId())) {
+      outdatedSinceMs.putIfAbsent(report.agentId(), nowMs);
       sendCommand(report.agentId(), nowMs);
     }
   }

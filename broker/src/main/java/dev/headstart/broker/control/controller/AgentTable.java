@@ -14,7 +14,7 @@ final class AgentTable {
   /** An agent that has not reported for this long is unreachable: its workers are not counted. */
   static final long REPORT_TIMEOUT_MS = 4000;
 
-  /** After this long without a report, the agent's workers are removed from the intent. */
+  /** After this long without a report, the agent's workers are released once they are replaced. */
   static final long EXPIRY_MS = 30_000;
 
   /** How long after a worker's failure its agent gets launches only if no other has a slot. */

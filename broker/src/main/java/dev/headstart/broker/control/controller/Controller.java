@@ -148,7 +148,7 @@ public final class Controller {
             agent ->
                 acting == null
                     || !acting.commander.isReconciled(nowMs)
-                    || agent.epoch() == acting.epoch,
+                    || acting.commander.isApplyingCommands(agent, nowMs),
             nowMs);
     cost.addInterval(fleet.counts(), Math.min(elapsedMs, Autoscaler.MAX_DECISION_GAP_MS));
     Decision decision =
@@ -206,7 +206,7 @@ public final class Controller {
               .toList();
       handledEventCount = state.events().totalCount();
     }
-    int allowedLaunchCount = Math.max(0, maxWorkers - state.fleet().workers().size());
+    int allowedLaunchCount = Math.max(0, maxWorkers - fleet.existingCount());
     Observation observation =
         new Observation(
             newReports.stream().map(LoadReport::digest).filter(Objects::nonNull).toList(),
@@ -238,8 +238,9 @@ public final class Controller {
     proposal.addFailures(fleet.exitedIds(), "the workers exited or failed to start");
     proposal.addFailures(unhealthyIds, "the workers are unresponsive, failing or too slow");
     if (nowMs - listeningSinceMs > AgentTable.EXPIRY_MS) {
-      proposal.addFailures(fleet.expiredIds(), "the workers' agents have stopped reporting");
+      proposal.addExpiredWorkers(fleet, maxWorkers);
     }
+    proposal.addExcessWorkers(fleet, maxWorkers);
     if (proposal.changesFleet()
         || acting.isCheckpointDue(nowMs)
         || handledEventCount > state.checkpoint().handledEventCount()) {

@@ -6,6 +6,7 @@ import dev.headstart.broker.control.state.FleetIntent;
 import dev.headstart.broker.control.state.WorkerAssignment;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.control.WorkerTarget;
@@ -15,12 +16,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /** Builds each {@link FleetView}, and remembers when each worker changed state. Not thread-safe. */
 final class FleetTracker {
-  /** How long a silent or unfenced agent may take before cold starts replace its workers. */
+  /** How long a worker or its agent may be unavailable before a cold start replaces the worker. */
   static final long REPLACEMENT_DELAY_MS = 12_000;
 
   private final AgentTable agents;
@@ -43,12 +45,10 @@ final class FleetTracker {
     List<String> exitedIds = new ArrayList<>();
     List<String> expiredIds = new ArrayList<>();
     Map<String, Long> unusableSinceMs = new HashMap<>();
+    int existingCount = 0;
     for (WorkerAssignment assignment : intent.workers().values()) {
       String workerId = assignment.intent().workerId();
       AgentTable.Entry agent = agents.getEntry(assignment.agentId());
-      if (!freeSlots.containsKey(assignment.agentId())) {
-        unusableSinceMs.put(workerId, previousUnusableSinceMs.getOrDefault(workerId, nowMs));
-      }
       if (agent == null) {
         expiredIds.add(workerId);
       } else if (freeSlots.containsKey(assignment.agentId())) {
@@ -59,20 +59,18 @@ final class FleetTracker {
           exitedIds.add(workerId);
           continue;
         }
-        PoolState state =
-            report == null
-                ? PoolState.STARTING
-                : getPoolState(assignment.intent().target(), report.state());
-        PoolWorker previous = previousWorkers.get(workerId);
-        workers.put(
-            workerId,
-            previous != null && previous.state() == state
-                ? previous
-                : new PoolWorker(workerId, state, nowMs));
+        existingCount++;
         if (report == null || !report.scored()) {
           unscoredIds.add(workerId);
         }
+        if (report == null || !report.unavailable()) {
+          WorkerState state = report == null ? WorkerState.STARTING : report.state();
+          workers.put(
+              workerId, createPoolWorker(assignment.intent(), state, agent.report(), nowMs));
+          continue;
+        }
       }
+      unusableSinceMs.put(workerId, previousUnusableSinceMs.getOrDefault(workerId, nowMs));
     }
     previousWorkers = workers;
     previousUnusableSinceMs = unusableSinceMs;
@@ -87,13 +85,25 @@ final class FleetTracker {
             unusableSinceMs.values().stream()
                 .filter(sinceMs -> nowMs - sinceMs < REPLACEMENT_DELAY_MS)
                 .count(),
+        existingCount,
         countBilledWorkers());
   }
 
-  /** The planner sees a committed action as done, whether or not the agent has received it. */
+  private PoolWorker createPoolWorker(
+      WorkerIntent intent, WorkerState reported, AgentReport agent, long nowMs) {
+    String workerId = intent.workerId();
+    PoolState state = getPoolState(intent.target(), reported);
+    PoolWorker previous = previousWorkers.get(workerId);
+    return previous != null && previous.state() == state
+        ? previous
+        : new PoolWorker(
+            workerId, state, nowMs, "", Objects.requireNonNullElse(agent.machineId(), workerId));
+  }
+
+  /** The planner sees a committed action as begun, whether or not the agent has received it. */
   private static PoolState getPoolState(WorkerTarget target, WorkerState reported) {
     if (target == WorkerTarget.WARM) {
-      return PoolState.WARM;
+      return reported == WorkerState.WARM ? PoolState.WARM : PoolState.SUSPENDING;
     }
     return switch (reported) {
       case STARTING -> PoolState.STARTING;

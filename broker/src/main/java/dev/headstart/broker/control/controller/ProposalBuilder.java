@@ -2,6 +2,8 @@ package dev.headstart.broker.control.controller;
 
 import dev.headstart.autoscaler.Decision;
 import dev.headstart.autoscaler.pool.PoolAction;
+import dev.headstart.autoscaler.pool.PoolState;
+import dev.headstart.autoscaler.pool.PoolWorker;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControllerCheckpoint;
 import dev.headstart.broker.control.state.FleetChange;
@@ -42,6 +44,37 @@ final class ProposalBuilder {
   void addFailures(List<String> workerIds, String reason) {
     change.failedIds().addAll(workerIds);
     addExplanation(new ScalingDecision.Actions(0, 0, 0, workerIds.size()), reason);
+  }
+
+  /**
+   * Releases the workers of silent agents once the fleet is complete without them. Until then they
+   * cost no slot and may be healthy, because the silence may be this controller's own network
+   * failure. At most {@code maxWorkers} are kept.
+   */
+  void addExpiredWorkers(FleetView fleet, int maxWorkers) {
+    boolean replaced =
+        !fleet.isGrowing(decision)
+            && (fleet.countFreeSlots() > 0 || fleet.existingCount() >= maxWorkers);
+    List<String> expiredIds = fleet.expiredIds();
+    addFailures(
+        replaced ? expiredIds : expiredIds.subList(0, Math.max(0, expiredIds.size() - maxWorkers)),
+        "the workers' agents have stopped reporting");
+  }
+
+  /** Restores {@code maxWorkers} after replaced workers have returned. The newest idle ones go. */
+  void addExcessWorkers(FleetView fleet, int maxWorkers) {
+    if (changesFleet() || fleet.existingCount() <= maxWorkers) {
+      return;
+    }
+    List<String> idleIds =
+        fleet.workers().stream()
+            .filter(
+                worker -> worker.state() == PoolState.STARTING || worker.state() == PoolState.WARM)
+            .map(PoolWorker::id)
+            .toList();
+    int count = Math.min(idleIds.size(), fleet.existingCount() - maxWorkers);
+    change.terminateIds().addAll(idleIds.subList(idleIds.size() - count, idleIds.size()));
+    addExplanation(new ScalingDecision.Actions(0, 0, 0, count), "the fleet exceeds max_workers");
   }
 
   boolean changesFleet() {

@@ -3,7 +3,6 @@ package dev.headstart.broker.control.controller;
 import dev.headstart.autoscaler.Decision;
 import dev.headstart.autoscaler.DecisionInputs;
 import dev.headstart.autoscaler.forecast.MatchForecast;
-import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.signal.SignalKind;
 import dev.headstart.broker.control.state.ControlState;
@@ -12,6 +11,7 @@ import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.FleetStatus;
+import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.MatchStatus;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -42,6 +42,10 @@ public final class StatusCalculator {
   FleetStatus describeFleet(FleetIntent intent, FleetView fleet, Decision decision, long nowMs) {
     DecisionInputs inputs = decision.inputs();
     int slotCount = fleet.agents().stream().mapToInt(AgentReport::slots).sum();
+    LaunchFailures failures =
+        fleet.agents().stream()
+            .map(AgentReport::launchFailures)
+            .reduce(LaunchFailures.NONE, LaunchFailures::plus);
     return new FleetStatus(
         fleet.agents().size(),
         slotCount,
@@ -51,7 +55,9 @@ public final class StatusCalculator {
         intent.coldStarts(),
         intent.resumes(),
         intent.failedWorkers(),
-        fleet.agents().stream().mapToLong(AgentReport::rejectedCommands).sum());
+        fleet.agents().stream().mapToLong(AgentReport::rejectedCommands).sum(),
+        failures.count(),
+        failures.lastError());
   }
 
   static List<MatchStatus> describeMatches(Decision decision) {
@@ -106,10 +112,7 @@ public final class StatusCalculator {
   }
 
   private boolean isReserveComplete(FleetView fleet, Decision decision, long nowMs) {
-    if (fleet.countWorkers(PoolState.STARTING) > 0
-        || !fleet.exitedIds().isEmpty()
-        || decision.actions().stream()
-            .anyMatch(action -> action.type() == PoolAction.Type.LAUNCH)) {
+    if (fleet.isGrowing(decision)) {
       warmUpDeadlineMs = nowMs + WARM_UP_TIMEOUT_MS;
       return false;
     }

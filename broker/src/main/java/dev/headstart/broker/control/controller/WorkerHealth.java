@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the hot workers to replace, from the dispatchers' reports. Not thread-safe.
@@ -20,6 +22,10 @@ final class WorkerHealth {
   private static final long REPORT_TIMEOUT_MS = 2500;
   private static final long CONFIRMATION_MS = 1250;
   private static final long LONG_CONFIRMATION_MS = 20_000;
+
+  /** A worker that returns after a partition gets this long to reconnect to every broker. */
+  private static final long RECONNECT_TIMEOUT_MS = 10_000;
+
   private static final long BUDGET_WINDOW_MS = 10_000;
   private static final double BUDGET_SHARE_OF_HOT = 0.25;
 
@@ -28,7 +34,9 @@ final class WorkerHealth {
 
   private final Map<Integer, DispatcherView> dispatchers = new HashMap<>();
   private final Map<String, Long> replacedAtMs = new HashMap<>();
+  private final Map<String, Long> returnedAtMs = new HashMap<>();
   private Map<String, Long> suspectSinceMs = Map.of();
+  private @Nullable Set<String> previousIds;
 
   void acceptReport(int brokerId, LoadReport.Dispatch report, long nowMs) {
     Map<String, Double> scoredCounts = new HashMap<>();
@@ -46,13 +54,19 @@ final class WorkerHealth {
             .filter(worker -> worker.state() == PoolState.HOT)
             .map(PoolWorker::id)
             .toList();
+    returnedAtMs.values().removeIf(timeMs -> nowMs - timeMs > RECONNECT_TIMEOUT_MS);
     Map<String, Long> suspects = new LinkedHashMap<>();
     for (String workerId : hotIds) {
-      if (isFailing(workerId) || isDisconnected(workerId)) {
+      if (previousIds != null && !previousIds.contains(workerId)) {
+        returnedAtMs.put(workerId, nowMs);
+      }
+      if (!returnedAtMs.containsKey(workerId)
+          && (isFailing(workerId) || isDisconnected(workerId))) {
         suspects.put(workerId, suspectSinceMs.getOrDefault(workerId, nowMs));
       }
     }
     suspectSinceMs = suspects;
+    previousIds = workers.stream().map(PoolWorker::id).collect(Collectors.toSet());
     boolean widespread = suspects.size() > Math.max(1, hotIds.size() / 2);
     double budget = Math.ceil(BUDGET_SHARE_OF_HOT * hotIds.size());
     List<String> selected = new ArrayList<>();

@@ -10,6 +10,7 @@ import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
@@ -35,16 +36,25 @@ final class ControllerHarness implements ControllerOutput {
   final Map<String, AgentCommand> commands = new TreeMap<>();
   final Set<String> reportingAgents = new TreeSet<>(List.of("a", "b", "c"));
   final Set<String> exitedWorkers = new HashSet<>();
+  final Set<String> unavailableWorkers = new HashSet<>();
+  final Set<String> rejectingAgents = new HashSet<>();
+  LaunchFailures launchFailures = LaunchFailures.NONE;
   ControlState state = ControlState.INITIAL;
-  Controller controller = new Controller(0, CONFIG, this, 0);
+  Controller controller;
   ControllerUpdate update;
   boolean committing = true;
   boolean producersDelayed;
   double offeredPerInterval = 250;
   long wallClockOffsetMs;
   long nowMs;
+  private final HeadstartConfig config;
   private long epoch;
   private long logIndex;
+
+  ControllerHarness(HeadstartConfig config) {
+    this.config = config;
+    controller = new Controller(0, config, this, 0);
+  }
 
   void electController() {
     controller.acceptReplica(state, OptionalLong.of(++epoch), nowMs);
@@ -53,7 +63,7 @@ final class ControllerHarness implements ControllerOutput {
   /** Replaces the controller with a standby that has only the replicated state. */
   void replaceWithStandby() {
     uncommitted.clear();
-    controller = new Controller(1, CONFIG, this, nowMs);
+    controller = new Controller(1, config, this, nowMs);
     controller.acceptReplica(state, OptionalLong.empty(), nowMs);
   }
 
@@ -102,7 +112,7 @@ final class ControllerHarness implements ControllerOutput {
 
   @Override
   public void sendCommand(String agentId, AgentCommand command) {
-    if (reportingAgents.contains(agentId)) {
+    if (reportingAgents.contains(agentId) && !rejectingAgents.contains(agentId)) {
       commands.put(agentId, command);
     }
   }
@@ -123,11 +133,21 @@ final class ControllerHarness implements ControllerOutput {
                     new WorkerReport(
                         intent.workerId(),
                         intent.target() == WorkerTarget.HOT ? WorkerState.HOT : WorkerState.WARM,
-                        true))
+                        true,
+                        unavailableWorkers.contains(intent.workerId())))
             .toList();
     controller.acceptAgentReport(
         new AgentReport(
-            agentId, 1, nowMs, SLOTS_PER_AGENT, command.epoch(), command.position(), 0, workers),
+            agentId,
+            agentId,
+            1,
+            nowMs,
+            SLOTS_PER_AGENT,
+            command.epoch(),
+            command.position(),
+            0,
+            launchFailures,
+            workers),
         nowMs);
   }
 }

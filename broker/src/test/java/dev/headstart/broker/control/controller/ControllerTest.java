@@ -11,18 +11,23 @@ import dev.headstart.broker.control.state.FleetIntent;
 import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
+import dev.headstart.core.control.LaunchFailures;
+import dev.headstart.core.control.WorkerTarget;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerTest {
   private static final ControlEntry GOAL =
       new ControlEntry.AddEvent(
           1, new RecordedEvent(0, new MatchEvent("m1", MatchEventType.GOAL, "p9")));
 
-  private final ControllerHarness harness = new ControllerHarness();
+  private ControllerHarness harness = new ControllerHarness(ControllerHarness.CONFIG);
 
   @Test
   void keepsTheFleetWhileDelayedAcknowledgementsHideTheLoad() {
@@ -205,6 +210,61 @@ class ControllerTest {
 
     assertThat(harness.commands.get("a").workers()).isEmpty();
     assertThat(harness.state.fleet().workers()).hasSize((int) coldStarts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,b,c", "a,b"})
+  void keepsUnreplacedWorkersWhileItIsCutOffFromTheirAgents(String silentAgents) {
+    buildReserve();
+    Set<String> expectedIds = harness.state.fleet().workers().keySet();
+    List<String> silentIds = List.of(silentAgents.split(",", -1));
+    harness.reportingAgents.removeAll(silentIds);
+    harness.advanceTime(600_000);
+    harness.reportingAgents.addAll(silentIds);
+    harness.advanceTime(30_000);
+    assertThat(harness.state.fleet().workers().keySet()).containsAll(expectedIds);
+  }
+
+  @Test
+  void replacesLostWorkersAtMaxWorkersAndRestoresTheLimitWhenTheyReturn() {
+    harness = new ControllerHarness(ControllerHarness.CONFIG.with("autoscaler.max_workers", "9"));
+    buildReserve();
+    harness.reportingAgents.remove("a");
+    harness.advanceTime(AgentTable.REPORT_TIMEOUT_MS + FleetTracker.REPLACEMENT_DELAY_MS + 1000);
+    assertThat(harness.state.fleet().coldStarts()).isEqualTo(12);
+    harness.reportingAgents.add("a");
+    harness.advanceTime(2000);
+    assertThat(harness.state.fleet().workers()).hasSize(9);
+  }
+
+  @Test
+  void launchesElsewhereWhenAnAgentReportsButAppliesNoCommand() {
+    buildReserve();
+    harness.rejectingAgents.add("a");
+    harness.commitEntry(new ControlEntry.SetCeiling(1, 15_000.0));
+    harness.advanceTime(20_000);
+    assertThat(harness.update.workers().hot() + harness.update.workers().warm()).isGreaterThan(15);
+  }
+
+  @Test
+  void resumesASubstituteForAnUnavailableWorkerWithoutTerminatingIt() {
+    long coldStarts = buildReserve();
+    FleetIntent before = harness.state.fleet();
+    before.workers().values().stream()
+        .filter(worker -> worker.intent().target() == WorkerTarget.HOT)
+        .forEach(worker -> harness.unavailableWorkers.add(worker.intent().workerId()));
+    harness.advanceTime(1000);
+    assertThat(harness.state.fleet().resumes()).isGreaterThan(before.resumes());
+    assertThat(harness.state.fleet().workers()).containsOnlyKeys(before.workers().keySet());
+    assertThat(harness.state.fleet().coldStarts()).isEqualTo(coldStarts);
+  }
+
+  @Test
+  void publishesTheLaunchFailuresOfAllAgents() {
+    harness.launchFailures = new LaunchFailures(2, "no capacity");
+    buildReserve();
+    assertThat(harness.update.fleet().recentLaunchFailures()).isEqualTo(6);
+    assertThat(harness.update.fleet().lastLaunchError()).isEqualTo("no capacity");
   }
 
   @Test

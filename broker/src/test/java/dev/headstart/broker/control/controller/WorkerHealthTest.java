@@ -49,6 +49,14 @@ class WorkerHealthTest {
   }
 
   @Test
+  void letsAWorkerReconnectAfterAPartition() {
+    health.selectReplacements(WORKERS.subList(1, 20), nowMs);
+    LoadReport.Dispatch firstFailing = createReport(WORKER_IDS, 100, List.of("w0"));
+    assertThat(reportFor(9000, firstFailing)).isEmpty();
+    assertThat(reportFor(5000, firstFailing)).containsExactly("w0");
+  }
+
+  @Test
   void replacesNothingWithoutReports() {
     assertThat(reportFor(60_000)).isEmpty();
   }
