@@ -13,6 +13,7 @@ import dev.headstart.cli.membership.BrokersCommand;
 import dev.headstart.cli.membership.RecoverCommand;
 import dev.headstart.cli.membership.ShardsCommand;
 import dev.headstart.cli.settings.SettingsCommand;
+import dev.headstart.cli.simulation.BacktestCommand;
 import dev.headstart.cli.simulation.CompareCommand;
 import dev.headstart.cli.simulation.EvaluateCommand;
 import dev.headstart.cli.simulation.GenerateCommand;
@@ -70,6 +71,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       SimulateCommand.class,
       CompareCommand.class,
       EvaluateCommand.class,
+      BacktestCommand.class,
 
       // Run-time settings.
       SettingsCommand.class,

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -189,6 +190,19 @@ class SimulatorTest {
         .isLessThan(
             Simulator.runTrial(DEMO, Trial.ofDefaults(PolicyKind.STATIC, CONFIG)).getCoreSeconds());
     assertThat(Simulator.runTrial(DEMO, tuned.trial())).isEqualTo(tuned);
+  }
+
+  @Test
+  void tunedRivalMixesTiersForLessThanEitherTierCosts() {
+    String fast = "{name: fast, kind: frozen, resume: 1s, price: 0.6}";
+    String slow = "{name: slow, kind: hibernated, resume: 8s, price: 0.01}";
+    List<Double> costs =
+        Stream.of(fast + "," + slow, fast, slow)
+            .map(tiers -> CONFIG.with("warm_pool.tiers", "[" + tiers + "]"))
+            .map(config -> Tuner.tunePolicy(DEMO, Trial.ofDefaults(PolicyKind.HEDGED, config)))
+            .map(Outcome::getCoreSeconds)
+            .toList();
+    assertThat(costs.get(0)).isLessThan(Math.min(costs.get(1), costs.get(2)));
   }
 
   @Test

@@ -104,6 +104,9 @@ public final class WorkerRateEstimator {
     estimate.upperBound.addValue(rate * Math.max(1, length), busyMs);
     if (Math.abs(length - ordinaryLength) <= ORDINARY_LENGTH_TOLERANCE * ordinaryLength) {
       estimate.ordinaryTextRate.addValue(clampBetween(configuredRate, rate, rate * length), busyMs);
+    } else if (length > 1) {
+      estimate.ordinaryTextRate.addValue(
+          clampBetween(getReferenceRate(report.workerId()), rate, rate * length), busyMs);
     }
     if (estimate.lowerBound.getWeight() >= MIN_BUSY_MS) {
       MovingAverage ordinary = estimate.ordinaryTextRate;

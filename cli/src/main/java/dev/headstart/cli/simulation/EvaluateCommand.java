@@ -11,14 +11,11 @@ import dev.headstart.simulator.Trial;
 import dev.headstart.simulator.policy.PolicyKind;
 import dev.headstart.workload.Names;
 import dev.headstart.workload.generator.Scenario;
-import dev.headstart.workload.generator.Vocabulary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,9 +28,6 @@ import picocli.CommandLine.Parameters;
     description =
         "Simulates many seeds of scenarios. Exits with 1 if the configured policy misses the contract on any.")
 public final class EvaluateCommand implements Callable<Integer> {
-  private static final Pattern SEED_RANGE = Pattern.compile("(\\d{1,9})(?:-(\\d{1,9}))?");
-  private static final int MAX_SEED_COUNT = 10_000;
-
   /** A comma that is not inside a list value such as {@code [goal, penalty]}. */
   private static final Pattern SETTING_SEPARATOR = Pattern.compile(",(?![^\\[]*])");
 
@@ -43,14 +37,7 @@ public final class EvaluateCommand implements Callable<Integer> {
       description = "Scenarios, as listed by generate --help.")
   List<String> scenarioNames = new ArrayList<>();
 
-  @Option(names = "--seeds", paramLabel = "FIRST-LAST", description = "The seeds (default: 1-8).")
-  String seedRange = "1-8";
-
-  @Option(
-      names = "--vocabulary",
-      paramLabel = "NAME",
-      description = "For scenarios that have no vocabulary of their own (default: tuning).")
-  String vocabularyName = "tuning";
+  @Mixin ScenarioOptions scenarioOptions = new ScenarioOptions();
 
   @Option(
       names = "--variant",
@@ -85,8 +72,6 @@ public final class EvaluateCommand implements Callable<Integer> {
 
   private List<SeedResult> evaluateScenario(Scenario scenario) {
     HeadstartConfig config = configOptions.loadConfig();
-    Vocabulary vocabulary =
-        scenario.selectVocabulary(Names.parseName(Vocabulary.class, "vocabulary", vocabularyName));
     List<Trial> trials =
         Stream.concat(
                 Stream.of(config), variants.stream().map(variant -> applyVariant(config, variant)))
@@ -98,14 +83,15 @@ public final class EvaluateCommand implements Callable<Integer> {
             : rivalNames.stream()
                 .map(name -> Names.parseName(PolicyKind.class, "policy", name))
                 .toList();
-    List<Long> seeds = parseSeeds();
+    List<Long> seeds = scenarioOptions.listSeeds();
     List<SeedResult> results = new ArrayList<>();
     System.out.println(EvaluationTable.HEADER);
     ParallelRuns.runInOrder(
         seeds,
         threadOptions.getThreadCount(),
         seed ->
-            SeedResult.evaluatePlan(scenario.createPlan(seed, vocabulary), config, trials, rivals),
+            SeedResult.evaluatePlan(
+                scenarioOptions.createPlan(scenario, seed), config, trials, rivals),
         result -> {
           results.add(result);
           IntStream.range(0, trials.size())
@@ -147,19 +133,5 @@ public final class EvaluateCommand implements Callable<Integer> {
       config = config.with(keyAndValue[0].strip(), keyAndValue[1]);
     }
     return config;
-  }
-
-  private List<Long> parseSeeds() {
-    Matcher range = SEED_RANGE.matcher(seedRange);
-    if (range.matches()) {
-      long first = Long.parseLong(range.group(1));
-      long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
-      if (first <= last && last - first < MAX_SEED_COUNT) {
-        return LongStream.rangeClosed(first, last).boxed().toList();
-      }
-    }
-    throw new InvalidInputException(
-        "--seeds must be an ascending range of at most %d seeds, such as 1-20, found '%s'"
-            .formatted(MAX_SEED_COUNT, seedRange));
   }
 }

@@ -93,6 +93,8 @@ class SimulationCommandsTest {
     "simulate ~/trace.json --scale 0, scale must be above 0",
     "simulate ~/trace.json --policy vpa, knative",
     "simulate ~/trace.json --policy hpa --param period_s=-1, period_s must be above 0",
+    "backtest ~/trace.json ~/trace.json, needs 2 to 100 different nights",
+    "backtest demo --seeds 1-4 --training-seeds 4-5, must not overlap",
     "evaluate demo --seeds 3-1, --seeds"
   })
   void inputErrorExitsWithTwoAndKeepsTheTrace(String line, String expectedMessage)

@@ -1,11 +1,11 @@
 package dev.headstart.simulator.cluster;
 
 import dev.headstart.autoscaler.admission.AdmissionGate;
-import dev.headstart.autoscaler.admission.AdmissionReport;
 import dev.headstart.autoscaler.feedback.BacklogReading;
 import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
+import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.traffic.Interval;
 import dev.headstart.simulator.traffic.Workload;
@@ -24,18 +24,24 @@ public final class SimulatedCluster {
    */
   private static final long DRAIN_TIMEOUT_MS = 600_000;
 
+  /** After this long below the ceiling, the gate's token bucket is full again. */
+  private static final long GATE_RECOVERY_MS = 60_000;
+
   private final Workload workload;
   private final ScalingPolicy policy;
   private final ReportBuilder report;
   private final SimulatedFleet fleet;
   private final ScoringQueue queue;
   private final AdmissionGate gate;
+  private final AdmissionConfig admission;
+  private long gatedUntilMs;
 
   public SimulatedCluster(
       Workload workload, HeadstartConfig config, ScalingPolicy policy, ReportBuilder report) {
     this.workload = workload;
     this.policy = policy;
     this.report = report;
+    admission = config.admission();
     fleet = new SimulatedFleet(config, policy.getOpeningFleet());
     queue = new ScoringQueue(report, MachineModel.fromConfig(config));
     gate =
@@ -46,6 +52,11 @@ public final class SimulatedCluster {
   public void runInterval(Interval interval) {
     ScoringQueue.ScoredTotals scored = new ScoringQueue.ScoredTotals();
     double maxWork = 0;
+    double offeredRate = 1000.0 * interval.countMessages() / Interval.DURATION_MS;
+    // The gate takes a third of a baseline's run time, so it is bypassed while it cannot refuse.
+    if (admission.refuseOverCapacity() || offeredRate > admission.ceiling().perSecond()) {
+      gatedUntilMs = interval.startMs() + GATE_RECOVERY_MS;
+    }
     for (int step = 0; step < Interval.STEP_COUNT; step++) {
       long nowMs = interval.startMs() + step * Interval.STEP_MS;
       fleet.advanceTime(nowMs);
@@ -58,17 +69,21 @@ public final class SimulatedCluster {
     long endMs = interval.startMs() + Interval.DURATION_MS;
     BacklogReading backlog =
         queue.readBacklog(1000.0 * scored.messageCount / Interval.DURATION_MS, endMs);
-    AdmissionReport admission =
-        gate.createReport(backlog.messageCount(), fleet.getPools().getCount(PoolState.HOT), endMs);
+    double capacityRefusedCount =
+        endMs > gatedUntilMs
+            ? 0
+            : gate.createReport(
+                    backlog.messageCount(), fleet.getPools().getCount(PoolState.HOT), endMs)
+                .capacityRefusedCount();
     runPolicy(
         interval,
         new ClusterMetrics(
-            1000.0 * interval.countMessages() / Interval.DURATION_MS,
+            offeredRate,
             maxWork == 0 ? 1 : Math.min(1, scored.work / maxWork),
             (double) scored.messageCount,
             scored.textByteCount,
             backlog,
-            admission.capacityRefusedCount()),
+            capacityRefusedCount),
         endMs);
   }
 
@@ -97,7 +112,7 @@ public final class SimulatedCluster {
     }
     int second = (int) (nowMs / 1000);
     report.addOffered(match, second, count);
-    if (gate.admit(Map.of(match, count), nowMs).isPresent()) {
+    if (nowMs < gatedUntilMs && gate.admit(Map.of(match, count), nowMs).isPresent()) {
       report.addRefused(match, second, count);
     } else {
       queue.addMessages(match, count, meanTextBytes, nowMs);

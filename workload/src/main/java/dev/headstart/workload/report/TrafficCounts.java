@@ -74,7 +74,10 @@ public final class TrafficCounts {
 
   /** Returns the counters of {@code match}, which start at zero. */
   public Series getSeries(String match) {
-    return seriesByMatch.computeIfAbsent(match, key -> new Series(durationS));
+    Series series = seriesByMatch.get(match);
+    return series != null
+        ? series
+        : seriesByMatch.computeIfAbsent(match, key -> new Series(durationS));
   }
 
   int getDurationS() {
