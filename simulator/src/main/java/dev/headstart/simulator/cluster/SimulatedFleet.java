@@ -123,6 +123,7 @@ public final class SimulatedFleet {
 
   /** Ends the run's billing. Call it once. */
   Report.Cost closeBill(int durationS) {
+    advanceTime(durationS * 1000L);
     pools.getWorkers().forEach(worker -> bill.addFinalState(worker, durationS * 1000L));
     return bill.computeCost(durationS);
   }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -87,6 +88,17 @@ class ReportBuilderTest {
                 .build(COST, null, Optional.empty())
                 .contractHeld())
         .isEqualTo(expectedHeld);
+  }
+
+  @Test
+  void timelineOfManyMatchesListsOnlyThoseWithMessages() {
+    ReportBuilder builder =
+        new ReportBuilder("simulated", "signal", new Contract(2000, 1000), 300 * 60);
+    IntStream.range(0, 300).forEach(index -> builder.addOffered("m" + index, 60 * index, 7));
+    Report report = builder.build(COST, null, Optional.empty());
+    assertThat(report.timeline().get(600).matches())
+        .isEqualTo(Map.of("m10", new MatchCounts(7, 0, 0)));
+    assertThat(report.totals().offered()).isEqualTo(2100);
   }
 
   @Test
