@@ -41,10 +41,10 @@ public final class FaultCheckCommand {
       @Option(names = "--start-at", defaultValue = "0", description = "Unix time in seconds.")
           long startSeconds)
       throws IOException, InterruptedException {
-    Scenario scenario = Scenario.readFile(scenarioFile);
+    FaultScenario scenario = FaultScenario.readFile(scenarioFile);
     Thread.sleep(Math.max(0, startSeconds * 1000 - System.currentTimeMillis()));
     try (LoadRecorder recorder =
-        new LoadRecorder(urls, shardCount, PRODUCER_COUNT, peakRate / Scenario.BURST_FACTOR)) {
+        new LoadRecorder(urls, shardCount, PRODUCER_COUNT, peakRate / FaultScenario.BURST_FACTOR)) {
       scenario.runSteps(recorder, peakRate);
       // Half a second of the peak is within a shortened retention, also on the least loaded shard.
       recorder.finishRecording((long) (peakRate / 2), FINISH_TIMEOUT).writeFile(historyFile);
@@ -61,7 +61,7 @@ public final class FaultCheckCommand {
       @Option(names = "--ceiling", required = true, description = "Messages per second.")
           double ceiling)
       throws IOException {
-    List<Window> windows = Scenario.readFile(scenarioFile).getWindows();
+    List<Window> windows = FaultScenario.readFile(scenarioFile).getWindows();
     return HistoryReport.printReport(History.readFile(historyFile), windows, ceiling) ? 0 : 1;
   }
 

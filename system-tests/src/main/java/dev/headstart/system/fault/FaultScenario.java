@@ -11,14 +11,14 @@ import java.util.Locale;
  * The recorder's lines of a scenario file. A line is {@code SECONDS NODE ACTION ARGUMENT...};
  * bin/fault-node runs the lines of the other nodes.
  */
-record Scenario(List<Step> steps) {
+record FaultScenario(List<Step> steps) {
   /** The ratio of the peak rate to the baseline rate. */
   static final int BURST_FACTOR = 15;
 
   record Step(long timeMs, String action, List<String> arguments) {}
 
-  static Scenario readFile(Path file) throws IOException {
-    return new Scenario(
+  static FaultScenario readFile(Path file) throws IOException {
+    return new FaultScenario(
         Files.readAllLines(file).stream()
             .map(line -> List.of(line.strip().split("\\s+", -1)))
             .filter(
