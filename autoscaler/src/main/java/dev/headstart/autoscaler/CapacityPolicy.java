@@ -71,8 +71,7 @@ final class CapacityPolicy {
         isMatchLive(observation, forecast, learned),
         forecast.alertAgeMs().isPresent() || feedback.isRefusing(nowMs));
 
-    if (config.hedgeAfterBurst()
-        && forecast.matches().stream().anyMatch(CapacityPolicy::isTextMasked)) {
+    if (config.hedgeAfterBurst() && forecast.matches().stream().anyMatch(this::isTextMasked)) {
       maskedUntilMs = nowMs + config.maxLead().minus(config.minRamp()).toMillis();
     }
 
@@ -148,9 +147,10 @@ final class CapacityPolicy {
         : demand;
   }
 
-  private static boolean isTextMasked(MatchForecast match) {
+  private boolean isTextMasked(MatchForecast match) {
     SignalReading reading = match.signals();
-    return reading.textQuality() == SignalReading.TextQuality.AFTER_BURST
+    return config.policy() == AutoscalerConfig.Policy.SIGNAL
+        && match.phase() == Phase.DECAY
         && reading.rate() > MASKING_RATE_RATIO * reading.baselineRate();
   }
 

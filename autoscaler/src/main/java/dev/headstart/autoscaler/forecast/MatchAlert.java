@@ -3,15 +3,18 @@ package dev.headstart.autoscaler.forecast;
 import dev.headstart.autoscaler.feedback.SignalStatistics;
 import dev.headstart.autoscaler.signal.SignalKind;
 import dev.headstart.autoscaler.signal.SignalReading;
+import dev.headstart.autoscaler.signal.TextFiring;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.SignalsConfig;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -33,28 +36,13 @@ final class MatchAlert {
   private static final long SAME_INCIDENT_MS = 5000;
   private static final long ONSET_DETECTION_MS = 3000;
 
-  /** A threshold with hysteresis, and the warning that its current firing opened. */
-  private static final class Trigger {
-    boolean firing;
-    @Nullable OpenWarning warning;
-
-    boolean detectRisingEdge(double strength) {
-      boolean wasFiring = firing;
-      firing = strength >= (wasFiring ? 0.5 : 1);
-      warning = firing ? warning : null;
-      return firing && !wasFiring;
-    }
-  }
-
   private final SignalsConfig config;
   private final long lifetimeMs;
   private final long minLeadMs;
   private final SignalStatistics statistics;
   private final List<OpenWarning> warnings = new ArrayList<>();
   private final List<Warning> recentGoals = new ArrayList<>();
-  private final Trigger sentiment = new Trigger();
-  private final Trigger keyword = new Trigger();
-  private final Trigger keywordStep = new Trigger();
+  private final Map<SignalKind, OpenWarning> firingWarnings = new EnumMap<>(SignalKind.class);
   private List<Warning> activeWarnings = List.of();
 
   MatchAlert(AutoscalerConfig config, SignalStatistics statistics) {
@@ -99,20 +87,20 @@ final class MatchAlert {
     }
   }
 
+  /** Opens one warning for each firing of a text signal, and keeps it up to date. */
   void addReading(SignalReading reading, long nowMs) {
-    if (config.sentiment()) {
-      updateTrigger(sentiment, SignalKind.SENTIMENT, reading.sentimentStrength(), reading, nowMs);
-    }
-    if (!config.keywordVelocity()) {
-      return;
-    }
-    updateTrigger(keyword, SignalKind.KEYWORD, reading.keywordStrength(), reading, nowMs);
-    if (keywordStep.detectRisingEdge(reading.keywordStepStrength())) {
-      if (keyword.warning == null) {
-        addCredibleWarning(new Warning(SignalKind.KEYWORD, null, nowMs, nowMs), nowMs);
-      } else if (nowMs - keyword.warning.getWarning().startMs() > DUPLICATE_WINDOW_MS) {
-        keyword.warning.renewAt(nowMs);
+    firingWarnings
+        .values()
+        .removeIf(open -> reading.firings().stream().noneMatch(open::isOpenedBy));
+    for (TextFiring firing : reading.firings()) {
+      OpenWarning open = firingWarnings.get(firing.signal());
+      if (open == null) {
+        Warning warning = new Warning(firing.signal(), null, firing.startMs(), firing.startMs());
+        open = new OpenWarning(warning, statistics.hasDismissedHit(), config, nowMs);
+        firingWarnings.put(firing.signal(), open);
+        addWarning(open);
       }
+      open.addFiring(firing, nowMs);
     }
   }
 
@@ -162,19 +150,6 @@ final class MatchAlert {
   /** Returns the hedged warnings as of the latest update, oldest first. */
   List<Warning> getActiveWarnings() {
     return activeWarnings;
-  }
-
-  private void updateTrigger(
-      Trigger trigger, SignalKind signal, double strength, SignalReading reading, long nowMs) {
-    if (trigger.detectRisingEdge(strength)) {
-      trigger.warning =
-          new OpenWarning(
-              new Warning(signal, null, nowMs, nowMs), statistics.hasDismissedHit(), config, nowMs);
-      addWarning(trigger.warning);
-    }
-    if (trigger.warning != null) {
-      trigger.warning.addEvidence(reading, nowMs);
-    }
   }
 
   private void recordGoal(Warning goal) {
@@ -246,7 +221,7 @@ final class MatchAlert {
   }
 
   private boolean isFiring(OpenWarning open) {
-    return open.equals(keyword.warning) || open.equals(sentiment.warning);
+    return firingWarnings.containsValue(open);
   }
 
   private void closeAsFalseAlarms(Predicate<OpenWarning> condition) {

@@ -22,7 +22,7 @@ final class MatchForecaster {
   MatchForecaster(
       AutoscalerConfig config, SignalStatistics statistics, RampEstimator ramp, long nowMs) {
     this.config = config;
-    this.textSignals = new TextSignals(config.signals());
+    this.textSignals = new TextSignals(config.signals(), config.maxLead());
     this.alert = new MatchAlert(config, statistics);
     this.ramp = ramp;
     this.lastActivityMs = nowMs;
@@ -46,10 +46,8 @@ final class MatchForecaster {
       ramp.recordRise(burst.getSteepestRise() / ceiling, BurstTracker.RISE_SECONDS * 1000L);
     }
     if (usesSignals()) {
-      if (burst.isConfirmedAndRising()) {
-        textSignals.markBurstText();
-      }
-      textSignals.addSamples(traffic.samples(), burst.getRates());
+      textSignals.addSamples(
+          traffic.samples(), burst.getRates(), burst.isConfirmedAndRising(), nowMs);
     }
   }
 

@@ -1,23 +1,23 @@
 package dev.headstart.autoscaler.signal;
 
+import dev.headstart.autoscaler.signal.TokenTable.Token;
+import dev.headstart.autoscaler.signal.TokenTable.TokenizedText;
+import dev.headstart.autoscaler.signal.TokenTable.Window;
 import dev.headstart.core.config.SignalsConfig;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a rise in the share of messages that contain any surging token. Not thread-safe.
  *
- * <p>A token surges when its recent share is significantly above its baseline share, so no word
- * list is needed. Testing tokens one by one misses a warning spread over many words and fires on
- * one trending word; the share of messages with any surging token does neither.
+ * <p>No word list is needed. Testing tokens one by one misses a warning spread over many words and
+ * fires on one trending word; the share of messages with any surging token does neither.
  */
 final class KeywordDetector {
   // The tokenizer never produces a token with a space.
@@ -25,194 +25,170 @@ final class KeywordDetector {
   private static final double MIN_BASELINE_OBSERVATIONS = 30;
   private static final double MEASURABLE_RECENT_OBSERVATIONS = 140;
   private static final double MEASURABLE_BASELINE_OBSERVATIONS = 3000;
-  private static final double SURGE_LOG_LIKELIHOOD = 4.5;
-  private static final double NEW_SURGE_LOG_LIKELIHOOD = 6;
-  // A diluted warning has few observations, and this test runs only for minutes after a burst.
-  private static final double NEW_SURGE_SENSITIVITY = 2;
-  private static final int BASELINE_SAMPLE_COUNT = 500;
-  private static final double BACKGROUND_MEASUREMENT_STRENGTH = 0.5;
+  private static final double MEASURABLE_ORDINARY_SHARE = 0.7;
+  private static final double MIN_ORDINARY_SHARE = 0.1;
+  private static final double MIN_EXPECTED_EXCESS = 0.003;
+  // A short baseline alone causes this noise floor.
+  private static final double TOLERATED_NOISE_FLOOR = 0.013;
+  private static final double MAX_NOISE_MARGIN = 0.25;
+  private static final double TOPIC_ADOPTION_DECAY = 1.05;
   private static final int REPORTED_KEYWORD_COUNT = 5;
 
-  private record CountedSample(List<TokenTable.Counts> tokens, double weight) {}
+  /** An interval's texts, and those of them that {@code window} is to learn. */
+  private record UnlearnedInterval(
+      List<TokenizedText> texts, List<TokenizedText> windowTexts, Window window) {}
 
-  private record Interval(
-      List<CountedSample> samples,
-      double observationCount,
-      double surgingCount,
-      double newlySurgingCount,
-      boolean tested) {}
-
+  private final SignalsConfig config;
   private final Set<String> keywords = new HashSet<>();
   private final TokenTable table = new TokenTable();
-  private final Deque<Interval> unlearnedIntervals = new ArrayDeque<>();
-  private final Map<String, TokenTable.Counts> surgingTokens = new HashMap<>();
-  private final Deque<CountedSample> baselineSamples = new ArrayDeque<>();
-  // Spans 1 to 4 s, depending on the number of observations.
-  private final MovingAverage excessShare = new MovingAverage(150);
-  private final BaselineShareDetector surge = new BaselineShareDetector();
-  private final BaselineShareDetector newSurge = new BaselineShareDetector();
-  private final ShareStepDetector step = new ShareStepDetector();
-  private final double minShare;
+  private final SurgingTokens surgingTokens = new SurgingTokens(table);
+  private final Deque<UnlearnedInterval> unlearnedIntervals = new ArrayDeque<>();
+  private final NoiseFloorEstimator noiseFloor = new NoiseFloorEstimator();
+  private final ShareCusum cusum = new ShareCusum(8, 0.5);
+  // Spans 1 to 3 s, depending on the number of observations.
+  private final MovingAverage excessShare = new MovingAverage(100);
+  private @Nullable ReactionModel reactions;
 
   KeywordDetector(SignalsConfig config) {
+    this.config = config;
     config.keywords().forEach(keyword -> keywords.addAll(Tokenizer.splitTokens(keyword)));
-    minShare = config.minKeywordShare();
   }
 
-  /** Adds one interval's normalized samples. The baseline changes only while {@code learning}. */
-  void addSamples(List<TextSample> samples, double dilution, boolean learning) {
-    double observationCount = 0;
-    for (TextSample sample : samples) {
-      observationCount += sample.weight();
+  /** Adds one interval of a rising burst, whose texts define its reactions and are no warning. */
+  void addBurstSamples(List<TextSample> samples) {
+    if (reactions == null || reactions.isTrained()) {
+      table.clearWindow(Window.REACTIONS);
     }
-    table.advanceWindow(TokenTable.Window.RECENT, observationCount);
-    surgingTokens.values().removeIf(counts -> !isSurging(counts, dilution));
-    Interval interval = countTokens(samples, observationCount, dilution);
-    if (interval.tested() && observationCount > 0) {
-      surge.addObservations(interval.surgingCount(), observationCount, minShare);
-      step.addObservations(interval.surgingCount(), observationCount);
-      newSurge.addObservations(interval.newlySurgingCount(), observationCount, minShare / dilution);
-      double backgroundShare =
-          Math.min(0.5, Math.max(surge.getBaselineShare(), measureBackgroundShare()));
-      excessShare.addValue(
-          (interval.surgingCount() / observationCount - backgroundShare) / (1 - backgroundShare),
-          Math.max(10, Math.min(observationCount, 40)));
+    reactions = new ReactionModel(table);
+    while (!unlearnedIntervals.isEmpty()) {
+      table.addInterval(unlearnedIntervals.remove().texts(), Window.REACTIONS);
     }
-    unlearnedIntervals.add(interval);
+    List<TokenizedText> texts = tokenizeSamples(samples);
+    table.addInterval(texts, Window.RECENT);
+    table.addInterval(texts, Window.REACTIONS);
+    testShare(0, TokenTable.sumWeights(texts), 0);
+  }
+
+  /**
+   * Adds one interval's normalized samples.
+   *
+   * @param addedRateShare the share of the match's rate that is above its baseline rate
+   * @param learning whether the expected shares may change
+   */
+  void addSamples(List<TextSample> samples, double addedRateShare, boolean learning) {
+    List<TokenizedText> texts = tokenizeSamples(samples);
+    double observationCount = TokenTable.sumWeights(texts);
+    if (reactions == null || reactions.hasDecayed()) {
+      reactions = null;
+      unlearnedIntervals.add(new UnlearnedInterval(texts, texts, Window.BASELINE));
+    } else {
+      List<TokenizedText> reactionTexts =
+          reactions.classifyInterval(texts, addedRateShare, getNoiseMargin());
+      unlearnedIntervals.add(new UnlearnedInterval(texts, reactionTexts, Window.REACTIONS));
+    }
+    double flaggedCount = surgingTokens.addTexts(texts, 1 - getOrdinaryShare());
+    if (table.getObservationCount(Window.BASELINE) >= MIN_BASELINE_OBSERVATIONS) {
+      testShare(flaggedCount, observationCount, surgingTokens.measureBackgroundShare());
+    }
     if (unlearnedIntervals.size() > TextSignals.LEARNING_LAG_INTERVALS) {
-      learnInterval(unlearnedIntervals.remove(), learning);
+      UnlearnedInterval oldest = unlearnedIntervals.remove();
+      if (learning || isTraining()) {
+        table.addInterval(oldest.windowTexts(), oldest.window());
+        surgingTokens.addBackground(oldest.texts());
+      }
     }
   }
 
-  /** Returns the strength of the surge against the baseline. */
+  /**
+   * Shortens the learned windows for one interval, so that they adopt a lasting change of topic.
+   */
+  void discountLearnedTexts() {
+    table.decayWindow(Window.BASELINE, TOPIC_ADOPTION_DECAY);
+    reactions = null;
+  }
+
   double getStrength() {
-    return surge.getStrength();
+    if (reactions == null) {
+      return cusum.getStrength();
+    }
+    // New tokens and additional reactions are separate evidence of the same warning.
+    return isTraining() ? 0 : Math.hypot(cusum.getStrength(), reactions.getStrength());
   }
 
-  /** Returns the strength of the surge against both the baseline and the preceding seconds. */
-  double getNewSurgeStrength() {
-    return newSurge.getStrength() * NEW_SURGE_SENSITIVITY;
-  }
-
-  /** Returns the strength of a further rise during a surge. */
-  double getStepStrength() {
-    return Math.min(step.getStrength(), surge.getStrength());
-  }
-
-  /** Returns whether the windows hold enough observations to find most of the surging tokens. */
-  boolean isShareMeasurable() {
-    return table.getObservationCount(TokenTable.Window.RECENT) >= MEASURABLE_RECENT_OBSERVATIONS
-        && table.getObservationCount(TokenTable.Window.BASELINE)
-            >= MEASURABLE_BASELINE_OBSERVATIONS;
-  }
-
+  /** Returns the recent share of ordinary texts that a new topic has replaced. */
   double getExcessShare() {
-    return Math.max(0, excessShare.getMean());
+    double reactionExcess = reactions == null ? 0 : reactions.getExcessShare();
+    return Math.max(excessShare.getMean(), reactionExcess) / Math.max(0.5, getOrdinaryShare());
+  }
+
+  /** Returns the share of texts by which this match's noise floor raises every threshold. */
+  double getNoiseMargin() {
+    double excessNoise = Math.max(0, noiseFloor.getShare() - TOLERATED_NOISE_FLOOR);
+    return Math.min(MAX_NOISE_MARGIN, config.noiseMargin() * excessNoise);
+  }
+
+  /** Returns whether there are enough ordinary texts to find most of the surging tokens. */
+  boolean isShareMeasurable() {
+    return getOrdinaryShare() > MEASURABLE_ORDINARY_SHARE
+        && table.getObservationCount(Window.RECENT) >= MEASURABLE_RECENT_OBSERVATIONS
+        && table.getObservationCount(Window.BASELINE) >= MEASURABLE_BASELINE_OBSERVATIONS;
+  }
+
+  boolean hasReactions() {
+    return reactions != null;
   }
 
   List<String> getTopKeywords() {
-    return surgingTokens.entrySet().stream()
-        .filter(entry -> !entry.getKey().equals(ANY_KEYWORD))
-        .sorted(
-            Comparator.comparingDouble(
-                entry -> -table.getCount(entry.getValue(), TokenTable.Window.RECENT)))
+    return surgingTokens.listTokens().stream()
+        .filter(token -> !token.equals(ANY_KEYWORD))
         .limit(REPORTED_KEYWORD_COUNT)
-        .map(Map.Entry::getKey)
         .toList();
   }
 
-  /** Shortens the preceding window, so that it follows the text of a burst that is still rising. */
-  void discountPrecedingText() {
-    table.decayWindow(TokenTable.Window.PRECEDING, 1.2);
+  private boolean isTraining() {
+    return reactions != null && !reactions.isTrained();
   }
 
-  /** Returns the share of baseline messages that contain one of the tokens that surge now. */
-  private double measureBackgroundShare() {
-    if (surge.getStrength() < BACKGROUND_MEASUREMENT_STRENGTH) {
-      return 0;
-    }
-    double flaggedWeight = 0;
-    double totalWeight = 0;
-    for (CountedSample sample : baselineSamples) {
-      totalWeight += sample.weight();
-      for (TokenTable.Counts counts : sample.tokens()) {
-        if (isSurging(counts, 1)) {
-          flaggedWeight += sample.weight();
-          break;
-        }
-      }
-    }
-    return flaggedWeight / Math.max(1, totalWeight);
+  private double getOrdinaryShare() {
+    return reactions == null ? 1 : 1 - reactions.getExpectedShare();
   }
 
-  private boolean isSurging(TokenTable.Counts counts, double dilution) {
-    return table.isSurging(counts, TokenTable.Window.BASELINE, dilution, SURGE_LOG_LIKELIHOOD);
-  }
-
-  private Interval countTokens(List<TextSample> samples, double observationCount, double dilution) {
-    List<CountedSample> counted = new ArrayList<>(samples.size());
-    double surgingCount = 0;
-    double newlySurgingCount = 0;
+  private List<TokenizedText> tokenizeSamples(List<TextSample> samples) {
+    List<TokenizedText> texts = new ArrayList<>(samples.size());
     for (TextSample sample : samples) {
-      List<TokenTable.Counts> tokenCounts = new ArrayList<>(sample.tokens().size() + 1);
-      boolean surging = false;
-      boolean newlySurging = false;
-      for (String token : appendKeywordToken(sample.tokens())) {
-        TokenTable.Counts counts = table.getCounts(token);
-        table.addCount(counts, TokenTable.Window.RECENT, sample.weight());
-        tokenCounts.add(counts);
-        if (isSurging(counts, dilution)) {
-          surging = surging || dilution == 1 || isSurging(counts, 1);
-          newlySurging =
-              newlySurging
-                  || table.isSurging(
-                      counts, TokenTable.Window.PRECEDING, 1, NEW_SURGE_LOG_LIKELIHOOD);
-          surgingTokens.put(token, counts);
+      List<Token> tokens = new ArrayList<>(sample.tokens().size() + 1);
+      for (String token : sample.tokens()) {
+        if (!token.equals(Tokenizer.LINK_TOKEN)) {
+          tokens.add(table.getToken(token));
         }
       }
-      counted.add(new CountedSample(tokenCounts, sample.weight()));
-      surgingCount += surging ? sample.weight() : 0;
-      newlySurgingCount += newlySurging ? sample.weight() : 0;
+      if (!Collections.disjoint(keywords, sample.tokens())) {
+        tokens.add(table.getToken(ANY_KEYWORD));
+      }
+      texts.add(new TokenizedText(tokens, sample.weight()));
     }
-    boolean tested =
-        table.getObservationCount(TokenTable.Window.BASELINE) >= MIN_BASELINE_OBSERVATIONS;
-    return new Interval(counted, observationCount, surgingCount, newlySurgingCount, tested);
+    return texts;
   }
 
-  private List<String> appendKeywordToken(List<String> tokens) {
-    if (Collections.disjoint(keywords, tokens)) {
-      return tokens;
+  private void testShare(double flaggedCount, double observationCount, double backgroundShare) {
+    double excessCount =
+        (flaggedCount - backgroundShare * observationCount) / (1 - backgroundShare);
+    noiseFloor.addInterval(excessCount, observationCount);
+    if (observationCount > 0) {
+      excessShare.addValue(
+          excessCount / observationCount, Math.max(8, Math.min(observationCount, 30)));
     }
-    List<String> extended = new ArrayList<>(tokens);
-    extended.add(ANY_KEYWORD);
-    return extended;
-  }
-
-  private void learnInterval(Interval interval, boolean learning) {
-    addToWindow(interval, TokenTable.Window.PRECEDING);
-    step.learnPrecedingShare(interval.surgingCount(), interval.observationCount());
-    // Also after a burst, whose smaller vocabulary flags fewer messages by chance.
-    if (interval.tested() && getNewSurgeStrength() < 1) {
-      newSurge.learnBaseline(interval.newlySurgingCount(), interval.observationCount());
-    }
-    if (learning) {
-      addToWindow(interval, TokenTable.Window.BASELINE);
-      baselineSamples.addAll(interval.samples());
-      while (baselineSamples.size() > BASELINE_SAMPLE_COUNT) {
-        baselineSamples.remove();
-      }
-      if (interval.tested()) {
-        surge.learnBaseline(interval.surgingCount(), interval.observationCount());
-      }
-    }
-  }
-
-  private void addToWindow(Interval interval, TokenTable.Window window) {
-    table.advanceWindow(window, interval.observationCount());
-    for (CountedSample sample : interval.samples()) {
-      for (TokenTable.Counts counts : sample.tokens()) {
-        table.addCount(counts, window, sample.weight());
-      }
-    }
+    // A warning replaces ordinary texts only, so reactions dilute it.
+    double minShare = config.minKeywordShare() * Math.max(MIN_ORDINARY_SHARE, getOrdinaryShare());
+    double expectedExcess =
+        Math.min(
+            0.5,
+            Math.max(MIN_EXPECTED_EXCESS, minShare / 3) + noiseFloor.getShare() + getNoiseMargin());
+    double raisedExcess = Math.min(0.95, 1.5 * expectedExcess + 2 * minShare);
+    cusum.addInterval(
+        flaggedCount,
+        observationCount,
+        backgroundShare + (1 - backgroundShare) * expectedExcess,
+        backgroundShare + (1 - backgroundShare) * raisedExcess);
   }
 }

@@ -10,16 +10,17 @@ import java.util.List;
  * statistically significant against the match's baseline. Not thread-safe.
  */
 final class SentimentDetector {
-  private static final double RECENT_WINDOW_MS = 2000;
+  private static final double RECENT_WINDOW_MS = 3000;
   private static final double MIN_OBSERVATION_COUNT = 30;
   private static final double BASELINE_OBSERVATION_COUNT = 8000;
   private static final double MIN_VARIANCE = 0.02;
-  private static final double MIN_STANDARD_SCORE = 5.5;
+  private static final double MIN_STANDARD_SCORE = 4.5;
+  private static final double TYPICAL_TOPIC_SCORE = 0.5;
 
   private final double minSwing;
   private final Deque<List<TextSample>> unlearnedIntervals = new ArrayDeque<>();
-  private final MovingAverage baseline = new MovingAverage(BASELINE_OBSERVATION_COUNT);
-  private final MovingAverage baselineSquare = new MovingAverage(BASELINE_OBSERVATION_COUNT);
+  private MovingAverage baseline = new MovingAverage(BASELINE_OBSERVATION_COUNT);
+  private MovingAverage baselineSquare = new MovingAverage(BASELINE_OBSERVATION_COUNT);
   private double recentSum;
   private double recentWeight;
   private double recentSquaredWeight;
@@ -57,7 +58,13 @@ final class SentimentDetector {
     return recentWeight > 0 ? recentSum / recentWeight : 0;
   }
 
-  double getStrength() {
+  void resetBaseline() {
+    baseline = new MovingAverage(BASELINE_OBSERVATION_COUNT);
+    baselineSquare = new MovingAverage(BASELINE_OBSERVATION_COUNT);
+  }
+
+  /** Returns the strength of the swing beyond what {@code noiseMargin} of the texts can cause. */
+  double getStrength(double noiseMargin) {
     if (baseline.getWeight() < MIN_OBSERVATION_COUNT) {
       return 0;
     }
@@ -68,6 +75,8 @@ final class SentimentDetector {
         Math.sqrt(
             variance
                 * (recentSquaredWeight / (recentWeight * recentWeight) + 1 / baseline.getWeight()));
-    return swing / Math.max(minSwing, MIN_STANDARD_SCORE * standardError);
+    return swing
+        / (Math.max(minSwing, MIN_STANDARD_SCORE * standardError)
+            + TYPICAL_TOPIC_SCORE * noiseMargin);
   }
 }

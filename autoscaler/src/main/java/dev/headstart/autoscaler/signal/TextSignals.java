@@ -1,7 +1,10 @@
 package dev.headstart.autoscaler.signal;
 
 import dev.headstart.core.config.SignalsConfig;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The sentiment and keyword detectors of one match, and the rules for their baselines. Not
@@ -12,81 +15,102 @@ import java.util.List;
  */
 public final class TextSignals {
   static final int LEARNING_LAG_INTERVALS = 16;
-  private static final long MAX_LEARNING_PAUSE_MS = 150_000;
-  private static final long MAX_LEARNING_PAUSE_AFTER_BURST_MS = 400_000;
   private static final long MAX_SAMPLE_AGE_MS = 5000;
-  private static final double SETTLED_STRENGTH = 0.3;
-  private static final long SETTLING_MS = 10_000;
-  private static final double MAX_DILUTION = 12;
+  private static final double STRONG_SENTIMENT_STRENGTH = 1.25;
+  private static final double REPEATED_TEXT_FRACTION = 0.3;
+  private static final double REPEATED_TEXT_DURATION_WEIGHT = 0.25;
 
+  private final SignalsConfig config;
+  private final long maxFiringMs;
   private final SampleNormalizer normalizer = new SampleNormalizer();
-
   private final KeywordDetector keywords;
   private final SentimentDetector sentiment;
-  private long firingMs;
-  private long settledMs;
+  private final FiringTracker keywordTracker;
+  private final FiringTracker sentimentTracker;
   private long sampleAgeMs;
-  private boolean afterBurst;
 
-  public TextSignals(SignalsConfig config) {
+  /** A signal that lasts longer than {@code maxLead} is a change of topic, and not a warning. */
+  public TextSignals(SignalsConfig config, Duration maxLead) {
+    this.config = config;
+    maxFiringMs = maxLead.toMillis();
     keywords = new KeywordDetector(config);
     sentiment = new SentimentDetector(config);
-  }
-
-  /** Adds the samples of one digest interval. */
-  public void addSamples(List<TextSample> samples, RateDetector rates) {
-    double strength = Math.max(keywords.getStrength(), sentiment.getStrength());
-    settledMs =
-        keywords.getStrength() < SETTLED_STRENGTH && strength < 1
-            ? settledMs + TrafficDigest.INTERVAL_MS
-            : 0;
-    firingMs = settledMs > 0 ? 0 : firingMs + TrafficDigest.INTERVAL_MS;
-    sampleAgeMs = samples.isEmpty() ? sampleAgeMs + TrafficDigest.INTERVAL_MS : 0;
-    afterBurst &= settledMs < SETTLING_MS;
-    boolean learning =
-        strength < 1
-            || firingMs > (afterBurst ? MAX_LEARNING_PAUSE_AFTER_BURST_MS : MAX_LEARNING_PAUSE_MS);
-    double dilution = afterBurst ? rates.getRate(2) / Math.max(1, rates.getBaselineRate()) : 1;
-    List<TextSample> normalized = normalizer.normalizeWeights(samples);
-    keywords.addSamples(normalized, Math.max(1, Math.min(dilution, MAX_DILUTION)), learning);
-    sentiment.addSamples(normalized, learning);
+    long minDurationMs = config.minWarningDuration().toMillis();
+    keywordTracker = new FiringTracker(SignalKind.KEYWORD, minDurationMs);
+    sentimentTracker = new FiringTracker(SignalKind.SENTIMENT, minDurationMs);
   }
 
   /**
-   * Declares the current text a reaction to a rising burst, which is not a warning. Until the text
-   * returns to its baseline, only tokens that also surge against the preceding seconds fire.
+   * Adds the samples of one digest interval.
+   *
+   * @param burstRising whether the texts are reactions to a rising burst, which are no warning
    */
-  public void markBurstText() {
-    afterBurst = true;
-    settledMs = 0;
-    firingMs = 0;
-    keywords.discountPrecedingText();
+  public void addSamples(
+      List<TextSample> samples, RateDetector rates, boolean burstRising, long nowMs) {
+    sampleAgeMs = samples.isEmpty() ? sampleAgeMs + TrafficDigest.INTERVAL_MS : 0;
+    Optional<TextFiring> firing = keywordTracker.getFiring().or(sentimentTracker::getFiring);
+    boolean topicChanged = firing.isPresent() && nowMs - firing.get().renewedMs() > maxFiringMs;
+    if (topicChanged && !burstRising) {
+      keywords.discountLearnedTexts();
+      sentiment.resetBaseline();
+    }
+    boolean learning = firing.isEmpty() || topicChanged;
+    List<TextSample> normalized = normalizer.normalizeWeights(samples);
+    if (burstRising) {
+      keywords.addBurstSamples(normalized);
+    } else {
+      double addedRateShare = 1 - rates.getBaselineRate() / Math.max(1, rates.getRate(1));
+      keywords.addSamples(normalized, Math.max(0, addedRateShare), learning);
+    }
+    sentiment.addSamples(normalized, learning && !keywords.hasReactions());
+    trackFirings(nowMs);
   }
 
   /** Returns the current outputs of these detectors together with those of {@code rates}. */
   public SignalReading createReading(RateDetector rates) {
-    boolean current = sampleAgeMs <= MAX_SAMPLE_AGE_MS;
-    double keywordStrength = afterBurst ? keywords.getNewSurgeStrength() : keywords.getStrength();
+    List<TextFiring> firings = new ArrayList<>();
+    if (config.sentiment()) {
+      sentimentTracker.getFiring().ifPresent(firings::add);
+    }
+    if (config.keywordVelocity()) {
+      keywordTracker.getFiring().ifPresent(firings::add);
+    }
     return new SignalReading(
         rates.getRate(1),
         rates.getSlope(),
         rates.getBaselineRate(),
         sentiment.getSentiment(),
-        current && !afterBurst ? sentiment.getStrength() : 0,
-        current ? keywordStrength : 0,
-        current ? keywords.getStepStrength() : 0,
-        keywords.getExcessShare(),
-        normalizer.getRepeatedShare(),
-        getTextQuality(),
-        current && keywordStrength >= 1 ? keywords.getTopKeywords() : List.of());
+        getSentimentStrength(),
+        getKeywordStrength(),
+        firings,
+        getKeywordStrength() >= 1 ? keywords.getTopKeywords() : List.of());
   }
 
-  private SignalReading.TextQuality getTextQuality() {
-    if (afterBurst) {
-      return SignalReading.TextQuality.AFTER_BURST;
+  private void trackFirings(long nowMs) {
+    double share = keywords.getExcessShare();
+    double strongShare = config.warningShare() + keywords.getNoiseMargin();
+    double durationWeight =
+        normalizer.getRepeatedShare() > REPEATED_TEXT_FRACTION * Math.max(share, strongShare)
+            ? REPEATED_TEXT_DURATION_WEIGHT
+            : 1;
+    keywordTracker.addInterval(getKeywordStrength(), share / strongShare, durationWeight, nowMs);
+    double sentimentStrength = getSentimentStrength();
+    sentimentTracker.addInterval(
+        sentimentStrength, sentimentStrength / STRONG_SENTIMENT_STRENGTH, durationWeight, nowMs);
+    // A signal of unknown size may be real, unless the match's noise can explain it.
+    if (!keywords.isShareMeasurable() && keywords.getNoiseMargin() < config.minKeywordShare()) {
+      keywordTracker.confirmFiring();
+      sentimentTracker.confirmFiring();
     }
-    return keywords.isShareMeasurable()
-        ? SignalReading.TextQuality.MEASURABLE
-        : SignalReading.TextQuality.SPARSE;
+  }
+
+  private double getKeywordStrength() {
+    return sampleAgeMs > MAX_SAMPLE_AGE_MS ? 0 : keywords.getStrength();
+  }
+
+  private double getSentimentStrength() {
+    return sampleAgeMs > MAX_SAMPLE_AGE_MS || keywords.hasReactions()
+        ? 0
+        : sentiment.getStrength(keywords.getNoiseMargin());
   }
 }

@@ -1,6 +1,7 @@
 package dev.headstart.autoscaler.signal;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -12,13 +13,11 @@ import java.util.Map;
 final class TokenTable {
   static final int MAX_TOKEN_COUNT = 16_384;
   private static final double MAX_SCALE = 1e30;
-  private static final double MIN_SURGE_COUNT = 1.5;
-  private static final double MIN_SURGE_RATIO = 2;
 
   /** A window spans {@code durationMs}, or longer if it would hold too few observations. */
   enum Window {
-    RECENT(4000, 60),
-    PRECEDING(20_000, 300),
+    RECENT(4000, 20),
+    REACTIONS(60_000, 2000),
     BASELINE(120_000, 2000);
 
     private final double durationMs;
@@ -30,28 +29,37 @@ final class TokenTable {
     }
   }
 
-  /** One value for each window. */
-  static final class Counts {
+  /** A token with one scaled count for each window. */
+  static final class Token {
+    final String text;
+    boolean surging;
     private double recent;
-    private double preceding;
+    private double reactions;
     private double baseline;
 
+    private Token(String text) {
+      this.text = text;
+    }
+
     private double getValue(Window window) {
-      return window == Window.RECENT ? recent : window == Window.PRECEDING ? preceding : baseline;
+      return window == Window.RECENT ? recent : window == Window.REACTIONS ? reactions : baseline;
     }
 
     private void setValue(Window window, double value) {
       switch (window) {
         case RECENT -> recent = value;
-        case PRECEDING -> preceding = value;
+        case REACTIONS -> reactions = value;
         case BASELINE -> baseline = value;
       }
     }
   }
 
-  private final Map<String, Counts> countsByToken = new HashMap<>();
-  private final Counts totals = new Counts();
-  private final Counts scales = new Counts();
+  /** The tokens of one text, which counts as {@code weight} observations. */
+  record TokenizedText(List<Token> tokens, double weight) {}
+
+  private final Map<String, Token> tokensByText = new HashMap<>();
+  private final Token totals = new Token("");
+  private final Token scales = new Token("");
 
   TokenTable() {
     for (Window window : Window.values()) {
@@ -59,29 +67,33 @@ final class TokenTable {
     }
   }
 
-  /** Returns the counts of {@code token}, evicting the rarest tokens if the table is full. */
-  Counts getCounts(String token) {
-    if (countsByToken.size() >= MAX_TOKEN_COUNT) {
-      for (double limit = 0.5; countsByToken.size() > MAX_TOKEN_COUNT * 3 / 4; limit *= 1.3) {
+  /** Returns the entry of {@code text}, evicting the rarest tokens if the table is full. */
+  Token getToken(String text) {
+    Token token = tokensByText.get(text);
+    if (token != null) {
+      return token;
+    }
+    if (tokensByText.size() >= MAX_TOKEN_COUNT) {
+      for (double limit = 0.5; tokensByText.size() > MAX_TOKEN_COUNT * 3 / 4; limit *= 1.3) {
         double minCount = limit;
-        countsByToken.values().removeIf(counts -> clearIfRare(counts, minCount));
+        tokensByText.values().removeIf(other -> clearIfRare(other, minCount));
       }
     }
-    return countsByToken.computeIfAbsent(token, unused -> new Counts());
+    return tokensByText.computeIfAbsent(text, Token::new);
   }
 
-  /** Clears the recent count too, because callers may still hold the evicted {@code counts}. */
-  private boolean clearIfRare(Counts counts, double minCount) {
-    boolean rare =
-        getCount(counts, Window.BASELINE) + 4 * getCount(counts, Window.RECENT) < minCount;
+  /** Clears the recent count too, because callers may still hold the evicted {@code token}. */
+  private boolean clearIfRare(Token token, double minCount) {
+    double learnedCount = getCount(token, Window.BASELINE) + getCount(token, Window.REACTIONS);
+    boolean rare = learnedCount + 4 * getCount(token, Window.RECENT) < minCount;
     if (rare) {
-      counts.setValue(Window.RECENT, 0);
+      token.setValue(Window.RECENT, 0);
     }
     return rare;
   }
 
   int getTokenCount() {
-    return countsByToken.size();
+    return tokensByText.size();
   }
 
   /** Decays {@code window} by one interval that holds {@code observationCount} observations. */
@@ -92,15 +104,14 @@ final class TokenTable {
             Math.min(
                 TrafficDigest.INTERVAL_MS / window.durationMs,
                 observationCount / window.minObservationCount)));
-    addCount(totals, window, observationCount);
   }
 
   /** Divides every count of {@code window} by {@code divisor}. */
   void decayWindow(Window window, double divisor) {
     double scale = scales.getValue(window) * divisor;
     if (scale > MAX_SCALE) {
-      for (Counts counts : countsByToken.values()) {
-        counts.setValue(window, counts.getValue(window) / scale);
+      for (Token token : tokensByText.values()) {
+        token.setValue(window, token.getValue(window) / scale);
       }
       totals.setValue(window, totals.getValue(window) / scale);
       scale = 1;
@@ -108,38 +119,43 @@ final class TokenTable {
     scales.setValue(window, scale);
   }
 
-  void addCount(Counts counts, Window window, double weight) {
-    counts.setValue(window, counts.getValue(window) + weight * scales.getValue(window));
+  void clearWindow(Window window) {
+    tokensByText.values().forEach(token -> token.setValue(window, 0));
+    totals.setValue(window, 0);
   }
 
-  double getCount(Counts counts, Window window) {
-    return counts.getValue(window) / scales.getValue(window);
+  void addText(TokenizedText text, Window window) {
+    double addedValue = text.weight() * scales.getValue(window);
+    totals.setValue(window, totals.getValue(window) + addedValue);
+    for (Token token : text.tokens()) {
+      token.setValue(window, token.getValue(window) + addedValue);
+    }
+  }
+
+  /** Decays {@code window} by one interval, and adds that interval's texts. */
+  void addInterval(List<TokenizedText> texts, Window window) {
+    advanceWindow(window, sumWeights(texts));
+    texts.forEach(text -> addText(text, window));
+  }
+
+  double getCount(Token token, Window window) {
+    return token.getValue(window) / scales.getValue(window);
+  }
+
+  /** Returns the share of the window's observations that contain {@code token}. */
+  double getShare(Token token, Window window) {
+    return token.getValue(window) / Math.max(Double.MIN_NORMAL, totals.getValue(window));
   }
 
   double getObservationCount(Window window) {
     return getCount(totals, window);
   }
 
-  /**
-   * Tests whether a token's recent share exceeds its share in {@code reference} divided by {@code
-   * dilution} (Poisson G-test).
-   */
-  boolean isSurging(Counts counts, Window reference, double dilution, double minLogLikelihood) {
-    double recentCount = getCount(counts, Window.RECENT);
-    if (recentCount < MIN_SURGE_COUNT) {
-      return false;
+  static double sumWeights(Iterable<TokenizedText> texts) {
+    double weight = 0;
+    for (TokenizedText text : texts) {
+      weight += text.weight();
     }
-    double referenceCount = getCount(counts, reference);
-    double recentTotal = getObservationCount(Window.RECENT);
-    double referenceTotal = getObservationCount(reference) * dilution;
-    if (recentCount * referenceTotal <= MIN_SURGE_RATIO * referenceCount * recentTotal) {
-      return false;
-    }
-    double pooledShare = (recentCount + referenceCount) / (recentTotal + referenceTotal);
-    double logLikelihood = recentCount * Math.log(recentCount / (pooledShare * recentTotal));
-    if (referenceCount > 1e-9) {
-      logLikelihood += referenceCount * Math.log(referenceCount / (pooledShare * referenceTotal));
-    }
-    return logLikelihood > minLogLikelihood;
+    return weight;
   }
 }

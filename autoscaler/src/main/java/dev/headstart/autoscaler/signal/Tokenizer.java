@@ -7,11 +7,13 @@ import java.util.List;
  * Splits text in any language into the tokens whose shares the keyword detector tracks.
  *
  * <p>Words are lower-cased and repeated letters collapse, so "GOOOL" equals "gol". Each emoji is a
- * token. Scripts without spaces between words yield overlapping character bigrams.
+ * token. Scripts without spaces between words yield overlapping character bigrams. Mentions yield
+ * nothing, and every link yields {@link #LINK_TOKEN}.
  */
 final class Tokenizer {
   static final int MAX_TOKEN_COUNT = 32;
   static final int MAX_WORD_LENGTH = 24;
+  static final String LINK_TOKEN = "://";
   private static final int FIRST_THAI_CODE_POINT = 0x0E00;
 
   private static final int CACHE_SIZE = 1 << 13;
@@ -32,6 +34,12 @@ final class Tokenizer {
     int previous = ' ';
     for (int index = 0; index < text.length(); ) {
       int original = text.codePointAt(index);
+      if (original == '@' || (original == 'h' && startsLink(text, index))) {
+        tokenizer.acceptAddress(original == 'h');
+        index = findAddressEnd(text, index);
+        previous = ' ';
+        continue;
+      }
       index += Character.charCount(original);
       int codePoint = isAsciiLowerCase(original) ? original : Character.toLowerCase(original);
       tokenizer.acceptCodePoint(codePoint, previous);
@@ -39,6 +47,31 @@ final class Tokenizer {
     }
     tokenizer.flushToken();
     return tokenizer.tokens;
+  }
+
+  private static boolean startsLink(String text, int index) {
+    return text.startsWith("http://", index) || text.startsWith("https://", index);
+  }
+
+  /** Returns the end of the link or mention at {@code startIndex}. Both are ASCII. */
+  private static int findAddressEnd(String text, int startIndex) {
+    boolean link = text.charAt(startIndex) != '@';
+    int index = startIndex + 1;
+    for (; index < text.length(); index++) {
+      char next = text.charAt(index);
+      if (next <= ' ' || next > '~' || !(link || next == '_' || Character.isLetterOrDigit(next))) {
+        break;
+      }
+    }
+    return index;
+  }
+
+  private void acceptAddress(boolean link) {
+    flushToken();
+    if (link) {
+      LINK_TOKEN.chars().forEach(this::appendCodePoint);
+      flushToken();
+    }
   }
 
   private void acceptCodePoint(int codePoint, int previous) {

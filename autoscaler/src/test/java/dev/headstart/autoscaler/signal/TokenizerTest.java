@@ -20,6 +20,12 @@ class TokenizerTest {
         .containsExactly("wow", "⚽", "🔥", "进", "进球", "球了", "ok");
   }
 
+  @Test
+  void dropsMentionsAndMergesLinks() {
+    assertThat(Tokenizer.splitTokens("@fan_1, see https://a.example/x?y=1 or http://b.example进球@"))
+        .containsExactly("se", Tokenizer.LINK_TOKEN, "or", "进", "进球");
+  }
+
   @Property(seed = "11", tries = 500)
   void boundsTheTokensOfArbitraryBytes(@ForAll byte[] bytes) {
     assertThat(Tokenizer.splitTokens(new String(bytes, StandardCharsets.UTF_8)))

@@ -15,9 +15,11 @@ import java.util.Optional;
  *     sooner; words outside this list are detected too
  * @param minKeywordShare smallest share of a match's messages with surging tokens that fires
  * @param minSentimentSwing smallest change of the mean lexicon score that fires
+ * @param noiseMargin multiple of a match's noise floor, the share of its messages with surging
+ *     tokens at ordinary times, that is added to the text thresholds; 0 adds nothing
  * @param warningShare share of a match's messages with surging tokens at which a signal is strong
- * @param minWarningDuration time for which a text signal must be strong if its alert is to outlast
- *     it; 0s treats every firing as a full warning
+ * @param minWarningDuration time for which a text signal must stay near its peak if its alert is to
+ *     outlast it; 0s treats every firing as a full warning
  * @param maxSilence time after a text warning stops firing at which its alert ends. Unset by
  *     default, because a warning that fades before its burst would lose its hedge. Set it, to 10s
  *     for example, if recorded traffic shows that text warnings last until the onset: decoys then
@@ -30,6 +32,7 @@ public record SignalsConfig(
     List<String> keywords,
     double minKeywordShare,
     double minSentimentSwing,
+    double noiseMargin,
     double warningShare,
     Duration minWarningDuration,
     Optional<Duration> maxSilence) {
@@ -45,8 +48,9 @@ public record SignalsConfig(
           List.of("goal", "gol", "golazo", "penalty", "penal", "red", "roja", "foul", "scores"),
           0.04,
           0.1,
+          8,
           0.1,
-          Duration.ofSeconds(4),
+          Duration.ofSeconds(6),
           Optional.empty());
 
   public SignalsConfig {
@@ -57,6 +61,8 @@ public record SignalsConfig(
         "min_keyword_share",
         "must be greater than 0 and at most 0.4");
     ConfigChecks.requirePositive(minSentimentSwing, "min_sentiment_swing");
+    ConfigChecks.require(
+        noiseMargin >= 0 && noiseMargin <= 100, "noise_margin", "must be between 0 and 100");
     ConfigChecks.require(
         warningShare > 0 && warningShare <= 0.8,
         "warning_share",

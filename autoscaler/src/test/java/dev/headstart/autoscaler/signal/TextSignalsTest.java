@@ -1,0 +1,152 @@
+package dev.headstart.autoscaler.signal;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.config.SignalsConfig;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TextSignalsTest {
+  private static final double BASELINE_RATE = 13_000;
+
+  private final Random random = new Random(23);
+  private final TrafficSampler sampler = new TrafficSampler("b1");
+  private final RateDetector rates = new RateDetector();
+  private final TextSignals signals =
+      new TextSignals(SignalsConfig.DEFAULTS, Duration.ofSeconds(90));
+  private int textsPerInterval = 26;
+  private double addedRate;
+  private boolean burstRising;
+  private long nowMs;
+
+  @ParameterizedTest
+  @CsvSource({"0.14, 9, true", "0.4, 9, true", "0.3, 4, false", "0.06, 25, false"})
+  void confirmsOnlyASignalThatIsBothStrongAndLong(double share, int seconds, boolean expected) {
+    sendTopic("", 0, 90);
+    List<TextFiring> firings = sendTopic("goal", share, seconds);
+    firings.addAll(sendTopic("", 0, 10));
+    assertThat(firings).last().extracting(TextFiring::confirmed).isEqualTo(expected);
+  }
+
+  @Test
+  void renewsAFiringWhenASecondWarningUsesTheSameWords() {
+    sendTopic("", 0, 90);
+    assertThat(sendTopic("goal", 0.12, 40))
+        .isNotEmpty()
+        .allMatch(firing -> firing.renewedMs() == firing.startMs());
+    long secondWarningMs = nowMs;
+    assertThat(sendTopic("goal", 0.4, 5))
+        .last()
+        .matches(firing -> firing.renewedMs() > secondWarningMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"card, 50", "goal, 90"})
+  void detectsAWarningAmidReactionsButNotTheReactions(String topic, int decaySeconds) {
+    sendTopic("", 0, 90);
+    burstRising = true;
+    addedRate = 500_000;
+    sendTopic("", 0, 8);
+    burstRising = false;
+    assertThat(sendTopic("", 0, decaySeconds)).isEmpty();
+    assertThat(addedRate).isGreaterThan(BASELINE_RATE);
+    assertThat(sendTopic(topic, 0.3, 8)).anyMatch(TextFiring::confirmed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RT @fan%d: what a wonderful goal",
+        "best free stream https://example.com/%d",
+        "love this amazing team and the great fans who came all the way @fan%d",
+        "@club @fan%d"
+      })
+  void ignoresRepostsLinksAndMentions(String format) {
+    sendTopic("", 0, 90);
+    assertThat(
+            sendTexts(
+                () ->
+                    random.nextDouble() < 0.3
+                        ? format.formatted(random.nextInt(1000))
+                        : drawWords("w", 3000, 6),
+                30))
+        .isEmpty();
+  }
+
+  @Test
+  void countsALineThatSpansManyIntervalsOnce() {
+    List<String> moods = List.of("wonderful", "terrible", "", "", "", "");
+    for (int line = 0; line < 600; line++) {
+      String text = drawWords("w", 3000, 6) + moods.get(random.nextInt(moods.size()));
+      assertThat(sendTexts(() -> text, random.nextInt(1, 6))).as("line %d", line).isEmpty();
+    }
+  }
+
+  @Test
+  void raisesTheThresholdWhereTopicsDriftAllTheTime() {
+    textsPerInterval = 12;
+    List<TextFiring> firings = new ArrayList<>();
+    for (int topic = 0; topic < 120; topic++) {
+      firings.addAll(sendTopic("t" + topic + "x", random.nextDouble(0.08, 0.2), 10));
+    }
+    assertThat(firings).isNotEmpty().allMatch(firing -> firing.startMs() < 120_000);
+    assertThat(sendTopic("goal", 0.7, 4)).isNotEmpty();
+  }
+
+  @Test
+  void keepsTheThresholdAfterManyDecoys() {
+    sendTopic("", 0, 60);
+    for (int decoy = 0; decoy < 30; decoy++) {
+      assertThat(sendTopic("goal", 0.15, 4)).as("decoy %d", decoy).isNotEmpty();
+      sendTopic("goal", 0.3, 20);
+      sendTopic("", 0, 40);
+    }
+  }
+
+  /** Replaces {@code share} of the ordinary texts. The added rate consists of "goal" texts. */
+  private List<TextFiring> sendTopic(String topic, double share, int seconds) {
+    return sendTexts(
+        () -> {
+          if (random.nextDouble(BASELINE_RATE + addedRate) < addedRate) {
+            return drawWords("goal", 12, 2) + drawWords("w", 3000, 2);
+          }
+          String topicWords = random.nextDouble() < share ? drawWords(topic, 12, 2) : "";
+          return topicWords + drawWords("w", 3000, 5);
+        },
+        seconds);
+  }
+
+  /** Draws words whose ranks follow Zipf's law. */
+  private String drawWords(String prefix, int vocabularySize, int wordCount) {
+    return IntStream.range(0, wordCount)
+        .mapToObj(index -> prefix + (int) StrictMath.pow(vocabularySize, random.nextDouble()) + " ")
+        .collect(joining());
+  }
+
+  /** Returns the firings of every interval. The added rate decays with a half-life of 20 s. */
+  private List<TextFiring> sendTexts(Supplier<String> texts, int seconds) {
+    List<TextFiring> firings = new ArrayList<>();
+    for (int interval = 0; interval < 4 * seconds; interval++) {
+      nowMs += TrafficDigest.INTERVAL_MS;
+      addedRate *= burstRising ? 1 : StrictMath.pow(0.5, 1 / 80.0);
+      rates.addRate(BASELINE_RATE + addedRate, addedRate < 0.3 * BASELINE_RATE);
+      for (int index = 0; index < textsPerInterval; index++) {
+        byte[] text = texts.get().getBytes(StandardCharsets.UTF_8);
+        sampler.offer("m1", text, 0, text.length, 100);
+      }
+      signals.addSamples(sampler.drain(250).matches().get(0).samples(), rates, burstRising, nowMs);
+      firings.addAll(signals.createReading(rates).firings());
+    }
+    return firings;
+  }
+}
