@@ -466,7 +466,7 @@ components:
         load: {$ref: "#/components/schemas/Load"}
         fleet:
           type: object
-          required: [agents, slots, worker_rate, reserve_complete, ceiling_reachable, cold_starts, resumes, failed_workers, rejected_commands, recent_launch_failures]
+          required: [agents, slots, worker_rate, reserve_complete, ceiling_reachable, cold_starts, resumes, failed_workers, rejected_commands, recent_launch_failures, tiers]
           properties:
             agents: {type: integer}
             slots: {type: integer}
@@ -479,6 +479,18 @@ components:
             rejected_commands: {type: integer}
             recent_launch_failures: {type: integer, description: Launches and resumes that have failed since their agent's last successful one.}
             last_launch_error: {type: string}
+            tiers:
+              type: array
+              description: The warm tiers, fastest first.
+              items:
+                type: object
+                required: [name, price, warm, suspending, resuming]
+                properties:
+                  name: {type: string}
+                  price: {type: number}
+                  warm: {type: integer}
+                  suspending: {type: integer}
+                  resuming: {type: integer}
         cost:
           type: object
           required: [core_seconds, hot, starting, warm, broker]

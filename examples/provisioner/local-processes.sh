@@ -6,6 +6,7 @@
 #   HEADSTART           the launcher (default: bin/headstart)
 #   WORKER_CONFIG       the workers' configuration file (default: agent.yaml beside this script)
 #   INSTANCE_DIRECTORY  where pid and log files are kept (default: headstart-data/instances)
+# The agent sets HEADSTART_TIER and HEADSTART_TIER_KIND for suspend and resume.
 set -eu
 
 script_directory=$(dirname "$0")
@@ -37,15 +38,31 @@ signal_instance() {
   kill -s "$1" "$pid"
 }
 
+# A stopped instance has no process, but still exists.
+suspend_instance() {
+  [ "${HEADSTART_TIER_KIND:-}" = stopped ] || { signal_instance STOP "$1"; return; }
+  : >"$instance_directory/$1.stopped"
+  if pid=$(find_pid "$1"); then kill -s KILL "$pid"; fi
+  while find_pid "$1" >/dev/null; do sleep 0.1; done
+}
+
+resume_instance() {
+  [ -f "$instance_directory/$1.stopped" ] || { signal_instance CONT "$1"; return; }
+  launch_instance "$1"
+  rm "$instance_directory/$1.stopped"
+}
+
 terminate_instance() {
   if pid=$(find_pid "$1"); then kill -s KILL "$pid"; fi
-  rm -f "$instance_directory/$1.pid" "$instance_directory/$1.log"
+  rm -f "$instance_directory/$1.pid" "$instance_directory/$1.log" "$instance_directory/$1.stopped"
 }
 
 list_instances() {
   for pid_file in "$instance_directory"/*.pid; do
     instance_id=$(basename "$pid_file" .pid)
-    if find_pid "$instance_id" >/dev/null; then echo "$instance_id"; fi
+    if [ -f "$instance_directory/$instance_id.stopped" ] || find_pid "$instance_id" >/dev/null; then
+      echo "$instance_id"
+    fi
   done
 }
 
@@ -53,8 +70,8 @@ verb=${1:?expected a verb: launch, suspend, resume, terminate or list}
 shift
 case $verb in
   launch) for instance_id; do launch_instance "$instance_id"; done ;;
-  suspend) for instance_id; do signal_instance STOP "$instance_id"; done ;;
-  resume) for instance_id; do signal_instance CONT "$instance_id"; done ;;
+  suspend) for instance_id; do suspend_instance "$instance_id"; done ;;
+  resume) for instance_id; do resume_instance "$instance_id"; done ;;
   terminate) for instance_id; do terminate_instance "$instance_id"; done ;;
   list) list_instances ;;
   *) echo "unknown verb '$verb'" >&2; exit 2 ;;

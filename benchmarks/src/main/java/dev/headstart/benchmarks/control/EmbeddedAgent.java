@@ -3,6 +3,7 @@ package dev.headstart.benchmarks.control;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentMessages;
+import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.net.TransportDialer;
 import dev.headstart.core.task.EventThread;
@@ -87,12 +88,12 @@ final class EmbeddedAgent implements WorkerDriver, FenceStore {
   }
 
   @Override
-  public CompletableFuture<Void> suspend(String workerId) {
+  public CompletableFuture<Void> suspend(String workerId, TierSettings tier) {
     return CompletableFuture.allOf();
   }
 
   @Override
-  public CompletableFuture<Void> resume(String workerId) {
+  public CompletableFuture<Void> resume(String workerId, TierSettings tier) {
     return CompletableFuture.allOf();
   }
 

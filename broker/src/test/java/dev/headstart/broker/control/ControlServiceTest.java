@@ -305,7 +305,7 @@ class ControlServiceTest {
             () -> {
               AgentCommand last =
                   commands.isEmpty()
-                      ? new AgentCommand(0, LogPosition.ORIGIN, List.of())
+                      ? new AgentCommand(0, LogPosition.ORIGIN, List.of(), List.of())
                       : commands.get(commands.size() - 1);
               List<WorkerReport> workers =
                   last.workers().stream()

@@ -41,6 +41,7 @@ public record WarmTier(
         name.matches("\\w[\\w-]{0,31}"),
         "name",
         "must be 1 to 32 letters, digits, '_' or '-', and not start with '-'");
+    AgentConfig.requireAssignableDelay(resume, "resume");
     require(price >= 0, "price", "must not be negative");
     require(maxWorkers >= 0, "max_workers", "must not be negative");
   }

@@ -23,5 +23,15 @@ import java.util.List;
  * @param epoch the Raft term of the controller that sent the command
  * @param position the committed control log entry as of which {@code workers} is complete
  * @param workers every worker that the agent may run
+ * @param tiers the controller's {@code warm_pool.tiers}, fastest first; empty if it has none
  */
-public record AgentCommand(long epoch, LogPosition position, List<WorkerIntent> workers) {}
+public record AgentCommand(
+    long epoch, LogPosition position, List<WorkerIntent> workers, List<TierSettings> tiers) {
+  /** Returns the tier {@code name}, or the first one if the configuration no longer has it. */
+  public TierSettings resolveTier(String name) {
+    return tiers.stream()
+        .filter(tier -> tier.name().equals(name))
+        .findFirst()
+        .orElse(tiers.isEmpty() ? TierSettings.DEFAULT : tiers.get(0));
+  }
+}

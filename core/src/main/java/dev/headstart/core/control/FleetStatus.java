@@ -1,5 +1,6 @@
 package dev.headstart.core.control;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param recentLaunchFailures launches and resumes that have failed since their agent's last
  *     successful one; an agent's count returns to 0 after three minutes without a failure
  * @param lastLaunchError null if {@code recentLaunchFailures} is 0
+ * @param tiers the warm tiers, fastest first
  */
 public record FleetStatus(
     int agents,
@@ -30,7 +32,8 @@ public record FleetStatus(
     long failedWorkers,
     long rejectedCommands,
     int recentLaunchFailures,
-    @Nullable String lastLaunchError) {
+    @Nullable String lastLaunchError,
+    List<TierStatus> tiers) {
   public static final FleetStatus EMPTY =
-      new FleetStatus(0, 0, 0, false, false, 0, 0, 0, 0, 0, null);
+      new FleetStatus(0, 0, 0, false, false, 0, 0, 0, 0, 0, null, List.of());
 }

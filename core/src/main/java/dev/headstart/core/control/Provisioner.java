@@ -15,11 +15,11 @@ public interface Provisioner extends AutoCloseable {
   /** Starts a worker. {@code workerId} is unique in the cluster and is never reused. */
   CompletableFuture<Void> launch(String workerId);
 
-  /** Suspends a drained worker, which keeps its memory. */
-  CompletableFuture<Void> suspend(String workerId);
+  /** Suspends a drained worker into {@code tier}. */
+  CompletableFuture<Void> suspend(String workerId, TierSettings tier);
 
-  /** Resumes a suspended worker. */
-  CompletableFuture<Void> resume(String workerId);
+  /** Resumes a worker from {@code tier}, which may restart its process. */
+  CompletableFuture<Void> resume(String workerId, TierSettings tier);
 
   /** Destroys a worker in any state. Succeeds if the worker does not exist. */
   CompletableFuture<Void> terminate(String workerId);

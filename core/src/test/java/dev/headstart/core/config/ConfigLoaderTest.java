@@ -117,6 +117,15 @@ class ConfigLoaderTest {
   }
 
   @Test
+  void rejectsTierBeyondTheTwoMinuteRule() {
+    assertThatThrownBy(
+            () ->
+                HeadstartConfig.DEFAULTS.with(
+                    "warm_pool.tiers", "[{name: a, kind: stopped, resume: 2m, price: 0}]"))
+        .hasMessageContainingAll("warm_pool.tiers", "two-minute rule");
+  }
+
+  @Test
   void namesNoBreakSpace() throws IOException {
     Path file = Files.writeString(directory.resolve("a.yaml"), "cluster:\n  shards:\u00A06\n");
     assertThatThrownBy(() -> ConfigLoader.loadFile(file, HeadstartConfig.DEFAULTS))

@@ -12,6 +12,7 @@ import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
@@ -50,6 +51,7 @@ public final class WorkerTestbed implements AutoCloseable {
   private @Nullable Connection agentConnection;
   private @Nullable AgentReport report;
   private long lastIndex;
+  private TierSettings tier = TierSettings.DEFAULT;
 
   public WorkerTestbed(Path directory, HeadstartConfig base) throws IOException {
     config =
@@ -102,10 +104,19 @@ public final class WorkerTestbed implements AutoCloseable {
             .map(
                 id ->
                     new WorkerIntent(
-                        id, target, launchPositions.computeIfAbsent(id, unused -> position)))
+                        id,
+                        target,
+                        launchPositions.computeIfAbsent(id, unused -> position),
+                        tier.name()))
             .toList();
     Objects.requireNonNull(agentConnection)
-        .sendJson(AgentMessages.AGENT_COMMAND, new AgentCommand(epoch, position, intents));
+        .sendJson(
+            AgentMessages.AGENT_COMMAND, new AgentCommand(epoch, position, intents, List.of(tier)));
+  }
+
+  /** Sets the warm tier of later commands. */
+  synchronized void setTier(TierSettings tier) {
+    this.tier = tier;
   }
 
   public void waitForWorkers(int count, WorkerState state) {

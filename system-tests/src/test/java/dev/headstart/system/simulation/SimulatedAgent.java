@@ -3,6 +3,7 @@ package dev.headstart.system.simulation;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.TierSettings;
 import dev.headstart.worker.agent.AgentCore;
 import dev.headstart.worker.agent.AgentEvent;
 import dev.headstart.worker.agent.AgentSettings;
@@ -75,12 +76,12 @@ final class SimulatedAgent implements WorkerDriver {
   }
 
   @Override
-  public CompletableFuture<Void> suspend(String workerId) {
+  public CompletableFuture<Void> suspend(String workerId, TierSettings tier) {
     return applyVerb(workers.get(workerId), worker -> worker.setSuspended(true));
   }
 
   @Override
-  public CompletableFuture<Void> resume(String workerId) {
+  public CompletableFuture<Void> resume(String workerId, TierSettings tier) {
     return applyVerb(workers.get(workerId), worker -> worker.setSuspended(false));
   }
 

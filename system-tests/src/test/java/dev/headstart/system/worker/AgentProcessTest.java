@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.ConfigLoader;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.WarmTier;
+import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.control.WorkerTarget;
 import dev.headstart.core.io.JdkExecutables;
@@ -32,6 +34,8 @@ class AgentProcessTest {
           .with("worker.scorer", "paced")
           .with("agent.slots", "2")
           .with("agent.id", "a");
+
+  private static final String WORKER_LAUNCHER = "exec \"$JAVA\" dev.headstart.cli.Main \"$@\"";
 
   @TempDir Path directory;
 
@@ -107,9 +111,7 @@ class AgentProcessTest {
 
   @Test
   void exampleCommandsRunTheWholeLifeCycle() throws IOException {
-    try (WorkerTestbed testbed =
-        new WorkerTestbed(
-            directory, configureCommands("exec \"$JAVA\" dev.headstart.cli.Main \"$@\""))) {
+    try (WorkerTestbed testbed = new WorkerTestbed(directory, configureCommands(WORKER_LAUNCHER))) {
       testbed.sendCommand(1, 0, 2, WorkerTarget.WARM);
       testbed.waitForWorkers(2, WorkerState.WARM);
       long firstPid = readPid("w0");
@@ -117,10 +119,7 @@ class AgentProcessTest {
       waitUntil("w0 is stopped", () -> readState(firstPid) == 'T');
 
       testbed.sendCommand(1, 0, 1, WorkerTarget.HOT);
-      FeedLoad load = new FeedLoad(testbed.getNodes().get(1), (offset, scores) -> {});
-      load.offerTexts(Collections.nCopies(200, "goal"));
-      load.waitUntilScored();
-      assertThat(load.getErrorOffsets()).isEmpty();
+      assertScoresMessages(testbed);
       waitUntil("w1 has ended", () -> readState(secondPid) == 'Z');
 
       testbed.sendCommand(1, 0, 1, WorkerTarget.WARM);
@@ -128,6 +127,25 @@ class AgentProcessTest {
       testbed.getAgent().kill();
       testbed.startAgent();
       waitUntil("the orphan has ended", () -> readState(firstPid) == 'Z');
+    }
+  }
+
+  @ParameterizedTest(name = "example commands: {0}")
+  @ValueSource(booleans = {false, true})
+  void stoppedTierEndsTheProcessAndRestartsIt(boolean usesCommands) throws IOException {
+    HeadstartConfig config = usesCommands ? configureCommands(WORKER_LAUNCHER) : CONFIG;
+    try (WorkerTestbed testbed = new WorkerTestbed(directory, config)) {
+      testbed.setTier(new TierSettings("off", WarmTier.Kind.STOPPED, 0, 0, 0));
+      testbed.sendCommand(1, 0, 1, WorkerTarget.HOT);
+      testbed.waitForWorkers(1, WorkerState.HOT);
+      long pid = usesCommands ? readPid("w0") : testbed.getWorkerProcesses().get(0).pid();
+
+      testbed.sendCommand(1, 0, 1, WorkerTarget.WARM);
+      testbed.waitForWorkers(1, WorkerState.WARM);
+      waitUntil("the process has ended", () -> readState(pid) == 'Z');
+
+      testbed.sendCommand(1, 0, 1, WorkerTarget.HOT);
+      assertScoresMessages(testbed);
     }
   }
 
@@ -145,6 +163,13 @@ class AgentProcessTest {
       waitUntil("the instance has ended", () -> readState(pid) == 'Z');
     }
     assertThat(directory.resolve("agent/history.jsonl")).content().contains("assignment_timeout");
+  }
+
+  private static void assertScoresMessages(WorkerTestbed testbed) {
+    FeedLoad load = new FeedLoad(testbed.getNodes().get(1), (offset, scores) -> {});
+    load.offerTexts(Collections.nCopies(200, "goal"));
+    load.waitUntilScored();
+    assertThat(load.getErrorOffsets()).isEmpty();
   }
 
   /** Uses the example script, with {@code launcherBody} in the place of bin/headstart. */

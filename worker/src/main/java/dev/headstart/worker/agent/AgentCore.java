@@ -91,7 +91,7 @@ public final class AgentCore {
             command.workers().size() - hotCount));
     if (rejection == null) {
       controller = sender;
-      applyIntents(command.workers(), previousPosition, nowMs);
+      applyIntents(command, previousPosition, nowMs);
       advanceWorkers(nowMs);
       workersKnownToController = getWorkerReports();
     } else {
@@ -189,9 +189,9 @@ public final class AgentCore {
     }
   }
 
-  private void applyIntents(List<WorkerIntent> intents, LogPosition previousPosition, long nowMs) {
-    workers.values().forEach(worker -> worker.setTarget(null));
-    for (WorkerIntent intent : intents) {
+  private void applyIntents(AgentCommand command, LogPosition previousPosition, long nowMs) {
+    workers.values().forEach(ManagedWorker::clearTarget);
+    for (WorkerIntent intent : command.workers()) {
       ManagedWorker worker = workers.get(intent.workerId());
       if (worker == null
           && intent.launchPosition().isAfter(previousPosition)
@@ -200,7 +200,7 @@ public final class AgentCore {
         worker.launch(nowMs);
       }
       if (worker != null) {
-        worker.setTarget(intent.target());
+        worker.setTarget(intent.target(), command.resolveTier(intent.tier()));
       }
     }
   }

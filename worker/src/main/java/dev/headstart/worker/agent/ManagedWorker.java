@@ -1,6 +1,7 @@
 package dev.headstart.worker.agent;
 
 import dev.headstart.core.control.LaunchFailures;
+import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.control.WorkerTarget;
@@ -50,6 +51,11 @@ final class ManagedWorker {
   /** Null once the controller has released the worker. */
   private @Nullable WorkerTarget target;
 
+  private TierSettings targetTier = TierSettings.DEFAULT;
+
+  /** The tier of the latest suspension. */
+  private TierSettings tier = TierSettings.DEFAULT;
+
   private WorkerDirective directive = new WorkerDirective(0, false);
   private @Nullable WorkerStatus status;
 
@@ -61,11 +67,16 @@ final class ManagedWorker {
 
   private long callFailingSinceMs;
   private long operationStartMs;
+  private long launchMs;
   private long activationMs;
   private long unassignedSinceMs;
   private long lastStatusMs;
   private boolean scored;
   private boolean unavailable;
+
+  /** Set from a successful suspend call until the worker falls silent or a resume call succeeds. */
+  private boolean mayBeStopping;
+
   private boolean everListed;
   private int omittingListCount;
 
@@ -90,11 +101,17 @@ final class ManagedWorker {
   void launch(long nowMs) {
     history.accept(new AgentEvent.Transition(workerId, null, state, "command"));
     beginActivation(settings.config().coldStartDelay(), nowMs);
+    launchMs = nowMs;
     operation = driver.launch(workerId);
   }
 
-  void setTarget(@Nullable WorkerTarget target) {
+  void setTarget(WorkerTarget target, TierSettings targetTier) {
     this.target = target;
+    this.targetTier = targetTier;
+  }
+
+  void clearTarget() {
+    target = null;
   }
 
   WorkerReport getReport() {
@@ -172,7 +189,7 @@ final class ManagedWorker {
   void advanceState(long nowMs) {
     if (operation != null && operation.isCompletedExceptionally()) {
       if (state != WorkerState.STOPPING || nowMs - operationStartMs >= TERMINATE_RETRY_MS) {
-        fail(
+        terminateAfterFailure(
             operation
                 .handle((result, failure) -> "provisioner_failure: " + failure.getMessage())
                 .join(),
@@ -194,7 +211,7 @@ final class ManagedWorker {
       }
     }
     unavailable =
-        isSilent(nowMs)
+        (isSilent(nowMs) || mayBeStopping)
             && (isHot()
                 || (state != WorkerState.STARTING
                     && hasCallFailedFor(UNAVAILABLE_AFTER_MS, nowMs)));
@@ -214,11 +231,12 @@ final class ManagedWorker {
   }
 
   private void advanceActivation(long nowMs) {
+    mayBeStopping &= !isSilent(nowMs) && !hasOperationSucceeded();
     if (isAssigned()) {
       enterState(WorkerState.HOT, "assigned", nowMs);
       health.recordActivation(nowMs);
     } else if (isAssignmentOverdue(nowMs) || hasLaunchFailed(nowMs)) {
-      fail(
+      terminateAfterFailure(
           callFailure == null
               ? "assignment_timeout"
               : "provisioner_failure: " + callFailure.message(),
@@ -227,7 +245,7 @@ final class ManagedWorker {
       terminate("missing", nowMs);
     } else if (target == null) {
       terminate("command", nowMs);
-    } else if (status != null && nowMs >= activationMs && !directive.active()) {
+    } else if (status != null && !mayBeStopping && nowMs >= activationMs && !directive.active()) {
       sendDirective(true);
     }
   }
@@ -246,15 +264,18 @@ final class ManagedWorker {
       terminate("missing", nowMs);
     } else if (isAssignmentOverdue(nowMs)) {
       terminate("assignment_timeout", nowMs);
-    } else if (target == null || (target == WorkerTarget.WARM && scored)) {
+    } else if (target == null
+        || (target == WorkerTarget.WARM && scored && nowMs - launchMs >= targetTier.minAgeMs())) {
       enterState(target == null ? WorkerState.STOPPING : WorkerState.SUSPENDING, "command", nowMs);
       sendDirective(false);
     }
   }
 
   private void advanceSuspension(long nowMs) {
-    if (hasOperationSucceeded()) {
+    // A cloud's call may return while the machine is still stopping.
+    if (hasOperationSucceeded() && nowMs - operationStartMs >= tier.suspendMs()) {
       enterState(WorkerState.WARM, "suspended", nowMs);
+      mayBeStopping = true;
       advanceWarm(nowMs);
     } else if (operation != null) {
       if (target == null) {
@@ -271,7 +292,7 @@ final class ManagedWorker {
       enterState(WorkerState.RESUMING, "command", nowMs);
       beginActivation(Duration.ZERO, nowMs);
     } else if (isDirectiveApplied()) {
-      operation = driver.suspend(workerId);
+      suspend(nowMs);
     } else if (nowMs - stateSinceMs >= DRAIN_TIMEOUT_MS) {
       terminate("drain_timeout", nowMs);
     }
@@ -280,24 +301,38 @@ final class ManagedWorker {
   private void advanceWarm(long nowMs) {
     if (target == null) {
       terminate("command", nowMs);
-    } else if (target == WorkerTarget.HOT) {
-      resume(settings.config().resumeDelay(), "command", nowMs);
+    } else if (target == WorkerTarget.HOT || !tier.name().equals(targetTier.name())) {
+      resume(getEmulatedResumeDelay(), "command", nowMs);
     } else if (isMissing()) {
       // Only a resume shows whether a suspended machine still exists.
-      resume(settings.config().resumeDelay(), "unlisted", nowMs);
+      resume(getEmulatedResumeDelay(), "unlisted", nowMs);
     } else if (lastStatusMs - stateSinceMs >= UNAVAILABLE_AFTER_MS) {
       enterState(WorkerState.SUSPENDING, "still_running", nowMs);
+      suspend(nowMs);
     }
+  }
+
+  private void suspend(long nowMs) {
+    tier = targetTier;
+    operationStartMs = nowMs;
+    operation = driver.suspend(workerId, tier);
   }
 
   private void resume(Duration delay, String reason, long nowMs) {
     enterState(WorkerState.RESUMING, reason, nowMs);
     beginActivation(delay, nowMs);
-    operation = driver.resume(workerId);
+    operation = driver.resume(workerId, tier);
     advanceActivation(nowMs);
   }
 
-  private void fail(String reason, long nowMs) {
+  private Duration getEmulatedResumeDelay() {
+    Duration configured = settings.config().resumeDelay();
+    return configured.isZero() || tier.equals(TierSettings.DEFAULT)
+        ? configured
+        : Duration.ofMillis(tier.resumeMs());
+  }
+
+  private void terminateAfterFailure(String reason, long nowMs) {
     if (isActivating()) {
       health.recordLaunchFailure(reason, nowMs);
     }

@@ -2,7 +2,7 @@ package dev.headstart.worker.provision;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ProvisionerConfig;
-import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.task.RelayMessage;
 import dev.headstart.core.task.TaskProtocol;
@@ -14,6 +14,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -29,7 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Provisions workers through the operator's own commands, so that cloud machines can be the pools.
- * Each verb has its own queue, so throttled launches never delay a termination. Thread-safe.
+ * Each verb and tier has its own queue, so throttled launches never delay a termination.
+ * Thread-safe.
  */
 public final class CommandProvisioner implements WorkerDriver {
   private static final Logger LOG = LoggerFactory.getLogger(CommandProvisioner.class);
@@ -37,10 +39,9 @@ public final class CommandProvisioner implements WorkerDriver {
   private final String agentId;
   private final ProvisionerConfig config;
   private final BrokerLinks brokers;
-  private final ResourceStack batchers = new ResourceStack();
+  private final Map<OperatorCommand, CommandBatcher> batchers = new ConcurrentHashMap<>();
   private final CommandBatcher launches;
-  private final CommandBatcher suspensions;
-  private final CommandBatcher resumptions;
+
   private final CommandBatcher terminations;
   private final ExecutorService listings =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("list", true));
@@ -61,10 +62,8 @@ public final class CommandProvisioner implements WorkerDriver {
     } catch (IOException e) {
       throw new InvalidInputException("cannot list the instances: " + e.getMessage(), e);
     }
-    launches = createBatcher("launch", config.launch());
-    suspensions = createBatcher("suspend", config.suspend());
-    resumptions = createBatcher("resume", config.resume());
-    terminations = createBatcher("terminate", config.terminate());
+    launches = getBatcher("launch", config.launch(), Map.of());
+    terminations = getBatcher("terminate", config.terminate(), Map.of());
     brokers.addConnectListener(
         connection ->
             connection.send(TaskProtocol.RELAY, new RelayMessage(agentId, "", "").encode()));
@@ -82,13 +81,15 @@ public final class CommandProvisioner implements WorkerDriver {
   }
 
   @Override
-  public CompletableFuture<Void> suspend(String workerId) {
-    return submitOperation(suspensions, workerId);
+  public CompletableFuture<Void> suspend(String workerId, TierSettings tier) {
+    return submitOperation(
+        getBatcher("suspend", config.suspend(), createEnvironment(tier)), workerId);
   }
 
   @Override
-  public CompletableFuture<Void> resume(String workerId) {
-    return submitOperation(resumptions, workerId);
+  public CompletableFuture<Void> resume(String workerId, TierSettings tier) {
+    return submitOperation(
+        getBatcher("resume", config.resume(), createEnvironment(tier)), workerId);
   }
 
   /** A launch that is still running could create the instance later, so it is terminated twice. */
@@ -150,7 +151,7 @@ public final class CommandProvisioner implements WorkerDriver {
           agentId,
           latestRequests.keySet());
     }
-    batchers.close();
+    batchers.values().forEach(CommandBatcher::close);
     listings.shutdownNow();
   }
 
@@ -169,7 +170,7 @@ public final class CommandProvisioner implements WorkerDriver {
 
   private Set<String> listWorkers() throws IOException {
     try {
-      return new OperatorCommand("list", config.list(), config.timeout())
+      return new OperatorCommand("list", config.list(), Map.of(), config.timeout())
           .run(List.of())
           .lines()
           .flatMap(line -> parseWorkerId(line.strip()).stream())
@@ -190,12 +191,19 @@ public final class CommandProvisioner implements WorkerDriver {
     return Optional.ofNullable(latestRequests.get(workerId));
   }
 
-  private CommandBatcher createBatcher(String verb, List<String> words) {
-    return batchers.add(
-        new CommandBatcher(
-            new OperatorCommand(verb, words, config.timeout()),
-            config.batchSize(),
-            config.maxConcurrentCalls()));
+  private CommandBatcher getBatcher(
+      String verb, List<String> words, Map<String, String> environment) {
+    return batchers.computeIfAbsent(
+        new OperatorCommand(verb, words, environment, config.timeout()),
+        command -> new CommandBatcher(command, config.batchSize(), config.maxConcurrentCalls()));
+  }
+
+  private static Map<String, String> createEnvironment(TierSettings tier) {
+    return Map.of(
+        "HEADSTART_TIER",
+        tier.name(),
+        "HEADSTART_TIER_KIND",
+        tier.kind().name().toLowerCase(Locale.ROOT));
   }
 
   private String formatInstanceId(String workerId) {

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,7 +18,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 
 /** One command from the agent's configuration. It runs without a shell. Thread-safe. */
-record OperatorCommand(String verb, List<String> words, Duration timeout) {
+record OperatorCommand(
+    String verb, List<String> words, Map<String, String> environment, Duration timeout) {
   /** EX_TEMPFAIL of sysexits.h, with which a command reports throttling. */
   static final int EXIT_THROTTLED = 75;
 
@@ -37,8 +39,10 @@ record OperatorCommand(String verb, List<String> words, Duration timeout) {
 
   /** Returns the standard output of a successful run. Kills the process tree on a timeout. */
   String run(List<String> arguments) throws IOException, InterruptedException {
-    Process process =
-        new ProcessBuilder(Stream.concat(words.stream(), arguments.stream()).toList()).start();
+    ProcessBuilder builder =
+        new ProcessBuilder(Stream.concat(words.stream(), arguments.stream()).toList());
+    builder.environment().putAll(environment);
+    Process process = builder.start();
     try {
       process.getOutputStream().close();
       Future<String> output = READERS.submit(() -> readStream(process.getInputStream()));

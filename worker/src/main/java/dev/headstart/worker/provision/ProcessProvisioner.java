@@ -2,6 +2,8 @@ package dev.headstart.worker.provision;
 
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.WarmTier;
+import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.task.BrokerList;
 import dev.headstart.worker.process.AgentChannel;
 import dev.headstart.worker.process.WorkerDirective;
@@ -17,11 +19,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Runs workers as child processes; a warm worker is stopped with SIGSTOP. At most one worker per
- * two cores loads at a time, so that building a reserve does not starve the hot workers.
- * Thread-safe; the agent's slots bound the launch queue.
+ * Runs workers as child processes; a warm worker is paused with SIGSTOP, or has no process if its
+ * tier is of the kind {@code stopped}. At most one worker per two cores loads at a time, so that
+ * building a reserve does not starve the hot workers. Thread-safe; the agent's slots bound the
+ * launch queue.
  */
 public final class ProcessProvisioner implements WorkerDriver {
   /** After this time a worker that is still loading no longer delays the next launch. */
@@ -30,6 +35,7 @@ public final class ProcessProvisioner implements WorkerDriver {
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
   private final Map<String, WorkerProcess> workers = new ConcurrentHashMap<>();
+  private final Set<String> stoppedIds = ConcurrentHashMap.newKeySet();
 
   /**
    * These threads must last until {@link #close}: a worker ends with the thread that started it.
@@ -64,7 +70,7 @@ public final class ProcessProvisioner implements WorkerDriver {
     if (workers.putIfAbsent(workerId, worker) != null) {
       return CompletableFuture.completedFuture(null);
     }
-    var unused = worker.ended.thenRun(() -> workers.remove(workerId));
+    var unused = worker.ended.thenRun(() -> workers.remove(workerId, worker));
     CompletableFuture<Void> started = new CompletableFuture<>();
     // Unlike execute, submit keeps the thread alive after an unchecked exception.
     var unusedTask =
@@ -85,24 +91,33 @@ public final class ProcessProvisioner implements WorkerDriver {
   }
 
   @Override
-  public CompletableFuture<Void> suspend(String workerId) {
-    return sendSignal(workerId, SignalSender.Signal.STOP);
+  public CompletableFuture<Void> suspend(String workerId, TierSettings tier) {
+    WorkerProcess worker = workers.get(workerId);
+    if (worker == null || tier.kind() != WarmTier.Kind.STOPPED) {
+      return sendSignal(workerId, SignalSender.Signal.STOP);
+    }
+    stoppedIds.add(workerId);
+    return worker.killWithoutReport().thenRun(() -> workers.remove(workerId, worker));
   }
 
   @Override
-  public CompletableFuture<Void> resume(String workerId) {
-    return sendSignal(workerId, SignalSender.Signal.CONT);
+  public CompletableFuture<Void> resume(String workerId, TierSettings tier) {
+    return stoppedIds.remove(workerId)
+        ? launch(workerId)
+        : sendSignal(workerId, SignalSender.Signal.CONT);
   }
 
   @Override
   public CompletableFuture<Void> terminate(String workerId) {
+    stoppedIds.remove(workerId);
     WorkerProcess worker = workers.get(workerId);
     return worker == null ? CompletableFuture.completedFuture(null) : worker.kill();
   }
 
   @Override
   public CompletableFuture<Set<String>> list() {
-    return CompletableFuture.completedFuture(Set.copyOf(workers.keySet()));
+    return CompletableFuture.completedFuture(
+        Stream.concat(workers.keySet().stream(), stoppedIds.stream()).collect(Collectors.toSet()));
   }
 
   @Override

@@ -25,6 +25,7 @@ final class WorkerProcess {
   private final String workerId;
   private final WorkerListener listener;
   private volatile @Nullable Process process;
+  private volatile boolean exitReported = true;
 
   WorkerProcess(String workerId, WorkerListener listener) {
     this.workerId = workerId;
@@ -52,7 +53,9 @@ final class WorkerProcess {
                   // Deleting comes first: a reported worker that is still listed counts as an
                   // orphan.
                   launcher.deleteTemporaryFiles(workerId);
-                  listener.onExit(workerId, started.exitValue());
+                  if (exitReported) {
+                    listener.onExit(workerId, started.exitValue());
+                  }
                   loaded.complete(null);
                   ended.complete(null);
                 });
@@ -65,10 +68,13 @@ final class WorkerProcess {
         : signals.sendSignal(signal, current.pid());
   }
 
-  /** Writes {@code lines}. A few short lines always fit in the pipe, so this does not block. */
+  /**
+   * Writes {@code lines}, unless the worker is still loading. A few short lines always fit in the
+   * pipe, so this does not block.
+   */
   void writeInput(String lines) {
     Process current = process;
-    if (current != null) {
+    if (current != null && loaded.isDone()) {
       try {
         current.getOutputStream().write(lines.getBytes(UTF_8));
         current.getOutputStream().flush();
@@ -76,6 +82,12 @@ final class WorkerProcess {
         LOG.debug("Worker {} has closed its input: {}", workerId, e.toString());
       }
     }
+  }
+
+  /** Ends the process of a worker that continues to exist in a stopped tier. */
+  CompletableFuture<Void> killWithoutReport() {
+    exitReported = false;
+    return kill();
   }
 
   synchronized CompletableFuture<Void> kill() {

@@ -5,10 +5,12 @@ import static dev.headstart.core.control.WorkerTarget.WARM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.AgentConfig;
+import dev.headstart.core.config.WarmTier;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
@@ -33,6 +35,8 @@ class AgentCoreTest implements FenceStore {
   private final List<AgentReport> replies = new ArrayList<>();
   private Fence fence = Fence.INITIAL;
   private boolean diskFull;
+  private List<TierSettings> tiers = List.of();
+  private String tierName = "";
   private AgentCore core = createCore("machine");
   private long nowMs;
 
@@ -52,6 +56,31 @@ class AgentCoreTest implements FenceStore {
 
     assertThat(driver.calls)
         .containsExactly("launch w0", "suspend w0", "resume w0", "terminate w0");
+  }
+
+  @Test
+  void appliesTheMinimumAgeAndTheDelaysOfEachTier() {
+    tiers =
+        List.of(
+            new TierSettings("frozen", WarmTier.Kind.FROZEN, 1000, 0, 0),
+            new TierSettings("stopped", WarmTier.Kind.STOPPED, 36_000, 20_000, 120_000));
+    tierName = "stopped";
+    sendCommand(1, 1, WARM);
+    assertStateAfter(119_000, WorkerState.HOT);
+    assertStateAfter(2000, WorkerState.SUSPENDING);
+    sendCommand(1, 2, HOT);
+    assertStateAfter(18_000, WorkerState.SUSPENDING);
+    assertStateAfter(36_000, WorkerState.RESUMING);
+    assertStateAfter(2000, WorkerState.HOT);
+
+    sendCommand(1, 3, WARM);
+    assertStateAfter(21_000, WorkerState.WARM);
+    tierName = "frozen";
+    sendCommand(1, 4, WARM);
+    assertStateAfter(37_000, WorkerState.WARM);
+    sendCommand(1, 5, HOT);
+    assertStateAfter(900, WorkerState.RESUMING);
+    assertStateAfter(300, WorkerState.HOT);
   }
 
   @Test
@@ -100,7 +129,8 @@ class AgentCoreTest implements FenceStore {
   void rejectsAWorkerIdThatIsAPath() {
     LogPosition position = new LogPosition(1, 1);
     core.onCommand(
-        new AgentCommand(1, position, List.of(new WorkerIntent("../w", HOT, position))),
+        new AgentCommand(
+            1, position, List.of(new WorkerIntent("../w", HOT, position, "")), List.of()),
         replies::add,
         0);
 
@@ -253,6 +283,21 @@ class AgentCoreTest implements FenceStore {
   }
 
   @Test
+  void givesNoTasksToAMachineThatIsStillStopping() {
+    startCloudWorkers(HOT, HOT);
+    sendCommand(1, 2, WARM, HOT);
+    assertStateAfter(500, WorkerState.WARM, WorkerState.HOT);
+    driver.silentIds.clear();
+    driver.retriedCalls.add("resume");
+    sendCommand(1, 3, HOT, HOT);
+    assertStateAfter(5000, WorkerState.RESUMING, WorkerState.HOT);
+    driver.silentIds.add("w0");
+    advanceTime(40_000);
+    driver.retriedCalls.clear();
+    assertStateAfter(500, WorkerState.HOT, WorkerState.HOT);
+  }
+
+  @Test
   void repeatsASuspensionThatHadNoEffect() {
     startCloudWorkers(WARM);
     driver.silentIds.clear();
@@ -350,10 +395,14 @@ class AgentCoreTest implements FenceStore {
   private void sendCommand(long epoch, long index, WorkerTarget... targets) {
     List<WorkerIntent> intents =
         IntStream.range(0, targets.length)
-            .mapToObj(slot -> new WorkerIntent("w" + slot, targets[slot], new LogPosition(1, 1)))
+            .mapToObj(
+                slot ->
+                    new WorkerIntent("w" + slot, targets[slot], new LogPosition(1, 1), tierName))
             .toList();
     core.onCommand(
-        new AgentCommand(epoch, new LogPosition(epoch, index), intents), replies::add, nowMs);
+        new AgentCommand(epoch, new LogPosition(epoch, index), intents, tiers),
+        replies::add,
+        nowMs);
   }
 
   private void advanceTime(long durationMs) {

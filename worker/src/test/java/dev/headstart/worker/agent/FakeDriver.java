@@ -2,6 +2,7 @@ package dev.headstart.worker.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.core.control.TierSettings;
 import dev.headstart.worker.process.WorkerDirective;
 import dev.headstart.worker.process.WorkerStatus;
 import dev.headstart.worker.provision.CallFailure;
@@ -60,13 +61,13 @@ final class FakeDriver implements WorkerDriver {
   }
 
   @Override
-  public CompletableFuture<Void> suspend(String workerId) {
+  public CompletableFuture<Void> suspend(String workerId, TierSettings tier) {
     assertThat(workers.get(workerId).active()).as("active at suspension").isFalse();
     return recordCall("suspend", workerId, () -> silentIds.add(workerId));
   }
 
   @Override
-  public CompletableFuture<Void> resume(String workerId) {
+  public CompletableFuture<Void> resume(String workerId, TierSettings tier) {
     return recordCall("resume", workerId, () -> silentIds.remove(workerId));
   }
 

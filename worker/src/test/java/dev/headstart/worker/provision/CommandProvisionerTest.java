@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ProvisionerConfig;
 import dev.headstart.core.config.SecurityConfig;
+import dev.headstart.core.config.WarmTier;
+import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.net.TransportDialer;
 import dev.headstart.worker.process.BrokerLinks;
@@ -60,8 +62,11 @@ class CommandProvisionerTest implements WorkerListener {
                 + exitCode
                 + "; };; esac",
             30);
-    CompletableFuture<Void> bad = provisioner.resume("bad");
-    Stream.of("w1", "w2", "w3").map(provisioner::resume).toList().forEach(CompletableFuture::join);
+    CompletableFuture<Void> bad = provisioner.resume("bad", TierSettings.DEFAULT);
+    Stream.of("w1", "w2", "w3")
+        .map(id -> provisioner.resume(id, TierSettings.DEFAULT))
+        .toList()
+        .forEach(CompletableFuture::join);
     assertThat(provisioner.findCallFailure("bad"))
         .contains(
             new CallFailure(
@@ -77,10 +82,22 @@ class CommandProvisionerTest implements WorkerListener {
     CommandProvisioner provisioner =
         createProvisioner("resume) [ $# = 1 ] || [ -f sizes ] || exit 1; echo $# >>sizes", 30);
     IntStream.range(0, 20)
-        .mapToObj(index -> provisioner.resume("w" + index))
+        .mapToObj(index -> provisioner.resume("w" + index, TierSettings.DEFAULT))
         .toList()
         .forEach(CompletableFuture::join);
     assertThat(readLines("sizes")).startsWith("1").contains("4").hasSizeLessThan(10);
+  }
+
+  @Test
+  void batchesEachTierApartAndNamesItInTheEnvironment() throws IOException {
+    CommandProvisioner provisioner =
+        createProvisioner("suspend) echo $HEADSTART_TIER $HEADSTART_TIER_KIND $* >>tiers", 30);
+    CompletableFuture.allOf(
+            provisioner.suspend("w1", TierSettings.DEFAULT),
+            provisioner.suspend("w2", new TierSettings("off", WarmTier.Kind.STOPPED, 0, 0, 0)))
+        .join();
+    assertThat(readLines("tiers"))
+        .containsExactlyInAnyOrder("warm hibernated a.w1", "off stopped a.w2");
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.control.WorkerIntent;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +39,7 @@ final class AgentCommander {
   private static final double MAX_UNRECONCILED_SHARE = 0.02;
 
   private final long epoch;
+  private final List<TierSettings> tiers;
   private final AgentTable agents;
   private final ControllerOutput output;
   private final Map<String, LogPosition> requiredPositions = new HashMap<>();
@@ -55,8 +57,14 @@ final class AgentCommander {
 
   /** Fences every reachable agent by sending it the intent of {@code state}. */
   AgentCommander(
-      long epoch, ControlState state, AgentTable agents, ControllerOutput output, long nowMs) {
+      long epoch,
+      ControlState state,
+      List<TierSettings> tiers,
+      AgentTable agents,
+      ControllerOutput output,
+      long nowMs) {
     this.epoch = epoch;
+    this.tiers = tiers;
     this.agents = agents;
     this.output = output;
     intentsByAgent = groupByAgent(state.fleet());
@@ -167,7 +175,7 @@ final class AgentCommander {
     sentAtMs.put(agentId, nowMs);
     output.sendCommand(
         agentId,
-        new AgentCommand(epoch, position, intentsByAgent.getOrDefault(agentId, List.of())));
+        new AgentCommand(epoch, position, intentsByAgent.getOrDefault(agentId, List.of()), tiers));
   }
 
   private static Map<String, List<WorkerIntent>> groupByAgent(FleetIntent fleet) {

@@ -10,9 +10,11 @@ import dev.headstart.broker.control.state.ControllerCheckpoint;
 import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.WarmTier;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.FleetStatus;
 import dev.headstart.core.control.LoadStatus;
+import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.message.MatchEvent;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,8 @@ public final class Controller {
   private final int shardCount;
   private final int maxWorkers;
   private final long maxWaitMs;
+  private final List<WarmTier> tiers;
+  private final List<TierSettings> commandedTiers;
   private final ControllerOutput output;
   private final Autoscaler autoscaler;
   private final CostMeter cost;
@@ -63,6 +67,11 @@ public final class Controller {
     maxWorkers = config.autoscaler().maxWorkers();
     autoscaler = new Autoscaler(config.autoscaler(), config.admission(), AutoscalerState.INITIAL);
     maxWaitMs = AdmissionGate.getMaxWaitMs(config.admission());
+    tiers = config.listWarmTiers();
+    commandedTiers =
+        config.warmPool().tiers().isEmpty()
+            ? List.of()
+            : tiers.stream().map(TierSettings::fromTier).toList();
     cost = new CostMeter(config.prices());
     status = new StatusCalculator(config.autoscaler());
     lastDecisionMs = nowMs;
@@ -91,7 +100,9 @@ public final class Controller {
         brokerId,
         epoch,
         state.fleet().workers().size());
-    term = new ControllerTerm(epoch, new AgentCommander(epoch, state, agents, output, nowMs));
+    term =
+        new ControllerTerm(
+            epoch, new AgentCommander(epoch, state, commandedTiers, agents, output, nowMs));
     autoscaler.adoptState(state.checkpoint().autoscaler(), nowMs);
     handledEventCount = state.checkpoint().handledEventCount();
     listeningSinceMs = nowMs;
@@ -150,14 +161,15 @@ public final class Controller {
                     || !acting.commander.isReconciled(nowMs)
                     || acting.commander.isApplyingCommands(agent, nowMs),
             nowMs);
-    cost.addInterval(fleet.counts(), Math.min(elapsedMs, Autoscaler.MAX_DECISION_GAP_MS));
+    PoolCounts pools = new PoolCounts(agents, state.fleet(), tiers);
+    cost.addInterval(pools, Math.min(elapsedMs, Autoscaler.MAX_DECISION_GAP_MS), nowMs);
     Decision decision =
         autoscaler.decide(createObservation(fleet, shards, wallClockMs, nowMs), nowMs);
     List<String> unhealthyIds = workerHealth.selectReplacements(fleet.workers(), nowMs);
     recordFailures(fleet.exitedIds(), nowMs);
     recordFailures(unhealthyIds, nowMs);
     LoadStatus loadStatus = load.measureLoad(decision.inputs(), shards, nowMs);
-    FleetStatus fleetStatus = status.describeFleet(state.fleet(), fleet, decision, nowMs);
+    FleetStatus fleetStatus = status.describeFleet(state.fleet(), fleet, pools, decision, nowMs);
     if (acting == null) {
       return;
     }
@@ -180,7 +192,7 @@ public final class Controller {
             decision.phase(),
             decision.inputs().ceiling(),
             decision.outlook(),
-            fleet.counts(),
+            pools.getTotals(),
             loadStatus,
             fleetStatus,
             cost.getTotal(),

@@ -5,7 +5,6 @@ import dev.headstart.autoscaler.pool.PoolWorker;
 import dev.headstart.broker.control.state.FleetIntent;
 import dev.headstart.broker.control.state.WorkerAssignment;
 import dev.headstart.core.control.AgentReport;
-import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
@@ -85,8 +84,7 @@ final class FleetTracker {
             unusableSinceMs.values().stream()
                 .filter(sinceMs -> nowMs - sinceMs < REPLACEMENT_DELAY_MS)
                 .count(),
-        existingCount,
-        countBilledWorkers());
+        existingCount);
   }
 
   private PoolWorker createPoolWorker(
@@ -97,7 +95,11 @@ final class FleetTracker {
     return previous != null && previous.state() == state
         ? previous
         : new PoolWorker(
-            workerId, state, nowMs, "", Objects.requireNonNullElse(agent.machineId(), workerId));
+            workerId,
+            state,
+            nowMs,
+            state == PoolState.HOT ? "" : intent.tier(),
+            Objects.requireNonNullElse(agent.machineId(), workerId));
   }
 
   /** The planner sees a committed action as begun, whether or not the agent has received it. */
@@ -126,21 +128,5 @@ final class FleetTracker {
       freeSlots.computeIfPresent(assignment.agentId(), (agentId, count) -> Math.max(0, count - 1));
     }
     return freeSlots;
-  }
-
-  private ClusterStatus.Workers countBilledWorkers() {
-    int hot = 0;
-    int starting = 0;
-    int warm = 0;
-    for (AgentTable.Entry agent : agents.getEntries()) {
-      for (WorkerReport worker : agent.report().workers()) {
-        switch (worker.state()) {
-          case HOT, SUSPENDING, STOPPING -> hot++;
-          case STARTING, RESUMING -> starting++;
-          case WARM -> warm++;
-        }
-      }
-    }
-    return new ClusterStatus.Workers(hot, starting, warm);
   }
 }

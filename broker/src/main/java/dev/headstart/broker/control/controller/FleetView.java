@@ -5,7 +5,6 @@ import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolWorker;
 import dev.headstart.core.control.AgentReport;
-import dev.headstart.core.control.ClusterStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +21,6 @@ import java.util.Set;
  * @param uncertainCount intended workers that have only recently left {@code workers}, and may
  *     return
  * @param existingCount intended workers that one of {@code agents} runs or is launching
- * @param counts the billed pool sizes, from the last report of every agent
  */
 record FleetView(
     List<PoolWorker> workers,
@@ -32,8 +30,7 @@ record FleetView(
     List<String> exitedIds,
     List<String> expiredIds,
     int uncertainCount,
-    int existingCount,
-    ClusterStatus.Workers counts) {
+    int existingCount) {
 
   int countFreeSlots() {
     return freeSlots.values().stream().mapToInt(Integer::intValue).sum();

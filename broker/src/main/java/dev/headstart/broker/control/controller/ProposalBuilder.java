@@ -19,18 +19,14 @@ import java.util.Queue;
 
 /** Turns one autoscaler decision and the failed workers into a fleet change with its reasons. */
 final class ProposalBuilder {
+  private static final long ID_SUFFIX_MASK = 0xfffff;
+
   private final long epoch;
   private final Decision decision;
   private final AgentTable agents;
   private final long wallClockMs;
   private final List<ScalingDecision> explanations = new ArrayList<>();
-  private final FleetChange change =
-      new FleetChange(
-          new ArrayList<>(),
-          new ArrayList<>(),
-          new ArrayList<>(),
-          new ArrayList<>(),
-          new ArrayList<>());
+  private final FleetChange change;
 
   ProposalBuilder(
       long epoch, Decision decision, FleetView fleet, AgentTable agents, long wallClockMs) {
@@ -38,6 +34,17 @@ final class ProposalBuilder {
     this.decision = decision;
     this.agents = agents;
     this.wallClockMs = wallClockMs;
+    boolean launches =
+        decision.actions().stream().anyMatch(action -> action.type() == PoolAction.Type.LAUNCH);
+    change =
+        new FleetChange(
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new LinkedHashMap<>(),
+            launches ? "-" + Long.toHexString(wallClockMs & ID_SUFFIX_MASK) : "");
     decision.actions().forEach(action -> addAction(action, fleet));
   }
 
@@ -105,6 +112,7 @@ final class ProposalBuilder {
                     .filter(id -> !fleet.unscoredIds().contains(id))
                     .toList();
             change.suspendIds().addAll(workerIds);
+            workerIds.forEach(workerId -> change.tiersById().put(workerId, action.tier()));
             yield new ScalingDecision.Actions(0, 0, workerIds.size(), 0);
           }
           case TERMINATE -> {

@@ -39,7 +39,8 @@ public final class StatusCalculator {
     return value.name().toLowerCase(Locale.ROOT);
   }
 
-  FleetStatus describeFleet(FleetIntent intent, FleetView fleet, Decision decision, long nowMs) {
+  FleetStatus describeFleet(
+      FleetIntent intent, FleetView fleet, PoolCounts pools, Decision decision, long nowMs) {
     DecisionInputs inputs = decision.inputs();
     int slotCount = fleet.agents().stream().mapToInt(AgentReport::slots).sum();
     LaunchFailures failures =
@@ -50,14 +51,15 @@ public final class StatusCalculator {
         fleet.agents().size(),
         slotCount,
         inputs.workerRate(),
-        isReserveComplete(fleet, decision, nowMs),
+        isReserveComplete(fleet, pools, decision, nowMs),
         Math.min(slotCount, config.maxWorkers()) * inputs.workerRate() >= inputs.ceiling(),
         intent.coldStarts(),
         intent.resumes(),
         intent.failedWorkers(),
         fleet.agents().stream().mapToLong(AgentReport::rejectedCommands).sum(),
         failures.count(),
-        failures.lastError());
+        failures.lastError(),
+        pools.describeTiers());
   }
 
   static List<MatchStatus> describeMatches(Decision decision) {
@@ -111,7 +113,8 @@ public final class StatusCalculator {
     return strengths;
   }
 
-  private boolean isReserveComplete(FleetView fleet, Decision decision, long nowMs) {
+  private boolean isReserveComplete(
+      FleetView fleet, PoolCounts pools, Decision decision, long nowMs) {
     if (fleet.isGrowing(decision)) {
       warmUpDeadlineMs = nowMs + WARM_UP_TIMEOUT_MS;
       return false;
@@ -121,6 +124,6 @@ public final class StatusCalculator {
             config.minWorkers(),
             Math.ceil(decision.inputs().targetHotCapacity() / decision.inputs().workerRate()));
     return fleet.countWorkers(PoolState.HOT) > 0
-        && (nowMs >= warmUpDeadlineMs || fleet.counts().hot() <= targetHotCount);
+        && (nowMs >= warmUpDeadlineMs || pools.getTotals().hot() <= targetHotCount);
   }
 }

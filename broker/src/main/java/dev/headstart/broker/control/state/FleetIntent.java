@@ -5,7 +5,6 @@ import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerTarget;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -24,15 +23,22 @@ public record FleetIntent(
     }
     Map<String, WorkerAssignment> next = new LinkedHashMap<>(workers);
     for (int index = 0; index < change.launchAgentIds().size(); index++) {
-      String workerId = "w" + position.term() + "-" + position.index() + "-" + index;
+      String workerId =
+          "w" + position.term() + "-" + position.index() + "-" + index + change.idSuffix();
       next.put(
           workerId,
           new WorkerAssignment(
               change.launchAgentIds().get(index),
-              new WorkerIntent(workerId, WorkerTarget.HOT, position)));
+              new WorkerIntent(workerId, WorkerTarget.HOT, position, "")));
     }
-    setTargets(next, change.resumeIds(), WorkerTarget.HOT);
-    setTargets(next, change.suspendIds(), WorkerTarget.WARM);
+    for (String workerId : change.resumeIds()) {
+      next.computeIfPresent(
+          workerId, (id, worker) -> worker.withTarget(WorkerTarget.HOT, worker.intent().tier()));
+    }
+    for (String workerId : change.suspendIds()) {
+      String tier = change.tiersById().getOrDefault(workerId, "");
+      next.computeIfPresent(workerId, (id, worker) -> worker.withTarget(WorkerTarget.WARM, tier));
+    }
     change.terminateIds().forEach(next::remove);
     change.failedIds().forEach(next::remove);
     return new FleetIntent(
@@ -40,12 +46,5 @@ public record FleetIntent(
         coldStarts + change.launchAgentIds().size(),
         resumes + change.resumeIds().size(),
         failedWorkers + change.failedIds().size());
-  }
-
-  private static void setTargets(
-      Map<String, WorkerAssignment> workers, List<String> workerIds, WorkerTarget target) {
-    for (String workerId : workerIds) {
-      workers.computeIfPresent(workerId, (id, worker) -> worker.withTarget(target));
-    }
   }
 }

@@ -124,7 +124,8 @@ final class ControllerHarness implements ControllerOutput {
 
   private void sendAgentReport(String agentId) {
     AgentCommand command =
-        commands.getOrDefault(agentId, new AgentCommand(0, LogPosition.ORIGIN, List.of()));
+        commands.getOrDefault(
+            agentId, new AgentCommand(0, LogPosition.ORIGIN, List.of(), List.of()));
     List<WorkerReport> workers =
         command.workers().stream()
             .filter(intent -> !exitedWorkers.contains(intent.workerId()))

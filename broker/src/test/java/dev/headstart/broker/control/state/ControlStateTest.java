@@ -9,6 +9,8 @@ import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.ScalingDecision;
+import dev.headstart.core.control.WorkerIntent;
+import dev.headstart.core.control.WorkerTarget;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
@@ -25,7 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ControlStateTest {
   private static final FleetChange LAUNCH_TWO =
-      new FleetChange(List.of("a", "b"), List.of(), List.of(), List.of(), List.of());
+      new FleetChange(
+          List.of("a", "b"), List.of(), List.of(), List.of(), List.of(), Map.of(), "-f");
   private static final ScalingDecision DECISION =
       new ScalingDecision(
           1,
@@ -49,7 +52,7 @@ class ControlStateTest {
     ControlState state =
         ControlState.INITIAL.applyEntry(createProposal(1, 0), new LogPosition(1, 7));
 
-    assertThat(state.fleet().workers()).containsOnlyKeys("w1-7-0", "w1-7-1");
+    assertThat(state.fleet().workers()).containsOnlyKeys("w1-7-0-f", "w1-7-1-f");
     assertThat(state.fleet().coldStarts()).isEqualTo(2);
     assertThat(state.decisions().items()).containsExactly(DECISION.withIndex(7));
   }
@@ -186,6 +189,33 @@ class ControlStateTest {
       state = state.applyEntry(entries.get(index), new LogPosition(1, index + 1));
     }
     return state;
+  }
+
+  @Test
+  void fleetInFormatVersion1KeepsItsIdsAndUsesTheFirstTier() {
+    // Both were written by release 0.1.
+    String fleet =
+        """
+        \1{"workers":{"w1-1-0":{"agent_id":"a", "intent":{"worker_id":"w1-1-0", "target":"hot",
+        "launch_position":{"term":1, "index":1}}}}, "cold_starts":1, "resumes":0, "failed_workers":0}
+        """;
+    String change =
+        """
+        \1{"launch_agent_ids":["b"], "resume_ids":[], "suspend_ids":["w1-1-0"], "terminate_ids":[],
+        "failed_ids":[]}
+        """;
+
+    FleetIntent changed =
+        ControlCodec.decodeValue(fleet.getBytes(UTF_8), FleetIntent.class)
+            .applyChange(
+                ControlCodec.decodeValue(change.getBytes(UTF_8), FleetChange.class),
+                new LogPosition(1, 2));
+
+    assertThat(changed.workers().values())
+        .extracting(WorkerAssignment::intent)
+        .containsExactly(
+            new WorkerIntent("w1-1-0", WorkerTarget.WARM, new LogPosition(1, 1), ""),
+            new WorkerIntent("w1-2-0", WorkerTarget.HOT, new LogPosition(1, 2), ""));
   }
 
   private static ControlEntry createVersioned(long sequence, ControlEntry.Request request) {
