@@ -57,3 +57,19 @@ A refusal must come before anything is saved, but a key belongs to a shard that 
 | Compare with key counts that brokers exchange every 100 ms | No round trip, but the burst allowance admits over a million messages before the counts react, and each can have a new key. |
 | Commit new keys on their shards first | Exact, but a third commit, just when a goal brings new names. |
 | Reserve new keys in the leader's memory | Chosen. A batch of recently seen keys costs one set lookup per distinct key, and any other one round trip without fsync. A leader change forgets the reservations. |
+
+## Expiry during an outage
+
+"Idle" was measured by each shard's log clock. With a retention of 15 s and the home shard without a majority for 18 s, a producer
+that retried without a pause got its message twice: no retry passed registration, so the shard that held the message saw an idle
+producer. The home shard forgot it too, because a new leader adds the time without a leader to the log clock.
+
+| Option | Verdict |
+|---|---|
+| A longer `min_state_retention` | Only moves the outage length at which it fails. |
+| Ingress refreshes the rows on the other shards when registration fails | A new command. It misses the outage of the data shard itself, and retries that end before parsing. |
+| Suspend expiry until every shard has been available for a whole retention | No format change, but one election a day would stop expiry for good. |
+| A second clock in each entry, which advances only while every shard has committed within 2 s | Chosen. It covers the home shard, the shard itself, and a pause of all brokers. |
+
+While a shard is lost for good, no producer expires; the producer limit bounds that. A producer that reaches no working broker for a
+whole retention is still idle as far as the cluster can know.

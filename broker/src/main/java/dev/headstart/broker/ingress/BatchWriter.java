@@ -6,6 +6,8 @@ import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardService;
+import dev.headstart.broker.shard.StateLimit;
+import dev.headstart.broker.shard.StateUsage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumMap;
@@ -55,23 +57,22 @@ final class BatchWriter {
     Optional<Refusal> refusal =
         shards.isDiskFull() ? Optional.of(DISK_REFUSAL) : gate.admitBatch(batch);
     if (refusal.isEmpty()) {
-      return saveAdmittedBlocks(id, batch.compressBlocks());
+      return saveAdmittedBatch(id, batch);
     }
     return refuseUnlessRegistered(id, () -> countRefusal(refusal.get(), batch.getMessageCount()))
         .thenCompose(unused -> registerAndAppend(id, batch.compressBlocks()));
   }
 
-  private CompletableFuture<Void> saveAdmittedBlocks(BatchId id, List<ShardBlock> blocks) {
+  private CompletableFuture<Void> saveAdmittedBatch(BatchId id, ParsedBatch batch) {
+    List<ShardBlock> blocks = batch.compressBlocks();
     return shards
-        .checkLimits(blocks)
+        .checkLimits(id.producer(), blocks)
         .thenCompose(
             limit ->
                 limit.isEmpty()
                     ? CompletableFuture.completedFuture(null)
-                    : refuseUnlessRegistered(
-                        id,
-                        () ->
-                            createLimitError(limit.get().setting() + " of " + limit.get().value())))
+                    : CompletableFuture.supplyAsync(() -> createKeyLimitError(limit.get(), batch))
+                        .thenCompose(error -> refuseUnlessRegistered(id, () -> error)))
         .thenCompose(unused -> registerAndAppend(id, blocks));
   }
 
@@ -123,7 +124,7 @@ final class BatchWriter {
 
   private static void requireAccepted(BatchId id, Registration registration) {
     if (registration.outcome() == Registration.Outcome.PRODUCER_LIMIT) {
-      throw createLimitError("storage.max_producers_per_shard; reuse a producer id");
+      throw createLimitError(StateUsage.PRODUCER_LIMIT, "; reuse a producer id", List.of());
     }
     if (!registration.isAccepted()) {
       long latest = registration.latestSequence();
@@ -140,7 +141,19 @@ final class BatchWriter {
     }
   }
 
-  private static ApiException createLimitError(String limit) {
-    return new ApiException(413, "the batch would exceed " + limit);
+  private static ApiException createKeyLimitError(StateLimit limit, ParsedBatch batch) {
+    return createLimitError(
+        limit.setting(),
+        " of "
+            + limit.value()
+            + ", whose last fifth is kept for matches with few players and producers with few matches",
+        batch.findLineNumbers(limit.excessKeys()));
+  }
+
+  private static ApiException createLimitError(
+      String setting, String explanation, List<Integer> lineNumbers) {
+    String detail = "the batch would exceed " + setting + explanation;
+    return new ApiException(
+        detail, ApiResponse.ofProblem(413, detail, Map.of("limit", setting, "lines", lineNumbers)));
   }
 }

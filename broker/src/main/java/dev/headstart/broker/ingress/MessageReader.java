@@ -87,6 +87,10 @@ final class MessageReader implements Closeable {
     }
   }
 
+  int getLineNumber() {
+    return lineNumber;
+  }
+
   @Override
   public void close() throws IOException {
     parser.close();

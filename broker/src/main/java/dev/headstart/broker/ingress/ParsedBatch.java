@@ -1,5 +1,6 @@
 package dev.headstart.broker.ingress;
 
+import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.message.MessageBlockWriter;
@@ -10,14 +11,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A valid batch, split into one message block per shard. */
 public final class ParsedBatch implements OfferedBatch {
+  private final byte[] body;
+  private final LimitsConfig limits;
   private final MessageBlockWriter[] blocksByShard;
   private final Map<String, Integer> messageCountsByMatch;
 
   private ParsedBatch(
-      MessageBlockWriter[] blocksByShard, Map<String, Integer> messageCountsByMatch) {
+      byte[] body,
+      LimitsConfig limits,
+      MessageBlockWriter[] blocksByShard,
+      Map<String, Integer> messageCountsByMatch) {
+    this.body = body;
+    this.limits = limits;
     this.blocksByShard = blocksByShard;
     this.messageCountsByMatch = messageCountsByMatch;
   }
@@ -37,7 +46,7 @@ public final class ParsedBatch implements OfferedBatch {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read a body from memory", e);
     }
-    return new ParsedBatch(blocks, matches.getCounts());
+    return new ParsedBatch(body, limits, blocks, matches.getCounts());
   }
 
   @Override
@@ -67,5 +76,21 @@ public final class ParsedBatch implements OfferedBatch {
       }
     }
     return blocks;
+  }
+
+  /** Parses the body again, and returns the numbers of the lines that have one of {@code keys}. */
+  List<Integer> findLineNumbers(Set<MessageKey> keys) {
+    List<Integer> lineNumbers = new ArrayList<>();
+    MessageFields fields = new MessageFields();
+    try (MessageReader reader = new MessageReader(body, limits)) {
+      while (reader.readMessage(fields)) {
+        if (keys.contains(MessageKey.of(fields.match, fields.player))) {
+          lineNumbers.add(reader.getLineNumber());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read a body from memory", e);
+    }
+    return lineNumbers;
   }
 }

@@ -1,5 +1,8 @@
 package dev.headstart.broker.shard;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.Utf8Slice;
 import java.util.Arrays;
@@ -21,7 +24,14 @@ public final class MessageKey implements Comparable<MessageKey> {
   private int end;
   private int hash;
 
+  public static MessageKey of(Utf8Slice match, Utf8Slice player) {
+    MessageBlockWriter writer = new MessageBlockWriter();
+    writer.append(match, player, new Utf8Slice(), new Utf8Slice(), MessageBlockWriter.NO_TIME);
+    return wrap(Arrays.copyOf(writer.getBuffer(), writer.getSize() - ABSENT_FIELD_BYTES));
+  }
+
   /** Reverses {@link #toByteArray}. */
+  @JsonCreator
   public static MessageKey wrap(byte[] encoded) {
     return new MessageKey().setRange(encoded, 0, encoded.length);
   }
@@ -35,6 +45,7 @@ public final class MessageKey implements Comparable<MessageKey> {
     return wrap(toByteArray());
   }
 
+  @JsonValue
   public byte[] toByteArray() {
     return Arrays.copyOfRange(bytes, start, end);
   }

@@ -21,7 +21,8 @@ public interface ShardService {
 
   /**
    * Returns the producer's latest batch according to this broker's replica of its home shard. The
-   * result may be stale, and is empty on a broker without that replica.
+   * result may be stale, and is empty for an archived producer and on a broker without that
+   * replica.
    */
   Optional<BatchId> findLatestBatchLocally(String producer);
 
@@ -29,7 +30,7 @@ public interface ShardService {
   CompletableFuture<Optional<BatchId>> findLatestBatch(String producer);
 
   /** Returns the limit that saving {@code blocks} would exceed, if any. Saves nothing. */
-  CompletableFuture<Optional<StateLimit>> checkLimits(List<ShardBlock> blocks);
+  CompletableFuture<Optional<StateLimit>> checkLimits(String producer, List<ShardBlock> blocks);
 
   /** Commits {@code batch} as its producer's latest, unless it conflicts. Saves no message. */
   CompletableFuture<Registration> register(BatchId batch);

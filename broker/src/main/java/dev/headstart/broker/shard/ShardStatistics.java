@@ -1,9 +1,12 @@
 package dev.headstart.broker.shard;
 
+import java.util.List;
+
 /**
  * One shard as its leader reported it.
  *
  * @param ageMs the time since the report; a large value means that the figures are unknown
+ * @param commitAgeMs the time from the latest applied entry to the report
  * @param admittedCount the messages committed since the shard was created
  * @param scoredCount the scores committed since the shard was created
  * @param oldestUnscoredAgeMs the time since the oldest unscored message was admitted, or 0
@@ -16,12 +19,14 @@ public record ShardStatistics(
     int shard,
     int leaderId,
     long ageMs,
+    long commitAgeMs,
     long admittedCount,
     long scoredCount,
     long oldestUnscoredAgeMs,
     long latencyP50Ms,
     long latencyP99Ms,
-    RetentionOverride retention) {
+    RetentionOverride retention,
+    List<StateUsage> usage) {
   /** Returns the number of committed messages without a committed score. */
   public long getBacklog() {
     return admittedCount - scoredCount;
@@ -32,11 +37,13 @@ public record ShardStatistics(
         shard,
         leaderId,
         newAgeMs,
+        commitAgeMs,
         admittedCount,
         scoredCount,
         oldestUnscoredAgeMs,
         latencyP50Ms,
         latencyP99Ms,
-        retention);
+        retention,
+        usage);
   }
 }

@@ -65,7 +65,8 @@ public final class InMemoryShards implements ShardService {
   }
 
   @Override
-  public CompletableFuture<Optional<StateLimit>> checkLimits(List<ShardBlock> blocks) {
+  public CompletableFuture<Optional<StateLimit>> checkLimits(
+      String producer, List<ShardBlock> blocks) {
     return completedFuture(exceededLimit);
   }
 

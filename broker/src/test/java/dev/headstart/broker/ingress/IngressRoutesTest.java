@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.http.InMemoryShards;
 import dev.headstart.broker.http.TestServer;
+import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.LimitsConfig;
+import dev.headstart.core.message.Utf8Slice;
 import java.net.http.HttpResponse;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -121,7 +124,7 @@ class IngressRoutesTest implements IngressGate {
     assertThat(putBatch(1, BODY).statusCode()).isEqualTo(503);
     assertThat(shards.countSavedMessages()).isBetween(1, 19);
     shards.appendsToShardOneFail = false;
-    shards.exceededLimit = Optional.of(new StateLimit("storage.max_keys_per_shard", 1));
+    shards.exceededLimit = Optional.of(new StateLimit("storage.max_keys_per_shard", 1, Set.of()));
     assertThat(putBatch(1, BODY).body()).isEqualTo(ACCEPTED);
     refusal = Optional.of(new Refusal(Refusal.Reason.CAPACITY, 1));
     assertThat(putBatch(1, BODY).body()).isEqualTo(ACCEPTED);
@@ -132,7 +135,20 @@ class IngressRoutesTest implements IngressGate {
   void refusesAtTheStorageLimits() throws Exception {
     shards.producerLimitReached = true;
     assertThat(putBatch(1, BODY).body()).contains("413", "max_producers_per_shard");
-    shards.exceededLimit = Optional.of(new StateLimit("storage.max_keys_per_shard", 7));
+    shards.exceededLimit =
+        Optional.of(
+            new StateLimit(
+                "storage.max_keys_per_shard",
+                7,
+                Set.of(MessageKey.of(Utf8Slice.of("room"), Utf8Slice.of(null)))));
+    assertThat(
+            putBatch(
+                    1,
+                    "{'match':'m','text':''}\n\n{'match':'room','text':''}\n"
+                        .repeat(2)
+                        .replace('\'', '"'))
+                .body())
+        .contains("\"lines\":[3,6]");
     assertThat(putBatch(1, BODY).body()).contains("413", "storage.max_keys_per_shard of 7");
     shards.diskFull = true;
     assertThat(putBatch(1, BODY).body()).contains("429", "\"reason\":\"disk\"");

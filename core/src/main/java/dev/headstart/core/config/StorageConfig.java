@@ -41,9 +41,9 @@ public record StorageConfig(
           ByteSize.ofMebibytes(192),
           Duration.ofMillis(10),
           Duration.ofSeconds(3),
-          100_000,
-          100_000,
-          1_000);
+          1_000_000,
+          125_000,
+          25_000);
 
   public StorageConfig {
     require(retention.compareTo(MIN_RETENTION) >= 0, "retention", "must be at least 1s");

@@ -143,12 +143,14 @@ final class SimulatedBroker implements ControllerOutput {
                         id,
                         id,
                         0,
+                        0,
                         cluster.shards.get(id).admittedCount,
                         cluster.shards.get(id).scoredCount,
                         0,
                         0,
                         0,
-                        RetentionOverride.NONE))
+                        RetentionOverride.NONE,
+                        List.of()))
             .toList();
     LoadReport report =
         reporter.createReport(

@@ -51,7 +51,7 @@ final class EntryBatcher implements AutoCloseable {
   private final GroupId group;
   private final Function<LogEntry, CompletableFuture<byte[]>> appendToLog;
   private final StorageConfig config;
-  private final LongSupplier clockMs;
+  private final LeaderClock clock;
   private final LongSupplier scoredCount;
   private final Thread thread;
   private final Deque<Submission> queue = new ArrayDeque<>();
@@ -65,12 +65,12 @@ final class EntryBatcher implements AutoCloseable {
       GroupId group,
       Function<LogEntry, CompletableFuture<byte[]>> appendToLog,
       StorageConfig config,
-      LongSupplier clockMs,
+      LeaderClock clock,
       LongSupplier scoredCount) {
     this.group = group;
     this.appendToLog = appendToLog;
     this.config = config;
-    this.clockMs = clockMs;
+    this.clock = clock;
     this.scoredCount = scoredCount;
     thread = new Thread(this::runLoop, group + "-batcher");
     thread.setDaemon(true);
@@ -173,11 +173,7 @@ final class EntryBatcher implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // completeEntry passes a failure on.
   private void appendEntry(List<Submission> submissions) {
-    LogEntry entry =
-        new LogEntry(
-            clockMs.getAsLong(),
-            LogEntry.Settings.from(config),
-            submissions.stream().map(Submission::command).toList());
+    LogEntry entry = clock.createEntry(submissions.stream().map(Submission::command).toList());
     long startNs = System.nanoTime();
     appendToLog
         .apply(entry)

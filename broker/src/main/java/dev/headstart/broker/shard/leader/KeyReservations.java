@@ -1,29 +1,51 @@
 package dev.headstart.broker.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.StateLimit;
+import dev.headstart.broker.shard.StateUsage;
 import dev.headstart.broker.shard.state.KeyTable;
 import dev.headstart.core.config.StorageConfig;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Enforces the limits on keys and matches before a batch is saved.
  *
+ * <p>The last fifth of each limit is kept for sources that have used little of it: matches with few
+ * keys, and producers that have introduced few matches. So free text in {@code player} stops only
+ * new players of that match, and a room id in {@code match} only new matches of that producer.
+ *
  * <p>A key enters the key table only when its first message is scored. Until then a reservation
- * counts it, so concurrent batches cannot pass a limit together. Reservations are not replicated: a
- * leader change can overshoot a limit by the keys then in flight. Thread-safe.
+ * counts it, so concurrent batches cannot pass a limit together. Nothing here is replicated: a
+ * leader change can overshoot a limit by the keys then in flight, and forgets who introduced each
+ * match. Thread-safe.
  */
 final class KeyReservations {
   static final long LIFETIME_MS = 30_000;
+  static final int GUARANTEED_KEYS_PER_MATCH = 256;
+  static final int GUARANTEED_MATCHES_PER_PRODUCER = 32;
+  private static final int RESERVE_DIVISOR = 5;
   private static final long PRUNE_INTERVAL_MS = 100;
+
+  private record Reservation(String match, long expiryMs) {}
 
   private final KeyTable table;
   private final StorageConfig config;
-  private final Map<MessageKey, Long> expiryMsByKey = new HashMap<>();
-  private final Map<String, Long> expiryMsByMatch = new HashMap<>();
+  private final Map<MessageKey, Reservation> reservations = new HashMap<>();
+  private final Map<String, Integer> reservationCountsByMatch = new HashMap<>();
+
+  /** The matches that have reservations and were not in the table. */
+  private final Set<String> reservedMatches = new HashSet<>();
+
+  private final Map<String, String> producersByMatch = new HashMap<>();
+  private final Map<String, Integer> matchCountsByProducer = new HashMap<>();
   private long nextPruneMs;
 
   KeyReservations(KeyTable table, StorageConfig config) {
@@ -31,44 +53,98 @@ final class KeyReservations {
     this.config = config;
   }
 
-  /** Reserves all of {@code keys}, or none and returns the limit that they exceed. */
-  synchronized Optional<StateLimit> reserveKeys(List<MessageKey> keys, long clockMs) {
+  /** Reserves all of {@code keys}, or none and returns a limit with the keys that exceed it. */
+  synchronized Optional<StateLimit> reserveKeys(
+      String producer, List<MessageKey> keys, long clockMs) {
     if (clockMs >= nextPruneMs) {
       pruneReservations(clockMs);
     }
-    List<MessageKey> newKeys = keys.stream().filter(key -> !table.hasKey(key)).toList();
-    List<String> newMatches =
-        newKeys.stream()
-            .map(MessageKey::getMatch)
-            .distinct()
-            .filter(match -> !table.hasMatch(match))
-            .toList();
-    if (exceedsLimit(newKeys, expiryMsByKey, config.maxKeysPerShard() - table.getKeyCount())) {
-      return Optional.of(new StateLimit("storage.max_keys_per_shard", config.maxKeysPerShard()));
+    List<MessageKey> addedKeys = new ArrayList<>();
+    Set<MessageKey> excessKeys = new HashSet<>();
+    Set<MessageKey> keysOfExcessMatches = new HashSet<>();
+    for (MessageKey key : keys) {
+      if (table.hasKey(key)) {
+        continue;
+      }
+      Reservation reservation = new Reservation(key.getMatch(), clockMs + LIFETIME_MS);
+      if (reservations.replace(key, reservation) != null) {
+        continue;
+      }
+      int matchKeyCount = countKeys(reservation.match());
+      if (isFull(
+          table.getKeyCount() + reservations.size(),
+          config.maxKeysPerShard(),
+          matchKeyCount < GUARANTEED_KEYS_PER_MATCH)) {
+        excessKeys.add(key);
+      } else if (matchKeyCount == 0 && !tryReserveMatch(reservation.match(), producer)) {
+        keysOfExcessMatches.add(key);
+      } else {
+        reservations.put(key, reservation);
+        addToCount(reservationCountsByMatch, reservation.match(), 1);
+        addedKeys.add(key);
+      }
     }
-    if (exceedsLimit(
-        newMatches, expiryMsByMatch, config.maxMatchesPerShard() - table.getMatchCount())) {
-      return Optional.of(
-          new StateLimit("storage.max_matches_per_shard", config.maxMatchesPerShard()));
+    if (excessKeys.isEmpty() && keysOfExcessMatches.isEmpty()) {
+      return Optional.empty();
     }
-    newKeys.forEach(key -> expiryMsByKey.put(key, clockMs + LIFETIME_MS));
-    newMatches.forEach(match -> expiryMsByMatch.put(match, clockMs + LIFETIME_MS));
-    return Optional.empty();
+    addedKeys.forEach(this::releaseKey);
+    return Optional.of(
+        excessKeys.isEmpty()
+            ? new StateLimit(
+                StateUsage.MATCH_LIMIT, config.maxMatchesPerShard(), keysOfExcessMatches)
+            : new StateLimit(StateUsage.KEY_LIMIT, config.maxKeysPerShard(), excessKeys));
+  }
+
+  private boolean tryReserveMatch(String match, String producer) {
+    releaseMatchIfUnused(match);
+    if (isFull(
+        table.getMatchCount() + reservedMatches.size(),
+        config.maxMatchesPerShard(),
+        matchCountsByProducer.getOrDefault(producer, 0) < GUARANTEED_MATCHES_PER_PRODUCER)) {
+      return false;
+    }
+    reservedMatches.add(match);
+    producersByMatch.put(match, producer);
+    addToCount(matchCountsByProducer, producer, 1);
+    return true;
   }
 
   private void pruneReservations(long clockMs) {
-    expiryMsByKey
-        .entrySet()
-        .removeIf(entry -> entry.getValue() <= clockMs || table.hasKey(entry.getKey()));
-    expiryMsByMatch
-        .entrySet()
-        .removeIf(entry -> entry.getValue() <= clockMs || table.hasMatch(entry.getKey()));
-    // A pass over a few reservations is cheap enough for every call, which makes the limit exact.
-    nextPruneMs = clockMs + Math.min(PRUNE_INTERVAL_MS, expiryMsByKey.size() / 1000);
+    reservations.entrySet().stream()
+        .filter(entry -> entry.getValue().expiryMs() <= clockMs || table.hasKey(entry.getKey()))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::releaseKey);
+    reservedMatches.removeIf(match -> table.countKeys(match) > 0);
+    List.copyOf(producersByMatch.keySet()).forEach(this::releaseMatchIfUnused);
+    // A pass over a few entries is cheap enough for every call, which makes a small limit exact.
+    nextPruneMs =
+        clockMs
+            + Math.min(PRUNE_INTERVAL_MS, (reservations.size() + producersByMatch.size()) / 200);
   }
 
-  private static <T> boolean exceedsLimit(List<T> requested, Map<T, Long> reserved, int freeCount) {
-    long addedCount = requested.stream().filter(element -> !reserved.containsKey(element)).count();
-    return addedCount > 0 && reserved.size() + addedCount > freeCount;
+  private void releaseKey(MessageKey key) {
+    String match = requireNonNull(reservations.remove(key)).match();
+    addToCount(reservationCountsByMatch, match, -1);
+    releaseMatchIfUnused(match);
+  }
+
+  private void releaseMatchIfUnused(String match) {
+    if (countKeys(match) == 0 && producersByMatch.containsKey(match)) {
+      reservedMatches.remove(match);
+      addToCount(matchCountsByProducer, requireNonNull(producersByMatch.remove(match)), -1);
+    }
+  }
+
+  private int countKeys(String match) {
+    return table.countKeys(match) + reservationCountsByMatch.getOrDefault(match, 0);
+  }
+
+  private static boolean isFull(int usedCount, int limit, boolean mayUseReserve) {
+    return usedCount >= (mayUseReserve ? limit : limit - limit / RESERVE_DIVISOR);
+  }
+
+  private static void addToCount(Map<String, Integer> counts, String name, int delta) {
+    counts.merge(name, delta, (count, unused) -> count + delta == 0 ? null : count + delta);
   }
 }

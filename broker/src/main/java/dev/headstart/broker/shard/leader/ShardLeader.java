@@ -6,7 +6,9 @@ import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.StateLimit;
+import dev.headstart.broker.shard.StateUsage;
 import dev.headstart.broker.shard.state.FileRepairer;
+import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.config.StorageConfig;
@@ -22,6 +24,7 @@ import org.HdrHistogram.Histogram;
 public final class ShardLeader implements AutoCloseable {
   private final ReplicatedGroup group;
   private final ShardState state;
+  private final StorageConfig config;
   private final LongSupplier clockMs;
   private final LatencyTracker latency = new LatencyTracker();
   private final KeyReservations reservations;
@@ -42,9 +45,11 @@ public final class ShardLeader implements AutoCloseable {
       StorageConfig config,
       Dispatcher dispatcher,
       FileRepairer repairer,
+      LongSupplier oldestCommitAgeMs,
       long lastApplyNs) {
     this.group = group;
     this.state = state;
+    this.config = config;
     long lastClockMs = state.getClockMs();
     clockMs = () -> lastClockMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastApplyNs);
     reservations = new KeyReservations(state.getKeys(), config);
@@ -55,7 +60,11 @@ public final class ShardLeader implements AutoCloseable {
             group.getId(),
             entry -> group.append(entry.encode(), config.operationTimeout()),
             config,
-            clockMs,
+            new LeaderClock(
+                clockMs,
+                state.getProducerClockMs(),
+                oldestCommitAgeMs,
+                LogEntry.Settings.from(config)),
             state::getScoredCount);
     Feed feed = dispatcher.openFeed(state.getScoredCount(), batcher::addScores);
     feedWriter = new FeedWriter(group.getId(), state, feed, repairer, latency);
@@ -71,8 +80,8 @@ public final class ShardLeader implements AutoCloseable {
     return batcher.submit(command);
   }
 
-  public Optional<StateLimit> reserveKeys(List<MessageKey> keys) {
-    return reservations.reserveKeys(keys, clockMs.getAsLong());
+  public Optional<StateLimit> reserveKeys(String producer, List<MessageKey> keys) {
+    return reservations.reserveKeys(producer, keys, clockMs.getAsLong());
   }
 
   /** Must be called after each applied entry. */
@@ -89,12 +98,24 @@ public final class ShardLeader implements AutoCloseable {
         group.getId().index(),
         brokerId,
         0,
+        nowMs - state.getClockMs(),
         state.getAdmittedCount(),
         scoredCount,
         Math.max(0, nowMs - state.getOldestUnscoredClockMs()),
         latencies.getValueAtPercentile(50),
         latencies.getValueAtPercentile(99),
-        state.getRetentionOverride());
+        state.getRetentionOverride(),
+        List.of(
+            new StateUsage(
+                StateUsage.PRODUCER_LIMIT,
+                state.getRegisteredBatches().getProducerCount(),
+                config.maxProducersPerShard()),
+            new StateUsage(
+                StateUsage.KEY_LIMIT, state.getKeys().getKeyCount(), config.maxKeysPerShard()),
+            new StateUsage(
+                StateUsage.MATCH_LIMIT,
+                state.getKeys().getMatchCount(),
+                config.maxMatchesPerShard())));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.replica;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.shard.leader.ShardLeader;
+import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.replication.ReplicatedGroup;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -26,7 +28,8 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
   private final MeterRegistry meters;
   private final int shardCount;
 
-  public LocalReplicas(BrokerContext context, Dispatcher dispatcher) {
+  public LocalReplicas(
+      BrokerContext context, Dispatcher dispatcher, LongSupplier oldestCommitAgeMs) {
     StorageConfig config = context.config().storage();
     meters = context.meters();
     shardCount = context.config().cluster().shards();
@@ -40,7 +43,8 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
             config.cacheSize().bytes() / shardCount,
             dispatcher,
             new ReadExecutors(),
-            repairCounter);
+            repairCounter,
+            oldestCommitAgeMs);
     registerGauges("keys", "Keys in this broker's replica", state -> state.getKeys().getKeyCount());
     registerGauges(
         "matches", "Matches in this broker's replica", state -> state.getKeys().getMatchCount());
@@ -51,9 +55,7 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
     registerGauges(
         "stored.bytes",
         "Retained segment bytes in this broker's replica",
-        state ->
-            (double)
-                (state.getMessageLog().getLengthBytes() + state.getScoreLog().getLengthBytes()));
+        state -> (double) state.getLogs().stream().mapToLong(SegmentLog::getLengthBytes).sum());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.replica;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardUnavailableException;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +48,8 @@ public final class ShardReplica implements ReplicatedStateMachine {
       long cacheBytes,
       Dispatcher dispatcher,
       ReadExecutors executors,
-      Counter repairCounter) {}
+      Counter repairCounter,
+      LongSupplier oldestCommitAgeMs) {}
 
   ShardReplica(
       ReplicatedGroup group,
@@ -57,9 +60,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
     this.dependencies = dependencies;
     repairer = new FileRepairer(this::repairFile);
     state = new ShardState(directory, dependencies.cacheBytes(), repairer, snapshot);
-    maintainer =
-        new SegmentMaintainer(
-            group.getId(), List.of(state.getMessageLog(), state.getScoreLog()), repairer);
+    maintainer = new SegmentMaintainer(group.getId(), state.getLogs(), repairer);
     reader = new ReplicaReader(state, repairer, dependencies.executors());
   }
 
@@ -87,7 +88,13 @@ public final class ShardReplica implements ReplicatedStateMachine {
   public void onLeadershipGained(long term) {
     leader =
         new ShardLeader(
-            group, state, dependencies.config(), dependencies.dispatcher(), repairer, lastApplyNs);
+            group,
+            state,
+            dependencies.config(),
+            dependencies.dispatcher(),
+            repairer,
+            dependencies.oldestCommitAgeMs(),
+            lastApplyNs);
   }
 
   @Override
@@ -121,6 +128,12 @@ public final class ShardReplica implements ReplicatedStateMachine {
     return group
         .awaitReadBarrier(dependencies.config().operationTimeout())
         .thenApply(ignored -> state.getOffsets());
+  }
+
+  public CompletableFuture<Optional<BatchId>> findLatestBatch(String producer) {
+    return state
+        .getRegisteredBatches()
+        .findLatestBatch(producer, dependencies.executors().getDiskExecutor());
   }
 
   boolean isOpen() {

@@ -54,18 +54,15 @@ record LeaderOperation<Q, R>(
           MessageType.fromBroker(202, "shard-find-latest-batch"),
           Codec.ofJson(String.class),
           Codec.ofJson(BatchId.class).toOptionalCodec(),
-          (replica, leader, producer) ->
-              completedFuture(replica.getState().getRegisteredBatches().findLatestBatch(producer)));
+          (replica, leader, producer) -> replica.findLatestBatch(producer));
 
-  static final LeaderOperation<List<MessageKey>, Optional<StateLimit>> RESERVE_KEYS =
+  static final LeaderOperation<KeyRequest, Optional<StateLimit>> RESERVE_KEYS =
       new LeaderOperation<>(
           MessageType.fromBroker(203, "shard-reserve-keys"),
-          new Codec<MessageKey>(
-                  (key, writer) -> writer.writeBytes(key.toByteArray()),
-                  reader -> MessageKey.wrap(reader.readBytes()))
-              .toListCodec(),
+          Codec.ofJson(KeyRequest.class),
           Codec.ofJson(StateLimit.class).toOptionalCodec(),
-          (replica, leader, keys) -> completedFuture(leader.reserveKeys(keys)));
+          (replica, leader, request) ->
+              completedFuture(leader.reserveKeys(request.producer(), request.keys())));
 
   static final LeaderOperation<Integer, OffsetRange> GET_OFFSETS =
       new LeaderOperation<>(
@@ -88,6 +85,8 @@ record LeaderOperation<Q, R>(
       List.of(SUBMIT, READ, FIND_LATEST_BATCH, RESERVE_KEYS, GET_OFFSETS, SUMMARIZE_MATCH);
 
   private static final int INITIAL_BUFFER_BYTES = 128;
+
+  record KeyRequest(String producer, List<MessageKey> keys) {}
 
   /** The operation itself. It must not block. */
   @FunctionalInterface

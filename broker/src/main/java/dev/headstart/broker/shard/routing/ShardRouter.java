@@ -61,7 +61,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private ShardRouter(BrokerContext context, Replication replication, Dispatcher dispatcher) {
     HeadstartConfig config = context.config();
     shardCount = config.cluster().shards();
-    replicas = resources.add(new LocalReplicas(context, dispatcher));
+    replicas = resources.add(new LocalReplicas(context, dispatcher, this::getOldestCommitAgeMs));
     PeerConnections peers = resources.add(new PeerConnections(context));
     leaders = resources.add(new LeaderClient(context, replication, replicas, peers));
     DiskWatermark disk =
@@ -106,7 +106,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   public Optional<BatchId> findLatestBatchLocally(String producer) {
     return replicas
         .findReplica(getHomeShard(producer))
-        .flatMap(replica -> replica.getState().getRegisteredBatches().findLatestBatch(producer));
+        .flatMap(replica -> replica.getState().getRegisteredBatches().findResidentBatch(producer));
   }
 
   @Override
@@ -115,13 +115,19 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Optional<StateLimit>> checkLimits(List<ShardBlock> blocks) {
+  public CompletableFuture<Optional<StateLimit>> checkLimits(
+      String producer, List<ShardBlock> blocks) {
     CompletableFuture<Optional<StateLimit>> result = completedFuture(Optional.empty());
     for (ShardBlock block : blocks) {
       result =
           result.thenCombine(
               reservedKeys.checkKeys(
-                  block, keys -> leaders.call(LeaderOperation.RESERVE_KEYS, block.shard(), keys)),
+                  block,
+                  keys ->
+                      leaders.call(
+                          LeaderOperation.RESERVE_KEYS,
+                          block.shard(),
+                          new LeaderOperation.KeyRequest(producer, keys))),
               (first, second) -> first.or(() -> second));
     }
     return result;
@@ -196,6 +202,16 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   public void close() {
     timer.shutdown();
     resources.close();
+  }
+
+  private long getOldestCommitAgeMs() {
+    List<ShardStatistics> statistics = getStatistics();
+    return statistics.size() < shardCount
+        ? Long.MAX_VALUE
+        : statistics.stream()
+            .mapToLong(shard -> shard.ageMs() + shard.commitAgeMs())
+            .max()
+            .orElseThrow();
   }
 
   private int getHomeShard(String producer) {

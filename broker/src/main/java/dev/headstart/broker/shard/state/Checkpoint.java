@@ -8,44 +8,48 @@ import java.util.List;
 /**
  * The in-memory state of a shard at one log index. Its rows are immutable, so the apply thread only
  * copies references, and another thread encodes them.
+ *
+ * @param logIndexes in the order of {@link ShardState#getLogs}; version 2 has only the first two
  */
-@SuppressWarnings("ArrayRecordComponent")
 record Checkpoint(
     long clockMs,
+    long producerClockMs,
     RetentionOverride retention,
     List<ProducerTable.Row> registeredBatches,
     List<ProducerTable.Row> appendedBatches,
     List<KeyTable.Row> keys,
-    byte[] messageIndex,
-    byte[] scoreIndex) {
+    List<byte[]> logIndexes) {
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 3;
 
   static Checkpoint decode(byte[] bytes) {
     BinaryReader reader = new BinaryReader(bytes);
     int version = reader.readVersion("a shard checkpoint", MIN_FORMAT_VERSION, FORMAT_VERSION);
+    long clockMs = reader.readLong();
     return new Checkpoint(
-        reader.readLong(),
+        clockMs,
+        version == 2 ? clockMs : reader.readLong(),
         version == 2
             ? RetentionOverride.readUnversioned(reader)
             : RetentionOverride.readFrom(reader),
         reader.readList(ProducerTable.Row::readFrom),
         reader.readList(ProducerTable.Row::readFrom),
         reader.readList(KeyTable.Row::readFrom),
-        reader.readBytes(),
-        reader.readBytes());
+        version == 2
+            ? List.of(reader.readBytes(), reader.readBytes())
+            : reader.readList(BinaryReader::readBytes));
   }
 
   byte[] encode() {
     BinaryWriter writer = new BinaryWriter(4096);
     writer.writeByte(FORMAT_VERSION);
     writer.writeLong(clockMs);
+    writer.writeLong(producerClockMs);
     retention.writeTo(writer);
     writer.writeList(registeredBatches, ProducerTable.Row::writeTo);
     writer.writeList(appendedBatches, ProducerTable.Row::writeTo);
     writer.writeList(keys, KeyTable.Row::writeTo);
-    writer.writeBytes(messageIndex);
-    writer.writeBytes(scoreIndex);
+    writer.writeList(logIndexes, (index, output) -> output.writeBytes(index));
     return writer.toByteArray();
   }
 }

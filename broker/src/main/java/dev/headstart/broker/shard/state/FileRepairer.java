@@ -1,6 +1,8 @@
 package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.segment.DamagedFileException;
+import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.broker.shard.segment.SegmentRecord;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,8 +35,17 @@ public final class FileRepairer {
     }
   }
 
-  /** Blocks until the file is repaired, or throws {@code damage}. */
-  void awaitRepair(DamagedFileException damage) throws DamagedFileException {
+  /** Reads the record that holds {@code offset}, and waits for a repair if its file is damaged. */
+  SegmentRecord readRecord(SegmentLog log, long offset) throws DamagedFileException {
+    try {
+      return log.read(offset, offset + 1, 1).get(0);
+    } catch (DamagedFileException e) {
+      awaitRepair(e);
+      return log.read(offset, offset + 1, 1).get(0);
+    }
+  }
+
+  private void awaitRepair(DamagedFileException damage) throws DamagedFileException {
     LOG.warn("{}; the shard waits for its repair", damage.getMessage());
     try {
       repairFile.apply(damage.getFileName()).get(APPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);

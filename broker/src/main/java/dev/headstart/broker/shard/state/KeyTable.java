@@ -53,8 +53,8 @@ public final class KeyTable {
     return rows.containsKey(key);
   }
 
-  public synchronized boolean hasMatch(String match) {
-    return keysByMatch.containsKey(match);
+  public synchronized int countKeys(String match) {
+    return keysByMatch.getOrDefault(match, Set.of()).size();
   }
 
   public synchronized int getKeyCount() {

@@ -12,30 +12,49 @@ import java.util.List;
  *
  * @param clockMs the log clock: the milliseconds for which the shard has run. Leaders advance it by
  *     their monotonic clocks, so it never runs ahead of real time, whatever the wall clock does.
+ * @param producerClockMs the part of the log clock during which every shard was committing entries.
+ *     Producers expire by it.
  */
-public record LogEntry(long clockMs, Settings settings, List<ShardCommand> commands) {
+public record LogEntry(
+    long clockMs, long producerClockMs, Settings settings, List<ShardCommand> commands) {
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 3;
-  private static final int HEADER_BYTES = Byte.BYTES + 3 * Long.BYTES + 3 * Integer.BYTES;
+  private static final int HEADER_BYTES = Byte.BYTES + 4 * Long.BYTES + 4 * Integer.BYTES;
 
   /** The leader's values of the {@link StorageConfig} keys that affect replicated state. */
   public record Settings(
-      long retentionMs, long minStateRetentionMs, int segmentBytes, int maxProducers) {
+      long retentionMs,
+      long minStateRetentionMs,
+      int segmentBytes,
+      int maxProducers,
+      int maxResidentProducers) {
+    private static final int MAX_RESIDENT_PRODUCERS = 1 << 15;
+
     public static Settings from(StorageConfig config) {
       return new Settings(
           config.retention().toMillis(),
           config.minStateRetention().toMillis(),
           (int) config.segmentSize().bytes(),
-          config.maxProducersPerShard());
+          config.maxProducersPerShard(),
+          MAX_RESIDENT_PRODUCERS);
     }
   }
 
   public static LogEntry decode(ByteBuffer bytes) {
     BinaryReader reader = new BinaryReader(bytes);
-    reader.readVersion("a shard log entry", MIN_FORMAT_VERSION, FORMAT_VERSION);
+    int version = reader.readVersion("a shard log entry", MIN_FORMAT_VERSION, FORMAT_VERSION);
+    long clockMs = reader.readLong();
+    // Version 2 archives nothing, so replicas that upgrade from different snapshots write equal
+    // files.
     return new LogEntry(
-        reader.readLong(),
-        new Settings(reader.readLong(), reader.readLong(), reader.readInt(), reader.readInt()),
+        clockMs,
+        version == 2 ? clockMs : reader.readLong(),
+        new Settings(
+            reader.readLong(),
+            reader.readLong(),
+            reader.readInt(),
+            reader.readInt(),
+            version == 2 ? Integer.MAX_VALUE : reader.readInt()),
         reader.readList(ShardCommand::readFrom));
   }
 
@@ -45,10 +64,12 @@ public record LogEntry(long clockMs, Settings settings, List<ShardCommand> comma
             HEADER_BYTES + commands.stream().mapToInt(ShardCommand::getEncodedBytes).sum());
     writer.writeByte(FORMAT_VERSION);
     writer.writeLong(clockMs);
+    writer.writeLong(producerClockMs);
     writer.writeLong(settings.retentionMs());
     writer.writeLong(settings.minStateRetentionMs());
     writer.writeInt(settings.segmentBytes());
     writer.writeInt(settings.maxProducers());
+    writer.writeInt(settings.maxResidentProducers());
     writer.writeList(commands, ShardCommand::writeTo);
     return writer.toByteArray();
   }

@@ -1,7 +1,6 @@
 package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.MessageKey;
-import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.segment.SegmentRecord;
 import dev.headstart.core.message.MessageCursor;
@@ -43,20 +42,11 @@ final class MessageScanner {
 
   private void loadChunkIfExhausted() throws IOException {
     if (offset >= chunkEndOffset) {
-      SegmentRecord record = readRecord();
+      SegmentRecord record = repairer.readRecord(messages, offset);
       chunk = record.decompressPayload();
       cursor = MessageChunks.openCursor(chunk, offset - record.getFirstOffset());
       chunkEndOffset = record.getEndOffset();
       chunkClockMs = record.getClockMs();
-    }
-  }
-
-  private SegmentRecord readRecord() throws IOException {
-    try {
-      return messages.read(offset, offset + 1, 1).get(0);
-    } catch (DamagedFileException e) {
-      repairer.awaitRepair(e);
-      return messages.read(offset, offset + 1, 1).get(0);
     }
   }
 }

@@ -1,30 +1,43 @@
 package dev.headstart.broker.shard.state;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.codec.BinaryReader;
 import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.broker.shard.segment.SegmentLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * The latest batch of each producer. A producer has one batch in flight, so one record for each is
- * enough to recognize every retry. The apply thread writes; any thread reads.
+ * enough to recognize every retry. The most recently active producers are resident in memory and in
+ * checkpoints, and the others are in a {@link ProducerArchive}.
+ *
+ * <p>The apply thread writes; any thread reads. No disk access happens under this object's monitor.
  */
 public final class ProducerTable {
   /** A row is recent for this fraction of the retention. */
   private static final int RECENT_DIVISOR = 64;
 
-  /** In order of {@code clockMs}, oldest first. */
-  private final Map<String, Row> rows = new LinkedHashMap<>();
+  private static final int ROWS_PER_ARCHIVE_RECORD = 64;
 
+  /** In order of {@code clockMs}, oldest first. They supersede archived rows. */
+  private final Map<String, Row> residentRows = new LinkedHashMap<>();
+
+  private final ProducerArchive archive;
   private long recentSinceMs = Long.MAX_VALUE;
 
-  /** A batch with the log clock of its latest attempt. */
+  /** A batch with the producer clock of its latest attempt. */
   record Row(BatchId batch, long clockMs) {
     static Row readFrom(BinaryReader reader) {
       return new Row(BatchCodec.readBatch(reader), reader.readLong());
@@ -36,8 +49,33 @@ public final class ProducerTable {
     }
   }
 
-  public synchronized Optional<BatchId> findLatestBatch(String producer) {
-    return Optional.ofNullable(rows.get(producer)).map(Row::batch);
+  ProducerTable(ProducerArchive archive) {
+    this.archive = archive;
+  }
+
+  /** Returns the producer's latest batch, unless it is archived. */
+  public synchronized Optional<BatchId> findResidentBatch(String producer) {
+    return Optional.ofNullable(residentRows.get(producer)).map(Row::batch);
+  }
+
+  /**
+   * Returns the producer's latest batch. Only a search of the archive uses {@code diskExecutor}.
+   */
+  public CompletableFuture<Optional<BatchId>> findLatestBatch(
+      String producer, Executor diskExecutor) {
+    Optional<BatchId> resident = findResidentBatch(producer);
+    if (resident.isPresent() || archive.isEmpty()) {
+      return completedFuture(resident);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return readLatestBatch(producer);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        diskExecutor);
   }
 
   /**
@@ -45,22 +83,23 @@ public final class ProducerTable {
    * retry need not pass through the log to postpone the row's expiry.
    */
   public synchronized boolean isRecentBatch(BatchId batch) {
-    Row latest = rows.get(batch.producer());
+    Row latest = residentRows.get(batch.producer());
     return latest != null && latest.batch().equals(batch) && latest.clockMs() >= recentSinceMs;
   }
 
+  /** A resident producer that also has an archived row counts twice. */
   public synchronized int getProducerCount() {
-    return rows.size();
+    return residentRows.size() + archive.getProducerCount();
   }
 
-  synchronized Registration register(BatchId batch, long clockMs, int maxProducers) {
-    Row latest = rows.get(batch.producer());
-    if (latest == null && rows.size() >= maxProducers) {
+  Registration register(BatchId batch, long clockMs, int maxProducers) throws IOException {
+    BatchId latest = readLatestBatch(batch.producer()).orElse(null);
+    if (latest == null && getProducerCount() >= maxProducers) {
       return new Registration(Registration.Outcome.PRODUCER_LIMIT, -1);
     }
-    boolean isRetry = latest != null && latest.batch().equals(batch);
-    if (latest != null && !isRetry && batch.sequence() <= latest.batch().sequence()) {
-      return new Registration(Registration.Outcome.CONFLICT, latest.batch().sequence());
+    boolean isRetry = batch.equals(latest);
+    if (latest != null && !isRetry && batch.sequence() <= latest.sequence()) {
+      return new Registration(Registration.Outcome.CONFLICT, latest.sequence());
     }
     putRow(new Row(batch, clockMs));
     return new Registration(
@@ -68,20 +107,48 @@ public final class ProducerTable {
   }
 
   synchronized void putRow(Row row) {
-    rows.remove(row.batch().producer());
-    rows.put(row.batch().producer(), row);
+    residentRows.remove(row.batch().producer());
+    residentRows.put(row.batch().producer(), row);
   }
 
   /** Removes the producers whose latest attempt is at least {@code retentionMs} old. */
-  synchronized void expireRows(long clockMs, long retentionMs) {
-    recentSinceMs = clockMs - retentionMs / RECENT_DIVISOR;
-    Iterator<Row> iterator = rows.values().iterator();
-    while (iterator.hasNext() && iterator.next().clockMs() <= clockMs - retentionMs) {
-      iterator.remove();
+  void expireRows(long clockMs, long retentionMs) throws IOException {
+    archive.expireRows(clockMs - retentionMs);
+    synchronized (this) {
+      recentSinceMs = clockMs - retentionMs / RECENT_DIVISOR;
+      Iterator<Row> iterator = residentRows.values().iterator();
+      while (iterator.hasNext() && iterator.next().clockMs() <= clockMs - retentionMs) {
+        iterator.remove();
+      }
+    }
+  }
+
+  /**
+   * Archives the oldest rows. Each is archived before it is removed, so a reader always finds it.
+   */
+  void archiveRows(int maxResidentCount, SegmentLog.RollPolicy policy) throws IOException {
+    for (List<Row> rows = selectRowsToArchive(maxResidentCount);
+        !rows.isEmpty();
+        rows = selectRowsToArchive(maxResidentCount)) {
+      archive.appendRows(rows, policy);
+      synchronized (this) {
+        rows.forEach(row -> residentRows.remove(row.batch().producer()));
+      }
     }
   }
 
   synchronized List<Row> copyRows() {
-    return new ArrayList<>(rows.values());
+    return new ArrayList<>(residentRows.values());
+  }
+
+  private synchronized List<Row> selectRowsToArchive(int maxResidentCount) {
+    return residentRows.size() <= maxResidentCount
+        ? List.of()
+        : residentRows.values().stream().limit(ROWS_PER_ARCHIVE_RECORD).toList();
+  }
+
+  private Optional<BatchId> readLatestBatch(String producer) throws IOException {
+    Optional<BatchId> resident = findResidentBatch(producer);
+    return resident.isPresent() ? resident : archive.findRow(producer).map(Row::batch);
   }
 }

@@ -23,20 +23,23 @@ public final class ShardState {
   private static final int SEGMENTS_PER_RETENTION = 8;
 
   private static final int SCORE_CACHE_DIVISOR = 8;
+  private static final int PRODUCER_CACHE_BYTES = 1 << 20;
   private static final Registration APPLIED = new Registration(Registration.Outcome.NEW, -1);
 
   /** The producers whose home is this shard. */
-  private final ProducerTable registeredBatches = new ProducerTable();
+  private final ProducerTable registeredBatches;
 
   /** The producers that have messages on this shard. */
-  private final ProducerTable appendedBatches = new ProducerTable();
+  private final ProducerTable appendedBatches;
 
   private final KeyTable keys = new KeyTable();
   private final SegmentLog messages;
   private final SegmentLog scores;
+  private final List<SegmentLog> logs;
   private final MessageScanner scanner;
   private final ScoreApplier scoreApplier;
   private volatile long clockMs;
+  private volatile long producerClockMs;
   private volatile RetentionOverride retention = RetentionOverride.NONE;
   private volatile long oldestUnscoredClockMs = Long.MAX_VALUE;
 
@@ -46,15 +49,22 @@ public final class ShardState {
     long scoreCacheBytes = cacheBytes / SCORE_CACHE_DIVISOR;
     messages = new SegmentLog(directory, "messages", cacheBytes - scoreCacheBytes);
     scores = new SegmentLog(directory, "scores", scoreCacheBytes);
+    SegmentLog registered = new SegmentLog(directory, "registered", PRODUCER_CACHE_BYTES);
+    SegmentLog appended = new SegmentLog(directory, "appended", PRODUCER_CACHE_BYTES);
+    logs = List.of(messages, scores, registered, appended);
+    registeredBatches = new ProducerTable(new ProducerArchive(registered, repairer));
+    appendedBatches = new ProducerTable(new ProducerArchive(appended, repairer));
     if (snapshot.isPresent()) {
       Checkpoint checkpoint = Checkpoint.decode(snapshot.get().checkpoint());
       clockMs = checkpoint.clockMs();
+      producerClockMs = checkpoint.producerClockMs();
       retention = checkpoint.retention();
       checkpoint.registeredBatches().forEach(registeredBatches::putRow);
       checkpoint.appendedBatches().forEach(appendedBatches::putRow);
       checkpoint.keys().forEach(keys::putRow);
-      messages.restoreIndex(checkpoint.messageIndex());
-      scores.restoreIndex(checkpoint.scoreIndex());
+      for (int index = 0; index < checkpoint.logIndexes().size(); index++) {
+        logs.get(index).restoreIndex(checkpoint.logIndexes().get(index));
+      }
     }
     scanner = new MessageScanner(messages, repairer, scores.getEndOffset());
     scoreApplier = new ScoreApplier(scanner, scores, keys);
@@ -62,11 +72,13 @@ public final class ShardState {
 
   /**
    * Applies {@code entry} and returns one result for each command. It reads the disk only to score
-   * a backlog that exceeds the cache.
+   * a backlog that exceeds the cache, and to find an archived producer.
    */
   public List<Registration> apply(LogEntry entry) throws IOException {
     long previousClockMs = clockMs;
     clockMs = Math.max(previousClockMs, entry.clockMs());
+    long previousProducerClockMs = producerClockMs;
+    producerClockMs = Math.max(previousProducerClockMs, entry.producerClockMs());
     List<Registration> results = new ArrayList<>(entry.commands().size());
     for (ShardCommand command : entry.commands()) {
       results.add(applyCommand(command, entry.settings()));
@@ -78,21 +90,21 @@ public final class ShardState {
   }
 
   /**
-   * Captures the state. The supplier encodes it, on any thread. The snapshot is valid once both
-   * logs have written their pending records.
+   * Captures the state. The supplier encodes it, on any thread. The snapshot is valid once all logs
+   * have written their pending records.
    */
   public Supplier<StateSnapshot> captureSnapshot() {
     Checkpoint checkpoint =
         new Checkpoint(
             clockMs,
+            producerClockMs,
             retention,
             registeredBatches.copyRows(),
             appendedBatches.copyRows(),
             keys.copyRows(),
-            messages.encodeIndex(),
-            scores.encodeIndex());
-    List<StateSnapshot.FilePrefix> files = new ArrayList<>(messages.listFilesForSnapshot());
-    files.addAll(scores.listFilesForSnapshot());
+            logs.stream().map(SegmentLog::encodeIndex).toList());
+    List<StateSnapshot.FilePrefix> files =
+        logs.stream().flatMap(log -> log.listFilesForSnapshot().stream()).toList();
     return () -> new StateSnapshot(checkpoint.encode(), files);
   }
 
@@ -106,6 +118,10 @@ public final class ShardState {
 
   public KeyTable getKeys() {
     return keys;
+  }
+
+  public List<SegmentLog> getLogs() {
+    return logs;
   }
 
   public SegmentLog getMessageLog() {
@@ -128,6 +144,10 @@ public final class ShardState {
     return new OffsetRange(scores.getFirstOffset(), scores.getEndOffset());
   }
 
+  public long getProducerClockMs() {
+    return producerClockMs;
+  }
+
   public long getClockMs() {
     return clockMs;
   }
@@ -147,14 +167,13 @@ public final class ShardState {
 
   private Registration applyCommand(ShardCommand command, LogEntry.Settings settings)
       throws IOException {
-    SegmentLog.RollPolicy policy =
-        new SegmentLog.RollPolicy(
-            settings.segmentBytes(), getRetentionMs(settings) / SEGMENTS_PER_RETENTION);
+    SegmentLog.RollPolicy policy = createRollPolicy(settings, getRetentionMs(settings));
     if (command instanceof ShardCommand.Register register) {
-      return registeredBatches.register(register.batch(), clockMs, settings.maxProducers());
+      return registeredBatches.register(register.batch(), producerClockMs, settings.maxProducers());
     } else if (command instanceof ShardCommand.Append append) {
       // Only registered producers append, so the limits of the home shards bound this table.
-      Registration result = appendedBatches.register(append.batch(), clockMs, Integer.MAX_VALUE);
+      Registration result =
+          appendedBatches.register(append.batch(), producerClockMs, Integer.MAX_VALUE);
       if (result.outcome() == Registration.Outcome.NEW) {
         for (ShardBlock.Chunk chunk : append.chunks()) {
           messages.append(chunk.messageCount(), clockMs, chunk.compressedMessages(), policy);
@@ -171,14 +190,22 @@ public final class ShardState {
     return APPLIED;
   }
 
-  private void expireData(LogEntry.Settings settings) {
+  private static SegmentLog.RollPolicy createRollPolicy(
+      LogEntry.Settings settings, long retentionMs) {
+    return new SegmentLog.RollPolicy(settings.segmentBytes(), retentionMs / SEGMENTS_PER_RETENTION);
+  }
+
+  private void expireData(LogEntry.Settings settings) throws IOException {
     long retentionMs = getRetentionMs(settings);
     scores.dropThroughClock(clockMs - retentionMs);
     long earliestOffset = scores.getFirstOffset();
     messages.dropBeforeOffset(earliestOffset);
     long stateRetentionMs = Math.max(retentionMs, settings.minStateRetentionMs());
-    registeredBatches.expireRows(clockMs, stateRetentionMs);
-    appendedBatches.expireRows(clockMs, stateRetentionMs);
+    for (ProducerTable producers : List.of(registeredBatches, appendedBatches)) {
+      producers.expireRows(producerClockMs, stateRetentionMs);
+      producers.archiveRows(
+          settings.maxResidentProducers(), createRollPolicy(settings, stateRetentionMs));
+    }
     keys.expireRows(clockMs - stateRetentionMs, earliestOffset);
   }
 }

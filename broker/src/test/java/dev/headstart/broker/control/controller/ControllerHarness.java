@@ -96,7 +96,9 @@ final class ControllerHarness implements ControllerOutput {
               null),
           nowMs);
       controller.makeDecision(
-          List.of(new ShardStatistics(0, 0, 0, nowMs, nowMs, 0, 10, 20, RetentionOverride.NONE)),
+          List.of(
+              new ShardStatistics(
+                  0, 0, 0, 0, nowMs, nowMs, 0, 10, 20, RetentionOverride.NONE, List.of())),
           nowMs + wallClockOffsetMs,
           nowMs);
       while (committing && !uncommitted.isEmpty()) {

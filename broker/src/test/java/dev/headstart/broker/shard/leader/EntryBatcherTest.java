@@ -42,7 +42,11 @@ class EntryBatcherTest {
   private final AtomicLong scoredCount = new AtomicLong();
   private final EntryBatcher batcher =
       new EntryBatcher(
-          GroupId.ofShard(0), this::appendEntry, StorageConfig.DEFAULTS, () -> 0, scoredCount::get);
+          GroupId.ofShard(0),
+          this::appendEntry,
+          StorageConfig.DEFAULTS,
+          new LeaderClock(() -> 0, 0, () -> 0, LogEntry.Settings.from(StorageConfig.DEFAULTS)),
+          scoredCount::get);
 
   @AfterEach
   void closeBatcher() {

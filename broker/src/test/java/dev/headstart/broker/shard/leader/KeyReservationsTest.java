@@ -2,18 +2,22 @@ package dev.headstart.broker.shard.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.headstart.broker.shard.ShardBlock;
-import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.state.KeyTable;
 import dev.headstart.core.config.HeadstartConfig;
-import java.util.List;
+import dev.headstart.core.config.StorageConfig;
+import dev.headstart.core.message.Utf8Slice;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class KeyReservationsTest {
-  private final KeyReservations reservations =
+  private String producer = "careless";
+  private KeyReservations reservations =
       new KeyReservations(
           new KeyTable(),
           HeadstartConfig.DEFAULTS
@@ -25,21 +29,41 @@ class KeyReservationsTest {
   void reservationsCountUntilTheyExpireAndARefusalReservesNothing() {
     assertThat(reserveKeys(0, "m1", "a", "b")).isEmpty();
     assertThat(reserveKeys(0, "m1", "c", "d"))
-        .contains(new StateLimit("storage.max_keys_per_shard", 3));
+        .contains(new StateLimit("storage.max_keys_per_shard", 3, Set.of(createKey("m1", "d"))));
     assertThat(reserveKeys(0, "m2", "a"))
-        .contains(new StateLimit("storage.max_matches_per_shard", 1));
+        .contains(new StateLimit("storage.max_matches_per_shard", 1, Set.of(createKey("m2", "a"))));
     assertThat(reserveKeys(0, "m1", "a", "b", "e")).isEmpty();
     assertThat(reserveKeys(KeyReservations.LIFETIME_MS - 1, "m1", "c")).isPresent();
     assertThat(reserveKeys(KeyReservations.LIFETIME_MS, "m2", "a", "b", "c")).isEmpty();
   }
 
+  @Test
+  void freeTextPlayersStopOnlyTheirOwnMatches() {
+    reservations = new KeyReservations(new KeyTable(), StorageConfig.DEFAULTS);
+    assertThat(countAccepted(150_000, index -> reserveKeys(0, "m" + index % 3, "text " + index)))
+        .isEqualTo(100_000);
+    assertThat(countAccepted(100, index -> reserveKeys(0, "final", "p" + index))).isEqualTo(100);
+  }
+
+  @Test
+  void roomIdsStopOnlyTheirOwnProducer() {
+    reservations = new KeyReservations(new KeyTable(), StorageConfig.DEFAULTS);
+    assertThat(countAccepted(30_000, index -> reserveKeys(0, "room " + index, "p")))
+        .isEqualTo(20_000);
+    producer = "gateway";
+    assertThat(reserveKeys(0, "final", "p9")).isEmpty();
+  }
+
+  private static long countAccepted(int attemptCount, IntFunction<Optional<StateLimit>> attempt) {
+    return IntStream.range(0, attemptCount).mapToObj(attempt).filter(Optional::isEmpty).count();
+  }
+
   private Optional<StateLimit> reserveKeys(long clockMs, String match, String... players) {
-    ShardBlock block =
-        ShardFixtures.encodeBlock(
-            0,
-            Stream.of(players)
-                .map(player -> new ShardFixtures.Message(match, player, ""))
-                .toList());
-    return reservations.reserveKeys(List.copyOf(block.keys()), clockMs);
+    return reservations.reserveKeys(
+        producer, Stream.of(players).map(player -> createKey(match, player)).toList(), clockMs);
+  }
+
+  private static MessageKey createKey(String match, String player) {
+    return MessageKey.of(Utf8Slice.of(match), Utf8Slice.of(player));
   }
 }

@@ -66,7 +66,8 @@ class ReadRouterTest {
   }
 
   private Shard createShard(String name, int recordCount) throws Exception {
-    LocalReplicas replicas = resources.add(new LocalReplicas(context, new TextHashDispatcher()));
+    LocalReplicas replicas =
+        resources.add(new LocalReplicas(context, new TextHashDispatcher(), () -> 0));
     InMemoryReplication replication =
         resources.add(new InMemoryReplication(context.address(), 1, directory.resolve(name)));
     replication.register(GroupId.Kind.SHARD, replicas);

@@ -190,9 +190,15 @@ class ShardRouterTest {
     ShardBlock knownKeys = ShardFixtures.encodeBlock(0, model.getMessages());
     ShardBlock manyKeys =
         ShardFixtures.encodeBlock(0, ShardFixtures.createMessages(random, 100, 1000));
-    assertThat(cluster.remote.checkLimits(List.of(knownKeys, manyKeys)).get())
-        .contains(new StateLimit("storage.max_keys_per_shard", 50));
-    assertThat(cluster.remote.checkLimits(List.of(knownKeys)).get()).isEmpty();
+    assertThat(cluster.remote.checkLimits("p", List.of(knownKeys, manyKeys)).get())
+        .hasValueSatisfying(
+            limit -> {
+              assertThat(limit)
+                  .extracting(StateLimit::setting, StateLimit::value)
+                  .containsExactly("storage.max_keys_per_shard", 50);
+              assertThat(limit.excessKeys()).isNotEmpty().isSubsetOf(manyKeys.keys());
+            });
+    assertThat(cluster.remote.checkLimits("p", List.of(knownKeys)).get()).isEmpty();
   }
 
   @Test

@@ -33,7 +33,8 @@ class ShardDecoderFuzzTest {
   private static final LogEntry ENTRY =
       new LogEntry(
           5,
-          new LogEntry.Settings(1000, 2000, 4096, 10),
+          4,
+          new LogEntry.Settings(1000, 2000, 4096, 10, 10),
           List.of(
               new ShardCommand.Register(BATCH),
               new ShardCommand.Append(

@@ -33,6 +33,7 @@ class ShardStateTest {
   @TempDir Path directory;
   private TestReplica replica;
   private int maxProducers = 1000;
+  private long outageMs;
 
   @BeforeEach
   void openReplica() throws IOException {
@@ -75,6 +76,15 @@ class ShardStateTest {
     apply(MIN_STATE_RETENTION_MS);
     assertThat(register(0, "c", 1, 1).outcome()).isEqualTo(Registration.Outcome.NEW);
     assertThat(register(0, "a", 1, 1).outcome()).isEqualTo(Registration.Outcome.RETRY);
+  }
+
+  @Test
+  void retryAfterAnOutageLongerThanTheRetentionAddsNothing() throws IOException {
+    apply(0, createAppend("a", 1, List.of(GOAL)), createScores(0, 0.5f));
+    outageMs = 100 * MIN_STATE_RETENTION_MS;
+    apply(outageMs);
+    apply(outageMs + 1, createAppend("a", 1, List.of(GOAL)));
+    assertThat(replica.getState().getAdmittedCount()).isEqualTo(1);
   }
 
   @Test
@@ -212,7 +222,9 @@ class ShardStateTest {
     return replica.apply(
         new LogEntry(
             clockMs,
-            new LogEntry.Settings(RETENTION_MS, MIN_STATE_RETENTION_MS, 1 << 20, maxProducers),
+            clockMs - outageMs,
+            new LogEntry.Settings(
+                RETENTION_MS, MIN_STATE_RETENTION_MS, 1 << 20, maxProducers, 1000),
             List.of(commands)));
   }
 

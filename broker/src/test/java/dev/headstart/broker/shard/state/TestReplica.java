@@ -45,8 +45,9 @@ final class TestReplica {
   }
 
   void writePending() throws IOException {
-    state.getMessageLog().writePending();
-    state.getScoreLog().writePending();
+    for (SegmentLog log : state.getLogs()) {
+      log.writePending();
+    }
   }
 
   StateSnapshot takeSnapshot() throws IOException {

@@ -1,0 +1,44 @@
+package dev.headstart.broker.shard.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.broker.shard.state.LogEntry;
+import dev.headstart.core.config.StorageConfig;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LeaderClockTest {
+  private long logClockMs = 90_000;
+  private long oldestCommitAgeMs;
+  private final LeaderClock clock =
+      new LeaderClock(
+          () -> logClockMs,
+          500,
+          () -> oldestCommitAgeMs,
+          LogEntry.Settings.from(StorageConfig.DEFAULTS));
+
+  @Test
+  void producerClockExcludesTheTimeBeforeThisTerm() {
+    assertThat(createEntryAfter(1000))
+        .extracting(LogEntry::clockMs, LogEntry::producerClockMs)
+        .containsExactly(91_000L, 1500L);
+  }
+
+  @Test
+  void producerClockStopsWhileAnotherShardCommitsNothing() {
+    oldestCommitAgeMs = 3000;
+    assertThat(createEntryAfter(1000).producerClockMs()).isEqualTo(500);
+    oldestCommitAgeMs = 100;
+    assertThat(createEntryAfter(1000).producerClockMs()).isEqualTo(1500);
+  }
+
+  @Test
+  void producerClockExcludesAPauseOfThisBroker() {
+    assertThat(createEntryAfter(60_000).producerClockMs()).isEqualTo(500);
+  }
+
+  private LogEntry createEntryAfter(long elapsedMs) {
+    logClockMs += elapsedMs;
+    return clock.createEntry(List.of());
+  }
+}
