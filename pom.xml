@@ -59,6 +59,8 @@
         <groupId>org.apache.ratis</groupId>
         <artifactId>ratis-server</artifactId>
         <version>${ratis.version}</version>
+        <!-- Only the replication module compiles against Ratis. -->
+        <scope>runtime</scope>
       </dependency>
       <dependency>
         <groupId>com.github.luben</groupId>

@@ -20,6 +20,7 @@
     <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-server</artifactId>
+      <scope>compile</scope>
     </dependency>
     <dependency>
       <groupId>io.micrometer</groupId>

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 final class AppendSequencer {
   static final int MAX_DEFERRED_APPENDS = 64;
 
-  private record DeferredAppend(long firstIndex, CompletableFuture<Void> turn) {}
+  private record DeferredAppend(long firstIndex, CompletableFuture<Void> gapFilled) {}
 
   private final LongSupplier nextLogIndex;
   private final Queue<DeferredAppend> deferred =
@@ -41,7 +41,7 @@ final class AppendSequencer {
       long term, long firstIndex, boolean hasEntries, Supplier<CompletableFuture<T>> append) {
     if (firstIndex > nextLogIndex.getAsLong()) {
       return hasEntries && term == contiguousTerm
-          ? deferUntil(firstIndex).thenCompose(turn -> append.get())
+          ? deferUntil(firstIndex).thenCompose(gapFilled -> append.get())
           : append.get();
     }
     if (term > contiguousTerm) {
@@ -50,14 +50,14 @@ final class AppendSequencer {
     }
     CompletableFuture<T> reply = append.get();
     while (!deferred.isEmpty() && deferred.element().firstIndex() <= nextLogIndex.getAsLong()) {
-      deferred.remove().turn().complete(null);
+      deferred.remove().gapFilled().complete(null);
     }
     return reply;
   }
 
   void rejectDeferred(String reason) {
     while (!deferred.isEmpty()) {
-      deferred.remove().turn().completeExceptionally(new IOException(reason));
+      deferred.remove().gapFilled().completeExceptionally(new IOException(reason));
     }
   }
 
@@ -65,8 +65,8 @@ final class AppendSequencer {
     if (deferred.size() >= MAX_DEFERRED_APPENDS) {
       rejectDeferred(MAX_DEFERRED_APPENDS + " appends await log index " + nextLogIndex.getAsLong());
     }
-    CompletableFuture<Void> turn = new CompletableFuture<>();
-    deferred.add(new DeferredAppend(firstIndex, turn));
-    return turn;
+    CompletableFuture<Void> gapFilled = new CompletableFuture<>();
+    deferred.add(new DeferredAppend(firstIndex, gapFilled));
+    return gapFilled;
   }
 }

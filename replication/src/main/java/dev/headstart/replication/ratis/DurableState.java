@@ -1,7 +1,7 @@
 package dev.headstart.replication.ratis;
 
 /**
- * What a node has synced, and may therefore have acknowledged to other replicas.
+ * What a node may have acknowledged to other replicas.
  *
  * @param votedFor the candidate of {@code term}, or empty
  */

@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -19,15 +20,22 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Passes other replicas' Raft messages through the rejoin guard to one node. Appends run in log
- * order on one thread; heartbeats and votes run on another, so they never wait for the log.
+ * Passes other replicas' Raft messages through the rejoin guard to one node.
+ *
+ * <p>Ratis checks an append's term under its monitor, but adds the entries to the log after
+ * releasing it. A vote in between would ignore those entries (RATIS-2644). So appends, votes and
+ * forced elections run on one thread, which never waits for an fsync of the log. Heartbeats and
+ * pre-votes run on another.
  */
 public final class InboundRpc implements AutoCloseable {
+  private final RaftServer.Division division;
   private final RaftServer server;
   private final RaftLog log;
   private final RaftGuard guard;
@@ -38,19 +46,28 @@ public final class InboundRpc implements AutoCloseable {
   private CompletableFuture<?> previousAppend = CompletableFuture.completedFuture(true);
 
   InboundRpc(
-      RaftNodeContext context, RaftServer.Division division, LongConsumer leaderCommitListener) {
+      RaftNodeContext context,
+      RaftServer.Division division,
+      ThreadGroup threads,
+      LongConsumer leaderCommitListener) {
+    this.division = division;
     this.server = division.getRaftServer();
     this.log = division.getRaftLog();
     this.guard = context.guard();
     this.leaderCommitListener = leaderCommitListener;
     this.sequencer = new AppendSequencer(log::getNextIndex);
-    this.appendExecutor = new SerialExecutor(context.group() + "-follow");
-    this.priorityExecutor = new SerialExecutor(context.group() + "-vote");
+    this.appendExecutor = new SerialExecutor(context.group() + "-follow", threads);
+    this.priorityExecutor = new SerialExecutor(context.group() + "-heartbeat", threads);
   }
 
-  /** Routes Raft messages to the node that {@code nodes} returns; it throws if there is none. */
+  /**
+   * Routes Raft messages to the node that {@code nodes} returns; it throws if there is none.
+   *
+   * @throws IllegalStateException if the class path has an unsupported version of Ratis
+   */
   public static void registerHandlers(
       ReplicaTransport transport, Function<GroupId, RaftNode> nodes) {
+    RatisInternals.checkVersion(RaftServer.class.getClassLoader());
     Function<RaftRpcRequestProto, InboundRpc> receivers =
         header -> nodes.apply(RatisTypes.toGroupId(header)).getInboundRpc();
     for (ReplicaMessage type :
@@ -127,20 +144,48 @@ public final class InboundRpc implements AutoCloseable {
       AppendEntriesRequestProto request) {
     try {
       CompletableFuture<AppendEntriesReplyProto> reply =
-          appendEntries(request)
-              .thenCombine(previousAppend, (current, previous) -> checkSynced(current));
+          appendEntries(omitStoredEntries(request))
+              .thenCombine(previousAppend, (current, previous) -> current);
       previousAppend = reply.handle((result, failure) -> true);
-      return reply;
+      return reply.thenCompose(
+          synced -> priorityExecutor.submit(() -> verifyReply(request, synced)));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
-  private AppendEntriesReplyProto checkSynced(AppendEntriesReplyProto reply) {
-    if (reply.getMatchIndex() > log.getFlushIndex()) {
-      throw new IllegalStateException("log index " + reply.getMatchIndex() + " is not on disk");
+  /** Ratis forgets every configuration after a resent entry, although the log keeps them. */
+  private AppendEntriesRequestProto omitStoredEntries(AppendEntriesRequestProto request) {
+    TermIndex lastEntry = findLastEntry(request);
+    return lastEntry != null && log.contains(lastEntry)
+        ? request.toBuilder().clearEntries().setPreviousLog(lastEntry.toProto()).build()
+        : request;
+  }
+
+  /** Acknowledges entries only if they and their leader's term are synced and still current. */
+  private AppendEntriesReplyProto verifyReply(
+      AppendEntriesRequestProto request, AppendEntriesReplyProto reply) throws IOException {
+    TermIndex lastEntry = findLastEntry(request);
+    if (lastEntry == null || reply.getResult() != AppendResult.SUCCESS) {
+      return reply;
+    }
+    // A vote is decided under this monitor before it raises the term.
+    synchronized (division) {
+      long term = division.getInfo().getCurrentTerm();
+      if (term != request.getLeaderTerm()) {
+        return reply.toBuilder().setResult(AppendResult.NOT_LEADER).setTerm(term).build();
+      }
+      if (lastEntry.getIndex() > log.getFlushIndex() || log.loadMetadata().getTerm() != term) {
+        throw new IOException(
+            "log index " + lastEntry.getIndex() + " or term " + term + " is not on disk");
+      }
     }
     return reply;
+  }
+
+  private static @Nullable TermIndex findLastEntry(AppendEntriesRequestProto request) {
+    int entryCount = request.getEntriesCount();
+    return entryCount == 0 ? null : TermIndex.valueOf(request.getEntries(entryCount - 1));
   }
 
   private CompletableFuture<AppendEntriesReplyProto> handleHeartbeat(
@@ -157,7 +202,7 @@ public final class InboundRpc implements AutoCloseable {
         .appendEntriesAsync(request)
         .thenApply(
             reply -> {
-              if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+              if (reply.getResult() != AppendResult.NOT_LEADER) {
                 // leader_commit is capped at the last entry sent; the first commit info is not.
                 leaderCommitListener.accept(request.getCommitInfos(0).getCommitIndex());
               }
@@ -166,16 +211,17 @@ public final class InboundRpc implements AutoCloseable {
   }
 
   private CompletableFuture<RequestVoteReplyProto> handleVote(RequestVoteRequestProto request) {
-    return priorityExecutor.submit(
-        () -> {
-          OutboundRpc.checkCandidate(guard, request);
-          return server.requestVote(request);
-        });
+    return (request.getPreVote() ? priorityExecutor : appendExecutor)
+        .submit(
+            () -> {
+              OutboundRpc.checkCandidate(guard, request);
+              return server.requestVote(request);
+            });
   }
 
   private CompletableFuture<StartLeaderElectionReplyProto> handleStartElection(
       StartLeaderElectionRequestProto request) {
-    return priorityExecutor.submit(
+    return appendExecutor.submit(
         () -> {
           if (!guard.hasRejoined()) {
             throw new IOException("the replica has not rejoined yet");

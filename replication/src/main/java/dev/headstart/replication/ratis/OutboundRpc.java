@@ -30,12 +30,14 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one node's election messages, and creates its log appenders. Thread-safe. */
 final class OutboundRpc implements RaftServerRpc, ServerFactory {
   private final RaftNodeContext context;
   private final QuorumTracker quorum;
   private final Consumer<Throwable> failureHandler;
+  private volatile RaftServer.@Nullable Division division;
   private volatile long campaignAllowedAtNs = System.nanoTime();
 
   OutboundRpc(RaftNodeContext context, QuorumTracker quorum, Consumer<Throwable> failureHandler) {
@@ -56,6 +58,11 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
     }
   }
 
+  /** The node requests no vote before this call. */
+  void attach(RaftServer.Division division) {
+    this.division = division;
+  }
+
   /** Keeps this node from being elected for {@code duration}. It still votes. */
   void suspendCampaigns(Duration duration) {
     campaignAllowedAtNs = System.nanoTime() + duration.toNanos();
@@ -64,12 +71,24 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     checkCandidate(context.guard(), request);
-    if (request.getPreVote() && System.nanoTime() - campaignAllowedAtNs < 0) {
-      throw new IOException("this replica has just given up leadership");
+    RaftServer.Division attached = division;
+    long sentAtNs = System.nanoTime();
+    if (attached == null || (request.getPreVote() && sentAtNs - campaignAllowedAtNs < 0)) {
+      throw new IOException("this replica is starting or has just resigned");
     }
-    byte[] reply = sendRequest(ReplicaMessage.REQUEST_VOTE, request.getServerRequest(), request);
+    RequestVoteReplyProto reply =
+        RequestVoteReplyProto.parseFrom(
+            sendRequest(ReplicaMessage.REQUEST_VOTE, request.getServerRequest(), request));
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      long term = request.getCandidateTerm();
+      quorum.recordContact(term, getReceiverId(request.getServerRequest()), sentAtNs);
+      if (attached.getRaftConf().getPreviousPeers().isEmpty()
+          && !quorum.isElectedBy(term, JointConsensus.findPreviousVoters(attached.getRaftLog()))) {
+        throw new IOException("no majority of the previous voters has voted in term " + term);
+      }
+    }
     // Without last_entry Ratis counts the vote of an empty log, which the guard has made safe.
-    return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
+    return reply.toBuilder().clearLastEntry().build();
   }
 
   /**
@@ -100,7 +119,18 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    return new PipelinedAppender(division, leader, follower, context, quorum, failureHandler);
+    try {
+      // Ratis's election thread does not hold the server's monitor (RATIS-2761), so a delayed one
+      // can take leadership in a later term than it won. This call precedes the term's first entry.
+      long term = division.getInfo().getCurrentTerm();
+      if (!quorum.isElected(term, division.getRaftConf())) {
+        throw new IOException("no majority has elected this replica in term " + term);
+      }
+      return new PipelinedAppender(division, leader, follower, context, quorum, failureHandler);
+    } catch (IOException | RuntimeException e) {
+      failureHandler.accept(e);
+      throw new IllegalStateException("cannot lead " + context.group(), e);
+    }
   }
 
   @Override
@@ -131,14 +161,17 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
   @Override
   public void close() {}
 
+  private static int getReceiverId(RaftRpcRequestProto header) {
+    return RatisTypes.toBrokerId(RaftPeerId.valueOf(header.getReplyId()));
+  }
+
   private byte[] sendRequest(ReplicaMessage type, RaftRpcRequestProto header, MessageLite request)
       throws IOException {
-    int brokerId = RatisTypes.toBrokerId(RaftPeerId.valueOf(header.getReplyId()));
     return ReplicaTransport.awaitResponse(
         context
             .transport()
             .request(
-                brokerId,
+                getReceiverId(header),
                 type,
                 request.toByteArray(),
                 context.config().electionTimeout().multipliedBy(4)));

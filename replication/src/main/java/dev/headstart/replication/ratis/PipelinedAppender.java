@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -29,6 +30,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends a leader's log to one follower. All state belongs to the appender's own thread, which
@@ -37,9 +40,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Entries are pipelined within a window, so the network and the follower's disk work at the same
  * time, and a slow follower costs bounded memory. After a failure the appender probes with empty
  * appends until the logs match. At most one heartbeat is unanswered: a leader that can send but not
- * receive falls silent, and its followers elect another.
+ * receive stops sending, and its followers elect another.
  */
 final class PipelinedAppender extends LogAppenderBase {
+  private static final Logger LOG = LoggerFactory.getLogger(PipelinedAppender.class);
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int MAX_APPENDS_IN_FLIGHT = 16;
   private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(50);
@@ -57,6 +61,8 @@ final class PipelinedAppender extends LogAppenderBase {
   private final Consumer<Throwable> failureHandler;
   private final int followerId;
   private final long term;
+  private final long initialNextIndex;
+  private final List<RaftPeer> previousVoters;
   private final long heartbeatIntervalNs;
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicBoolean heartbeatRequested = new AtomicBoolean(true);
@@ -65,7 +71,9 @@ final class PipelinedAppender extends LogAppenderBase {
   private long heartbeatDueAtNs = System.nanoTime();
   private long retryAtNs = System.nanoTime();
   private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
+  private long syncedIndex = RaftLog.INVALID_LOG_INDEX;
   private boolean probing;
+  private boolean isDivergenceLogged;
 
   PipelinedAppender(
       RaftServer.Division division,
@@ -73,13 +81,16 @@ final class PipelinedAppender extends LogAppenderBase {
       FollowerInfo follower,
       RaftNodeContext context,
       QuorumTracker quorum,
-      Consumer<Throwable> failureHandler) {
+      Consumer<Throwable> failureHandler)
+      throws IOException {
     super(division, leader, follower);
     this.context = context;
     this.quorum = quorum;
     this.failureHandler = failureHandler;
     this.followerId = RatisTypes.toBrokerId(follower.getId());
     this.term = division.getInfo().getCurrentTerm();
+    this.initialNextIndex = getRaftLog().getNextIndex();
+    this.previousVoters = JointConsensus.findPreviousVoters(getRaftLog());
     this.heartbeatIntervalNs = context.getElectionTimeoutNs() / 3;
   }
 
@@ -102,7 +113,7 @@ final class PipelinedAppender extends LogAppenderBase {
           }
         }
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       // Ratis's accessors throw once leadership has ended, which is no failure of the log.
       if (isRunning()) {
         failureHandler.accept(e);
@@ -156,7 +167,8 @@ final class PipelinedAppender extends LogAppenderBase {
     List<LogEntryProto> entries = hasEntries ? readBatch(nextIndex) : List.of();
     TermIndex previous = getPrevious(nextIndex);
     if (nextIndex < getRaftLog().getStartIndex() || (previous == null && nextIndex > 0)) {
-      requireSnapshot();
+      requireSnapshot(
+          Math.min(getRaftLog().getStartIndex(), context.snapshots().getPosition().index()));
       return false;
     }
     AppendEntriesRequestProto request = createRequest(previous, entries);
@@ -196,9 +208,7 @@ final class PipelinedAppender extends LogAppenderBase {
     return entries;
   }
 
-  private void requireSnapshot() {
-    long minIndex =
-        Math.min(getRaftLog().getStartIndex(), context.snapshots().getPosition().index());
+  private void requireSnapshot(long minIndex) {
     byte[] payload = Json.encode(new ReplicaMessage.SnapshotRequirement(context.group(), minIndex));
     var unused =
         context
@@ -246,8 +256,11 @@ final class PipelinedAppender extends LogAppenderBase {
       } else if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
         handleMatch(call, reply);
       } else {
-        handleMismatch(reply);
+        handleMismatch(call, reply);
       }
+    }
+    if (quorum.isSyncedBy(term, previousVoters) && getFollower().updateMatchIndex(syncedIndex)) {
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }
   }
 
@@ -275,22 +288,37 @@ final class PipelinedAppender extends LogAppenderBase {
   private void handleMatch(Call call, AppendEntriesReplyProto reply) {
     probing = false;
     // An empty append shows that the logs match, but only committed entries are surely synced.
-    long syncedIndex =
+    long confirmedIndex =
         call.endIndex() > call.firstIndex()
             ? call.endIndex() - 1
             : Math.min(call.endIndex() - 1, reply.getFollowerCommit());
-    if (getFollower().updateMatchIndex(syncedIndex)) {
-      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    syncedIndex = Math.max(syncedIndex, confirmedIndex);
+    if (syncedIndex >= initialNextIndex) {
+      quorum.recordSyncedEntry(term, followerId);
     }
   }
 
-  private void handleMismatch(AppendEntriesReplyProto reply) {
+  private void handleMismatch(Call call, AppendEntriesReplyProto reply) {
     long nextIndex = Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1);
-    if (nextIndex <= getFollower().getMatchIndex()) {
+    if (nextIndex <= syncedIndex) {
       // The follower has lost entries. This is the only setter that lowers the match index.
-      getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+      syncedIndex = RaftLog.INVALID_LOG_INDEX;
+      getFollower().setSnapshotIndex(syncedIndex);
     }
-    restartFrom(Math.min(nextIndex, getRaftLog().getNextIndex()), 0);
+    if (reply.getNextIndex() != reply.getFollowerCommit()) {
+      restartFrom(Math.min(nextIndex, getRaftLog().getNextIndex()), 0);
+      return;
+    }
+    // The follower cannot truncate a committed entry, so only a snapshot lets it rejoin.
+    if (!isDivergenceLogged) {
+      isDivergenceLogged = true;
+      LOG.error(
+          "Broker {} has committed another entry than the leader at index {} of {}, and must install a snapshot",
+          followerId,
+          call.firstIndex() - 1,
+          context.group());
+    }
+    requireSnapshot(nextIndex);
   }
 
   private void restartFrom(long nextIndex, long delayNs) {

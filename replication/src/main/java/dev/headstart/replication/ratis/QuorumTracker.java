@@ -4,18 +4,24 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.leader.LogAppender;
 
-/** Tracks when a majority last recognized this node as its leader. Thread-safe. */
+/** Tracks which replicas have voted for this node or acknowledged its requests. Thread-safe. */
 final class QuorumTracker {
-  private record Contact(long term, long sentAtNs) {}
+  private record Contact(long term, long sentAtNs) {
+    boolean isAfter(Contact other) {
+      return term == other.term ? sentAtNs - other.sentAtNs > 0 : term > other.term;
+    }
+  }
 
   private record Waiter(
       long term,
@@ -26,6 +32,7 @@ final class QuorumTracker {
   private final int selfId;
   private final Set<LogAppender> appenders = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Contact> contacts = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> syncedTerms = new ConcurrentHashMap<>();
   private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
 
   QuorumTracker(int selfId) {
@@ -40,14 +47,18 @@ final class QuorumTracker {
     appenders.remove(appender);
   }
 
-  /** Returns the highest log index that each follower has synced, by broker id. */
-  Map<Integer, Long> getMatchIndexes() {
-    return appenders.stream()
-        .collect(
-            Collectors.toMap(
-                appender -> RatisTypes.toBrokerId(appender.getFollowerId()),
-                appender -> appender.getFollower().getMatchIndex(),
-                Math::min));
+  /** Returns the highest log index that each other voter has synced, by broker id. */
+  Map<Integer, Long> getMatchIndexes(RaftConfiguration configuration) {
+    Map<Integer, Long> matchIndexes =
+        appenders.stream()
+            .collect(
+                Collectors.toMap(
+                    appender -> RatisTypes.toBrokerId(appender.getFollowerId()),
+                    appender -> appender.getFollower().getMatchIndex(),
+                    Math::min,
+                    HashMap::new));
+    matchIndexes.keySet().retainAll(RatisTypes.toBrokerIds(configuration.getCurrentPeers()));
+    return matchIndexes;
   }
 
   /**
@@ -55,9 +66,7 @@ final class QuorumTracker {
    */
   void recordContact(long term, int followerId, long sentAtNs) {
     contacts.merge(
-        followerId,
-        new Contact(term, sentAtNs),
-        (old, next) -> next.sentAtNs() - old.sentAtNs() > 0 ? next : old);
+        followerId, new Contact(term, sentAtNs), (old, next) -> next.isAfter(old) ? next : old);
     for (Waiter waiter : waiters) {
       if (hasMajoritySince(waiter.term(), waiter.sinceNs(), waiter.configuration())) {
         waiter.confirmed().complete(true);
@@ -78,20 +87,47 @@ final class QuorumTracker {
   }
 
   boolean hasMajoritySince(long term, long sinceNs, RaftConfiguration configuration) {
-    return isMajority(configuration.getCurrentPeers(), term, sinceNs)
-        && (configuration.getPreviousPeers().isEmpty()
-            || isMajority(configuration.getPreviousPeers(), term, sinceNs));
+    return isJointMajority(
+        configuration,
+        id -> {
+          Contact contact = contacts.get(id);
+          return contact != null && contact.term() == term && contact.sentAtNs() - sinceNs >= 0;
+        });
   }
 
-  private boolean isMajority(Collection<RaftPeer> voters, long term, long sinceNs) {
-    int count = 0;
-    for (int id : RatisTypes.toBrokerIds(voters)) {
-      Contact contact = contacts.get(id);
-      if (id == selfId
-          || (contact != null && contact.term() == term && contact.sentAtNs() - sinceNs >= 0)) {
-        count++;
-      }
-    }
-    return count > voters.size() / 2;
+  boolean isElected(long term, RaftConfiguration configuration) {
+    return isJointMajority(configuration, id -> hasContact(id, term));
+  }
+
+  boolean isElectedBy(long term, Collection<RaftPeer> voters) {
+    return isMajority(voters, id -> hasContact(id, term));
+  }
+
+  void recordSyncedEntry(long term, int followerId) {
+    syncedTerms.merge(followerId, term, Math::max);
+  }
+
+  /** True if a majority of {@code voters} has synced an entry of {@code term}. */
+  boolean isSyncedBy(long term, Collection<RaftPeer> voters) {
+    return isMajority(voters, id -> syncedTerms.getOrDefault(id, -1L) == term);
+  }
+
+  private boolean hasContact(int brokerId, long term) {
+    Contact contact = contacts.get(brokerId);
+    return contact != null && contact.term() == term;
+  }
+
+  private boolean isJointMajority(RaftConfiguration configuration, IntPredicate isCounted) {
+    return isMajority(configuration.getCurrentPeers(), isCounted)
+        && isMajority(configuration.getPreviousPeers(), isCounted);
+  }
+
+  /** This node always counts. True if {@code voters} is empty. */
+  private boolean isMajority(Collection<RaftPeer> voters, IntPredicate isCounted) {
+    return voters.isEmpty()
+        || RatisTypes.toBrokerIds(voters).stream()
+                .filter(id -> id == selfId || isCounted.test(id))
+                .count()
+            > voters.size() / 2;
   }
 }

@@ -16,8 +16,11 @@ import dev.headstart.replication.StateSnapshot;
 import dev.headstart.replication.guard.LogState;
 import dev.headstart.replication.snapshot.CapturedState;
 import dev.headstart.replication.snapshot.SnapshotManifest;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -25,9 +28,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -45,17 +49,18 @@ import org.apache.ratis.util.LifeCycle;
 
 /**
  * One run of a replica: a Ratis server with a single group, and the state machine restored for it.
- * A node never recovers from a failure; its owner closes it and starts another. Thread-safe.
+ * After a failure the node closes itself, and its owner starts another. Thread-safe.
  */
 public final class RaftNode implements ReplicatedGroup, AutoCloseable {
   private static final long HEALTH_CHECK_INTERVAL_MS = 40;
-  private static final int MAX_STALENESS_IN_ELECTION_TIMEOUTS = 6;
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final RaftNodeContext context;
   private final ResourceStack resources;
   private final ClientId clientId = ClientId.randomId();
-  private final AtomicReference<Throwable> failure = new AtomicReference<>();
-  private final Freshness freshness;
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final NodeThreadGroup threads;
+  private final HealthMonitor health;
   private final StateMachineAdapter adapter;
   private final OutboundRpc outboundRpc;
   private final RaftServer.Division division;
@@ -68,12 +73,10 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
       throws IOException {
     this.context = context;
     this.resources = resources;
-    freshness = new Freshness(MAX_STALENESS_IN_ELECTION_TIMEOUTS * context.getElectionTimeoutNs());
-    Consumer<Throwable> failureHandler = cause -> failure.compareAndSet(null, cause);
+    threads = new NodeThreadGroup(context.group().toString(), failure);
     QuorumTracker quorum = new QuorumTracker(context.brokerId());
-    adapter = resources.add(new StateMachineAdapter(context, failureHandler));
-    outboundRpc = new OutboundRpc(context, quorum, failureHandler);
-    outboundRpc.suspendCampaigns(Duration.ofDays(1));
+    adapter = resources.add(new StateMachineAdapter(context, threads, failure));
+    outboundRpc = new OutboundRpc(context, quorum, failure::complete);
     RaftGroupId groupId = RatisTypes.toRaftGroupId(context.group());
     RaftServer server =
         resources.add(
@@ -82,24 +85,27 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
                 .setGroup(RaftGroup.valueOf(groupId, RatisTypes.toPeers(initialMemberIds)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(adapter)
-                .setThreadGroup(Thread.currentThread().getThreadGroup())
+                .setThreadGroup(threads)
                 .setProperties(
                     RatisSettings.createProperties(
                         context.config(), context.logFiles().getStorageDirectory()))
                 .setParameters(RatisRpcType.createParameters(outboundRpc))
                 .build());
-    server.start();
     division = server.getDivision(groupId);
-    submitExecutor = resources.add(new SerialExecutor(context.group() + "-submit"));
+    loadLog(server);
+    submitExecutor = resources.add(new SerialExecutor(context.group() + "-submit", threads));
     readBarrier = new ReadBarrier(context, division, adapter, quorum);
     leaderOperations = new LeaderOperations(context, division, quorum, outboundRpc, submitExecutor);
-    inboundRpc = resources.add(new InboundRpc(context, division, this::recordLeaderCommit));
+    health = new HealthMonitor(context, division, adapter, quorum, leaderOperations);
+    inboundRpc =
+        resources.add(new InboundRpc(context, division, threads, health::recordMajorityIndex));
   }
 
   /**
    * Loads the log. The node takes no part in its group until {@link #openStateMachine}.
    *
    * @param placedIds the voters to assume while neither the snapshot nor the log names any
+   * @throws CorruptDataException if the files may need {@link RaftLogFiles#truncateAtDamage}
    */
   public static RaftNode openLog(RaftNodeContext context, List<Integer> placedIds)
       throws IOException {
@@ -123,13 +129,16 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
         context.snapshots().getLatest().map(SnapshotManifest::toStateSnapshot);
     Path directory = context.snapshots().getStateDirectory();
     StateFiles.truncateTo(directory, snapshot.map(StateSnapshot::files).orElse(List.of()));
-    adapter.attach(factory.open(this, directory, snapshot), division.getInfo());
+    adapter.attach(factory.open(this, directory, snapshot), division);
     Future<?> healthChecks =
         context
             .timer()
             .scheduleWithFixedDelay(this::checkHealth, 0, HEALTH_CHECK_INTERVAL_MS, MILLISECONDS);
     resources.add(() -> healthChecks.cancel(false));
-    outboundRpc.suspendCampaigns(Duration.ZERO);
+    // The owner's thread can be busy with a snapshot transfer for minutes.
+    ThreadFactory closers = new DefaultThreadFactory(context.group() + "-close", true);
+    var unused = failure.thenRunAsync(this::close, task -> closers.newThread(task).start());
+    outboundRpc.attach(division);
   }
 
   @Override
@@ -151,7 +160,7 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
             .submitAsync(() -> submitEntry(term, entry))
             .whenComplete(
                 (reply, cause) -> {
-                  if (cause == null && reply.isSuccess()) {
+                  if (cause == null && reply.isSuccess() && !failure.isDone()) {
                     result.complete(reply.getMessage().getContent().toByteArray());
                   } else {
                     result.completeExceptionally(new NotLeaderException(getId()));
@@ -177,7 +186,8 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
 
   @Override
   public boolean isCaughtUp() {
-    return freshness.isFresh(System.nanoTime())
+    return !failure.isDone()
+        && health.isCaughtUp()
         && division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING
         && context.guard().hasRejoined();
   }
@@ -197,20 +207,20 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
 
   /** Returns how long this node has led in its current term; zero on a follower. */
   public Duration getLeaderAge() {
-    return leaderOperations.getLeaderAge();
+    return health.getLeaderAge();
   }
 
   /** True if this node resigned because it was slow within the last {@code period}. */
   public boolean wasSlowWithin(Duration period) {
-    return leaderOperations.wasSlowWithin(period);
+    return health.wasSlowWithin(period);
   }
 
   /** Returns why the node must be restarted, or empty while it works. */
   public Optional<Throwable> getFailure() {
     if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
-      failure.compareAndSet(null, new IOException("the Raft server has stopped"));
+      failure.complete(new IOException("the Raft server has stopped"));
     }
-    return Optional.ofNullable(failure.get());
+    return Optional.ofNullable(failure.getNow(null));
   }
 
   /** Describes the log. Can wait for the log's lock. */
@@ -229,15 +239,10 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
 
   /** Also works after {@link #close}, when the result is final. */
   public DurableState getDurableState() {
-    try {
-      RaftStorageMetadata metadata = division.getRaftStorage().getMetadataFile().getMetadata();
-      return new DurableState(
-          metadata.getTerm(),
-          Objects.toString(metadata.getVotedFor(), ""),
-          division.getRaftLog().getFlushIndex());
-    } catch (IOException e) {
-      throw new UncheckedIOException("Ratis has not cached the term file of " + getId(), e);
-    }
+    return new DurableState(
+        getTerm(),
+        Objects.toString(getSyncedVote().getVotedFor(), ""),
+        division.getRaftLog().getFlushIndex());
   }
 
   public EntryPosition getAppliedPosition() {
@@ -267,6 +272,16 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
   @Override
   public void close() {
     resources.close();
+    // Ratis returns at once if one of its own threads is already closing the division.
+    long deadlineNs = System.nanoTime() + CLOSE_TIMEOUT.toNanos();
+    while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING
+        && System.nanoTime() - deadlineNs < 0) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(10));
+    }
+  }
+
+  RaftServer.Division getDivision() {
+    return division;
   }
 
   InboundRpc getInboundRpc() {
@@ -297,19 +312,53 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
 
   private void checkHealth() {
     try {
-      if (leaderOperations.checkHealth(adapter.getLeaderTerm(), System.nanoTime())) {
-        recordLeaderCommit(division.getRaftLog().getLastCommittedIndex());
+      if (getFailure().isEmpty()) {
+        health.checkLeader(System.nanoTime());
+        if (needsElectionThread()) {
+          var unused = submitExecutor.submit(Executors.callable(this::checkElectionThread));
+        }
       }
-    } catch (RuntimeException e) {
-      failure.compareAndSet(null, e);
+    } catch (RuntimeException | Error e) {
+      failure.complete(e);
     }
   }
 
-  private void recordLeaderCommit(long commitIndex) {
-    EntryPosition applied = adapter.getAppliedPosition();
-    // A new leader's commit index is too low until an entry of its own term has committed.
-    if (applied.term() == getTerm()) {
-      freshness.recordCommit(commitIndex, applied.index(), System.nanoTime());
+  /** Ratis only logs a failed election or a failed write of the term file (RATIS-2645). */
+  private void checkElectionThread() {
+    // Every other thread changes the term, or starts an election, under this monitor.
+    synchronized (division) {
+      if (!threads.hasElectionThread() && needsElectionThread()) {
+        failure.complete(
+            new IOException("the election or the write of term " + getTerm() + " has failed"));
+      }
+    }
+  }
+
+  private boolean needsElectionThread() {
+    return division.getInfo().isCandidate() || getSyncedVote().getTerm() != getTerm();
+  }
+
+  private RaftStorageMetadata getSyncedVote() {
+    try {
+      return division.getRaftLog().loadMetadata();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Ratis has not cached the term file of " + getId(), e);
+    }
+  }
+
+  private void loadLog(RaftServer server) throws IOException {
+    try {
+      server.start();
+    } catch (IOException | RuntimeException e) {
+      // Ratis reports corruption with many exception types, so this excludes the other causes.
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        if (cause instanceof Error
+            || cause instanceof FileSystemException
+            || cause instanceof OverlappingFileLockException) {
+          throw e;
+        }
+      }
+      throw new CorruptDataException("cannot load the log of " + getId() + ": " + e, e);
     }
   }
 

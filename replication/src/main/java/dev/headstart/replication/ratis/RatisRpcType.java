@@ -6,7 +6,7 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.ServerFactory;
 
 /** Plugs this project's transport into Ratis, which instantiates this class by name. */
-public final class RatisRpcType implements RpcType {
+final class RatisRpcType implements RpcType {
   private static final String FACTORY_KEY = "headstart.factory";
 
   static Parameters createParameters(ServerFactory factory) {

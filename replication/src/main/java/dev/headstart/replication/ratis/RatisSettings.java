@@ -51,8 +51,13 @@ final class RatisSettings {
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf(4096));
     Log.Appender.setBufferByteLimit(properties, MAX_LOG_RECORD_SIZE);
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_LOG_RECORD_SIZE.getSize() + 8));
+    // Above the limits on pending writes and appends in flight: a full queue blocks its producer
+    // under the log's lock, which the consumer needs after a failed write.
+    Log.setQueueElementLimit(properties, 1 << 20);
+    Log.setQueueByteLimit(properties, SizeInBytes.valueOf(20 * MAX_LOG_RECORD_SIZE.getSize()));
     // An entry counts towards a majority only after its fsync.
     Log.setUnsafeFlushEnabled(properties, false);
+    Log.setAsyncFlushEnabled(properties, false);
     // Logging each commit index would double the entries and the fsyncs.
     Log.setLogMetadataEnabled(properties, false);
     // InboundRpc orders appends, so a follower can write one while it syncs the previous one.

@@ -67,8 +67,16 @@ record SegmentFile(Path path, long startIndex, long endIndex) {
     return startIndex <= index && index <= endIndex;
   }
 
-  /** Throws if the file cannot be opened, because that is no evidence of damage. */
+  /** Throws if the file cannot be opened or two reads differ: neither is evidence of damage. */
   ValidPrefix readValidPrefix() throws IOException {
+    ValidPrefix prefix = parseEntries();
+    if (!prefix.equals(parseEntries())) {
+      throw new IOException("two reads of " + path + " differ");
+    }
+    return prefix;
+  }
+
+  private ValidPrefix parseEntries() throws IOException {
     List<LogEntryProto> entries = new ArrayList<>();
     try (FileChannel channel = FileChannel.open(path)) {
       if (channel.size() > 0) {

@@ -18,6 +18,11 @@ public final class SerialExecutor implements AutoCloseable {
   private final ExecutorService executor;
 
   public SerialExecutor(String threadName) {
+    this(threadName, Thread.currentThread().getThreadGroup());
+  }
+
+  /** {@code threads} also receives each {@link Error} that a task throws. */
+  SerialExecutor(String threadName, ThreadGroup threads) {
     executor =
         new ThreadPoolExecutor(
             1,
@@ -25,7 +30,7 @@ public final class SerialExecutor implements AutoCloseable {
             0,
             SECONDS,
             new LinkedBlockingQueue<>(MAX_QUEUED_TASKS),
-            new DefaultThreadFactory(threadName, true));
+            new DefaultThreadFactory(threadName, true, Thread.NORM_PRIORITY, threads));
   }
 
   /** Runs {@code task} after all earlier ones. Fails if the queue is full or closed. */
@@ -38,6 +43,9 @@ public final class SerialExecutor implements AutoCloseable {
               result.complete(task.call());
             } catch (Exception e) {
               result.completeExceptionally(e);
+            } catch (Error e) {
+              result.completeExceptionally(e);
+              throw e;
             }
           });
     } catch (RejectedExecutionException e) {

@@ -14,11 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -39,33 +39,34 @@ final class StateMachineAdapter extends BaseStateMachine {
   private record AwaitedIndex(long index, CompletableFuture<Void> applied) {}
 
   private final RaftNodeContext context;
-  private final Consumer<Throwable> failureHandler;
+  private final CompletableFuture<Throwable> failure;
   private final SerialExecutor callbackExecutor;
   private final Set<AwaitedIndex> awaitedIndexes = ConcurrentHashMap.newKeySet();
   private @Nullable ReplicatedStateMachine stateMachine;
-  private @Nullable DivisionInfo division;
+  private volatile RaftServer.@Nullable Division division;
   private volatile @Nullable GroupMembers members;
   private volatile long leaderTerm = NOT_LEADER;
   private final AtomicLong appliedBytes = new AtomicLong();
 
-  StateMachineAdapter(RaftNodeContext context, Consumer<Throwable> failureHandler) {
+  StateMachineAdapter(
+      RaftNodeContext context, ThreadGroup threads, CompletableFuture<Throwable> failure) {
     this.context = context;
-    this.failureHandler = failureHandler;
-    this.callbackExecutor = new SerialExecutor(context.group() + "-leadership");
+    this.failure = failure;
+    this.callbackExecutor = new SerialExecutor(context.group() + "-leadership", threads);
     this.members = context.snapshots().getLatest().map(SnapshotManifest::members).orElse(null);
     EntryPosition position = context.snapshots().getPosition();
     setLastAppliedTermIndex(TermIndex.valueOf(position.term(), position.index()));
   }
 
   /** Must be called before the node exchanges any message, so before any entry commits. */
-  synchronized void attach(ReplicatedStateMachine stateMachine, DivisionInfo division) {
+  synchronized void attach(ReplicatedStateMachine stateMachine, RaftServer.Division division) {
     this.stateMachine = stateMachine;
     this.division = division;
   }
 
   /** Returns the term in which the state machine was told that it leads, or {@link #NOT_LEADER}. */
   long getLeaderTerm() {
-    return leaderTerm;
+    return failure.isDone() ? NOT_LEADER : leaderTerm;
   }
 
   long getAppliedBytes() {
@@ -84,7 +85,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   void completeWhenApplied(long index, CompletableFuture<Void> future) {
     AwaitedIndex awaited = new AwaitedIndex(index, future);
     awaitedIndexes.add(awaited);
-    var unused = future.whenComplete((result, failure) -> awaitedIndexes.remove(awaited));
+    var unused = future.whenComplete((result, cause) -> awaitedIndexes.remove(awaited));
     completeAwaitedIndexes();
   }
 
@@ -96,6 +97,18 @@ final class StateMachineAdapter extends BaseStateMachine {
     return callbackExecutor.submitAsync(this::takeCapturedState);
   }
 
+  /** A delayed election thread can raise a leader's term (RATIS-2761). Ratis then steps down. */
+  @Override
+  public TransactionContext preAppendTransaction(TransactionContext transaction)
+      throws IOException {
+    RaftServer.Division attached = division;
+    if (attached == null || attached.getInfo().getCurrentTerm() != getLeaderTerm()) {
+      throw new IOException("this replica was not elected in its current term");
+    }
+    return transaction;
+  }
+
+  /** Never throws: Ratis cannot close while its apply thread fails (RATIS-2731). */
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
@@ -109,10 +122,9 @@ final class StateMachineAdapter extends BaseStateMachine {
                 .apply(entry.getTerm(), entry.getIndex(), data.asReadOnlyByteBuffer().slice());
       } catch (IOException | RuntimeException | Error e) {
         // The entry may be half applied, so no snapshot may capture this state.
-        failureHandler.accept(e);
+        failure.complete(e);
         close();
-        throw new IllegalStateException(
-            "cannot apply index " + entry.getIndex() + " of " + context.group(), e);
+        return CompletableFuture.completedFuture(Message.EMPTY);
       }
       updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     }
@@ -125,6 +137,9 @@ final class StateMachineAdapter extends BaseStateMachine {
   @Override
   public synchronized void notifyConfigurationChanged(
       long term, long index, RaftConfigurationProto configuration) {
+    if (stateMachine == null) {
+      return;
+    }
     members =
         new GroupMembers(
             new EntryPosition(term, index),
@@ -133,6 +148,10 @@ final class StateMachineAdapter extends BaseStateMachine {
     updateLastAppliedTermIndex(term, index);
     completeAwaitedIndexes();
   }
+
+  /** The inherited method would advance the applied index of a closed state machine. */
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {}
 
   @Override
   public void notifyLeaderReady() {
@@ -146,7 +165,8 @@ final class StateMachineAdapter extends BaseStateMachine {
 
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
-    failureHandler.accept(cause);
+    stopCacheEviction();
+    failure.complete(cause);
   }
 
   /** Ratis calls this before each fsync of the log. */
@@ -170,6 +190,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
   @Override
   public synchronized void close() {
+    stopCacheEviction();
     division = null;
     announceLeadership();
     callbackExecutor.close();
@@ -180,7 +201,15 @@ final class StateMachineAdapter extends BaseStateMachine {
         closing.close();
       }
     } catch (IOException | RuntimeException e) {
-      failureHandler.accept(e);
+      failure.complete(e);
+    }
+  }
+
+  /** Both callers run just before Ratis closes its log. */
+  private void stopCacheEviction() {
+    RaftServer.Division attached = division;
+    if (attached != null) {
+      RatisInternals.stopCacheEviction(attached.getRaftLog());
     }
   }
 
@@ -206,18 +235,20 @@ final class StateMachineAdapter extends BaseStateMachine {
         leaderTerm = term;
         stateMachine.onLeadershipGained(term);
       }
-    } catch (RuntimeException e) {
-      failureHandler.accept(e);
+    } catch (RuntimeException | Error e) {
+      failure.complete(e);
     }
     context.leadershipListener().run();
   }
 
   private long readReadyTerm() {
-    if (division == null) {
+    RaftServer.Division attached = division;
+    if (attached == null) {
       return NOT_LEADER;
     }
-    long term = division.getCurrentTerm();
-    return division.isAlive() && division.isLeaderReady() && term == division.getCurrentTerm()
+    DivisionInfo info = attached.getInfo();
+    long term = getLastAppliedTermIndex().getTerm();
+    return info.isAlive() && info.isLeaderReady() && term == info.getCurrentTerm()
         ? term
         : NOT_LEADER;
   }

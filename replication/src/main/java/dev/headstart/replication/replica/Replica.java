@@ -2,6 +2,7 @@ package dev.headstart.replication.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.StateMachineFactory;
 import dev.headstart.replication.guard.LogState;
@@ -203,8 +204,8 @@ public final class Replica implements AutoCloseable {
     RaftNode opened;
     try {
       opened = RaftNode.openLog(createNodeContext(), placedIds);
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("Cannot load the log of {}: {}", group, e.toString());
+    } catch (CorruptDataException e) {
+      LOG.warn("Verifying the log of {}: {}", group, e.getMessage());
       if (stateAtFailure == null) {
         resetGuard();
       }

@@ -1,8 +1,11 @@
 package dev.headstart.replication.replica;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.replication.ratis.RaftNode;
 import dev.headstart.replication.snapshot.CapturedState;
+import dev.headstart.replication.snapshot.SnapshotManifest;
 import dev.headstart.replication.snapshot.SnapshotStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -16,6 +19,7 @@ import org.slf4j.LoggerFactory;
 /** Decides when one node snapshots, and how much log it keeps. Runs on the replica's thread. */
 final class SnapshotSchedule {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSchedule.class);
+  private static final long RETRY_DELAY_NS = SECONDS.toNanos(1);
 
   private record SavedSnapshot(long index, long savedAtNs) {}
 
@@ -24,7 +28,7 @@ final class SnapshotSchedule {
   private final RaftNode node;
   private final SnapshotStore store;
   private final Deque<SavedSnapshot> savedSnapshots = new ArrayDeque<>();
-  private long capturedAtNs = System.nanoTime();
+  private long dueAtNs;
   private long capturedAppliedBytes;
   private @Nullable CompletableFuture<CapturedState> capture;
 
@@ -34,24 +38,32 @@ final class SnapshotSchedule {
     this.groups = groups;
     this.node = node;
     this.store = store;
+    dueAtNs = System.nanoTime() + config.snapshotInterval().toNanos();
   }
 
   void saveSnapshotIfDue() throws IOException {
     if (capture == null && isDue()) {
-      capturedAtNs = System.nanoTime();
+      dueAtNs = System.nanoTime() + config.snapshotInterval().toNanos();
       capturedAppliedBytes = node.getAppliedBytes();
       capture = node.captureState();
     }
     if (capture == null || !capture.isDone()) {
       return;
     }
+    SnapshotManifest manifest;
     try {
-      store.save(capture.join());
+      manifest = store.syncFiles(capture.join());
     } catch (CompletionException e) {
-      LOG.warn("Skipping a snapshot of {}: {}", node.getId(), e.getMessage());
+      scheduleRetry(e);
       return;
     } finally {
       capture = null;
+    }
+    try {
+      store.saveManifest(manifest);
+    } catch (IOException e) {
+      scheduleRetry(e);
+      return;
     }
     savedSnapshots.add(new SavedSnapshot(store.getPosition().index(), System.nanoTime()));
     while (savedSnapshots.size() > ReplicationConfig.RETAINED_SNAPSHOT_COUNT
@@ -74,9 +86,14 @@ final class SnapshotSchedule {
             .anyMatch(peer -> !peer.isCaughtUp() && peer.snapshotIndex() < snapshot.index());
   }
 
+  private void scheduleRetry(Exception failure) {
+    LOG.warn("Cannot save a snapshot of {}, and will retry: {}", node.getId(), failure.toString());
+    dueAtNs = System.nanoTime() + Math.min(RETRY_DELAY_NS, config.snapshotInterval().toNanos());
+  }
+
   private boolean isDue() {
     return node.getAppliedPosition().index() > store.getPosition().index()
-        && (System.nanoTime() - capturedAtNs >= config.snapshotInterval().toNanos()
+        && (System.nanoTime() - dueAtNs >= 0
             || node.getAppliedBytes() - capturedAppliedBytes >= config.snapshotLogSize().bytes());
   }
 }

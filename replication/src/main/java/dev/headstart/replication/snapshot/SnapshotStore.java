@@ -76,8 +76,11 @@ public final class SnapshotStore {
     Files.deleteIfExists(stagedManifestFile);
   }
 
-  /** Makes {@code captured} durable, then deletes the files that it no longer lists. */
-  public void save(CapturedState captured) throws IOException {
+  /**
+   * Syncs the files of {@code captured}. After a failure the state machine must be restored: the
+   * kernel may have dropped the unwritten pages, and a second fsync would report success.
+   */
+  public SnapshotManifest syncFiles(CapturedState captured) throws IOException {
     StateSnapshot state = captured.state();
     Map<String, StoredFile> previous =
         getFiles().stream().collect(Collectors.toMap(StoredFile::name, file -> file));
@@ -90,16 +93,19 @@ public final class SnapshotStore {
               : syncFile(prefix));
     }
     DurableFiles.syncDirectory(stateDirectory);
-    SnapshotManifest manifest =
-        new SnapshotManifest(captured.position(), captured.members(), files, state.checkpoint());
+    return new SnapshotManifest(captured.position(), captured.members(), files, state.checkpoint());
+  }
+
+  /** Replaces the manifest, then deletes the files that it no longer lists. May be retried. */
+  public void saveManifest(SnapshotManifest manifest) throws IOException {
     DurableFiles.write(manifestFile, FORMAT_VERSION, manifest.encode());
     List<FilePrefix> previousPrefixes =
         latest.map(old -> old.toStateSnapshot().files()).orElse(List.of());
     latest = Optional.of(manifest);
-    StateFiles.deleteDropped(stateDirectory, previousPrefixes, state.files());
+    StateFiles.deleteDropped(stateDirectory, previousPrefixes, manifest.toStateSnapshot().files());
     runningChecksums
         .keySet()
-        .retainAll(files.stream().map(StoredFile::name).collect(Collectors.toSet()));
+        .retainAll(manifest.files().stream().map(StoredFile::name).collect(Collectors.toSet()));
   }
 
   /** True if the file is at least as long as listed. Reads no content. */

@@ -206,11 +206,12 @@ class SnapshotTransferTest {
     for (FilePrefix file : files) {
       writeFile(store, file);
     }
-    store.save(
-        new CapturedState(
-            new EntryPosition(1, index),
-            MEMBERS,
-            new StateSnapshot(new byte[] {7}, List.of(files))));
+    store.saveManifest(
+        store.syncFiles(
+            new CapturedState(
+                new EntryPosition(1, index),
+                MEMBERS,
+                new StateSnapshot(new byte[] {7}, List.of(files)))));
   }
 
   /** The content depends on the name alone, so a longer file extends a shorter one. */

@@ -1,0 +1,55 @@
+package dev.headstart.replication.ratis;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
+import java.net.URL;
+import java.util.Collections;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.AwaitToRun;
+
+/**
+ * Binds this package to one Ratis release, because its safety depends on that release's locking and
+ * file formats. journal/ratis-races.md lists what to check before an upgrade.
+ */
+final class RatisInternals {
+  private static final String SUPPORTED_VERSION = "3.3.1";
+
+  private RatisInternals() {}
+
+  /** Throws unless every Ratis jar that {@code loader} sees has the supported version. */
+  static void checkVersion(ClassLoader loader) {
+    Set<String> versions = new TreeSet<>();
+    try {
+      for (URL resource : Collections.list(loader.getResources("ratis-version.properties"))) {
+        try (InputStream input = resource.openStream()) {
+          Properties properties = new Properties();
+          properties.load(input);
+          versions.add(properties.getProperty("version", "unknown"));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the version of Apache Ratis", e);
+    }
+    if (!versions.equals(Set.of(SUPPORTED_VERSION))) {
+      throw new IllegalStateException(
+          "the class path has Apache Ratis %s, but replication is safe only with %s"
+              .formatted(versions, SUPPORTED_VERSION));
+    }
+  }
+
+  /** Closing a log joins this thread under a lock that the thread may await (RATIS-2719). */
+  static void stopCacheEviction(RaftLog log) {
+    try {
+      Field field = log.getClass().getDeclaredField("cacheEviction");
+      field.setAccessible(true);
+      ((AwaitToRun) field.get(log)).close();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot access the cache eviction thread of Ratis", e);
+    }
+  }
+}
