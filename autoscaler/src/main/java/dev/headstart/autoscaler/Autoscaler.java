@@ -4,6 +4,7 @@ import dev.headstart.autoscaler.feedback.DelayEstimator;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.feedback.RampEstimator;
 import dev.headstart.autoscaler.feedback.SignalStatistics;
+import dev.headstart.autoscaler.feedback.TrafficHistory;
 import dev.headstart.autoscaler.feedback.WorkerRateEstimator;
 import dev.headstart.autoscaler.forecast.ClusterForecast;
 import dev.headstart.autoscaler.forecast.Forecaster;
@@ -16,8 +17,11 @@ import dev.headstart.autoscaler.pool.PoolTarget;
 import dev.headstart.autoscaler.pool.ReserveHolds;
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.WarmTier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The scaling policy that both the live controller and the simulator run.
@@ -35,7 +39,9 @@ public final class Autoscaler {
   private static final long QUIET_SAVE_INTERVAL_MS = 30_000;
 
   private final AdmissionConfig admission;
+  private final List<WarmTier> tiers;
   private final AutoscalerState initialState;
+  private final TrafficHistory history = new TrafficHistory();
   private final SignalStatistics statistics = new SignalStatistics();
   private final RampEstimator ramp;
   private final WorkerRateEstimator workerRates;
@@ -52,17 +58,18 @@ public final class Autoscaler {
   private boolean bursting;
 
   /** Continues from {@code state}, which is {@link AutoscalerState#INITIAL} in a new cluster. */
-  public Autoscaler(AutoscalerConfig config, AdmissionConfig admission, AutoscalerState state) {
-
-    this.admission = admission;
+  public Autoscaler(HeadstartConfig headstart, AutoscalerState state) {
+    AutoscalerConfig config = headstart.autoscaler();
+    admission = headstart.admission();
+    tiers = headstart.listWarmTiers();
     initialState = state;
     ramp = new RampEstimator(config.minRamp().toMillis());
     workerRates = new WorkerRateEstimator(config.workerRate().perSecond());
-    delays = new DelayEstimator(LearnedValues.fromConfig(config));
+    delays = new DelayEstimator(tiers, LearnedValues.fromConfig(headstart));
     forecaster = new Forecaster(config, statistics, ramp);
     holds = new ReserveHolds(config.idleTimeout().toMillis());
-    policy = new CapacityPolicy(config, admission, holds);
-    planner = new PoolPlanner(config);
+    policy = new CapacityPolicy(headstart, holds);
+    planner = new PoolPlanner(headstart);
   }
 
   /**
@@ -84,33 +91,46 @@ public final class Autoscaler {
     LearnedValues learned = getLearnedValues();
     ClusterForecast forecast =
         forecaster.updateForecast(ceiling, learned.resumeMs() + REACTION_MS, nowMs);
+    history.addRate(
+        forecast.getOfferedRate(),
+        forecast.complete() && !forecast.inWarnedBurst() && !policy.isRateDistorted(),
+        nowMs);
 
     Fleet fleet =
-        new Fleet(observation.workers(), observation.coldSlotCount(), workerRates::getRate);
+        new Fleet(
+            observation.workers(),
+            observation.coldSlotCount(),
+            tiers,
+            learned::getResumeMs,
+            workerRates::getRate);
     PendingCapacity pending =
-        PendingCapacity.estimate(fleet, learned, delays.getLatestCompletedResumeStartMs(), nowMs);
+        PendingCapacity.estimate(fleet, learned, delays, workerRates.getShortTextSpeedup(), nowMs);
     PoolTarget target =
         policy.chooseTarget(observation, forecast, learned, fleet, nowMs - lastDecisionMs, nowMs);
-    PoolPlan plan = planner.plan(pending.compensateOverdue(target), fleet, nowMs);
+    PoolPlan plan =
+        planner.planActions(target.raiseLevels(pending.overdueCapacity()), fleet, nowMs);
     lastDecisionMs = nowMs;
 
     List<String> limits = new ArrayList<>(plan.limits());
     if (forecast.forecastRate() >= ceiling) {
       limits.add("ceiling");
     }
-    if (!target.shrinkAllowed()) {
+    if (holds.isReserveNeeded() && target.getTotalCapacity() < ceiling) {
+      limits.add("max_warm_workers");
+    }
+    if (target.shrink() == PoolTarget.Shrink.NONE) {
       limits.add("shrink_hold");
     }
     DecisionInputs inputs =
         new DecisionInputs(
-            forecast.matches().stream().mapToDouble(match -> match.signals().rate()).sum(),
+            forecast.getOfferedRate(),
             forecast.forecastRate(),
             observation.backlog().messageCount(),
             fleet.getCapacity(PoolState.HOT),
             fleet.getCapacity(PoolState.STARTING) + fleet.getCapacity(PoolState.RESUMING),
             fleet.getCapacity(PoolState.WARM),
-            target.hotCapacity(),
-            target.totalCapacity(),
+            target.getHotCapacity(),
+            target.getTotalCapacity(),
             ceiling,
             learned.workerRate(),
             learned.coldStartMs(),
@@ -123,6 +143,7 @@ public final class Autoscaler {
         limits,
         forecast.matches(),
         pending.outlook(),
+        !holds.isReserveNeeded(),
         pollSaveDue(forecast, nowMs));
   }
 
@@ -146,7 +167,8 @@ public final class Autoscaler {
     if (learned != null) {
       ramp.restoreRamp(learned.rampMs());
       workerRates.restoreMeanRate(learned.workerRate());
-      delays = new DelayEstimator(learned);
+      delays = new DelayEstimator(tiers, learned);
+      history.restoreProfile(learned.getTrafficOrEmpty());
     }
   }
 
@@ -164,12 +186,15 @@ public final class Autoscaler {
   }
 
   private LearnedValues getLearnedValues() {
+    Map<String, Long> resumeMsByTier = delays.getResumeMsByTier();
     return new LearnedValues(
         workerRates.getMeanRate(),
         delays.getColdStartMs(),
-        delays.getResumeMs(),
+        resumeMsByTier.getOrDefault(tiers.get(0).name(), tiers.get(0).resume().toMillis()),
+        resumeMsByTier,
         delays.getResumeFailureShare(),
-        ramp.getRampMs());
+        ramp.getObservedRampMs(),
+        history.getProfile());
   }
 
   private boolean pollSaveDue(ClusterForecast forecast, long nowMs) {

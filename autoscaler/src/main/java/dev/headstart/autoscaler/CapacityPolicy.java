@@ -2,53 +2,77 @@ package dev.headstart.autoscaler;
 
 import dev.headstart.autoscaler.feedback.BacklogFeedback;
 import dev.headstart.autoscaler.feedback.LearnedValues;
+import dev.headstart.autoscaler.feedback.ShortageClassifier;
+import dev.headstart.autoscaler.feedback.TrafficProfile;
 import dev.headstart.autoscaler.forecast.ClusterForecast;
-import dev.headstart.autoscaler.forecast.Hedge;
-import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.forecast.Phase;
+import dev.headstart.autoscaler.forecast.Rise;
+import dev.headstart.autoscaler.plan.BurstLimits;
+import dev.headstart.autoscaler.plan.CapacityPlanner;
+import dev.headstart.autoscaler.plan.Supply;
+import dev.headstart.autoscaler.plan.SuspensionSpare;
 import dev.headstart.autoscaler.pool.Fleet;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolTarget;
 import dev.headstart.autoscaler.pool.ReserveHolds;
-import dev.headstart.autoscaler.signal.SignalReading;
-import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import java.util.Arrays;
+import java.util.OptionalLong;
 
 /**
- * Chooses the hot and total capacity: hedge on a warning, commit on the onset, follow the load
- * down. The hot target is the largest of several demands, and that demand names the reason. Not
- * thread-safe.
+ * Chooses the target of each pool: the largest of the load, the planner's levels and the feedback
+ * loop's correction. The last demand that raised a level names the reason. Not thread-safe.
  */
 final class CapacityPolicy {
   private static final double DRIFT_DEVIATIONS = 3;
   private static final double SHRINK_TOLERANCE = 0.03;
-  // Below this multiple of its baseline rate, the detectors still see a match's warnings.
-  private static final double MASKING_RATE_RATIO = 4;
+  private static final double MIN_SUSPENDING_OF_RESERVE = 0.05;
+  private static final double STANDBY_OF_CEILING = 0.15;
+  private static final double STANDBY_OF_MEAN_RATE = 2;
 
   // A new controller has no rate history, so it cannot see a ramp that is in progress.
   private static final long START_UP_HOLD_MS = 15_000;
 
-  private record Demand(double capacity, String reason) {
-    Demand raiseTo(double otherCapacity, String otherReason) {
-      return otherCapacity > capacity ? new Demand(otherCapacity, otherReason) : this;
+  private static final class Demand {
+    final double[] levels;
+    String reason = "load plus headroom";
+
+    Demand(int levelCount, double capacity) {
+      levels = new double[levelCount];
+      Arrays.fill(levels, capacity);
+    }
+
+    void raiseTo(String otherReason, double... otherLevels) {
+      double capacity = 0;
+      for (int level = 0; level < levels.length; level++) {
+        capacity = Math.max(capacity, level < otherLevels.length ? otherLevels[level] : 0);
+        if (capacity > levels[level]) {
+          levels[level] = capacity;
+          reason = level < levels.length - 1 ? otherReason : reason;
+        }
+      }
     }
   }
 
+  private final HeadstartConfig headstart;
   private final AutoscalerConfig config;
-  private final AdmissionConfig admission;
   private final BacklogFeedback feedback;
-  private final HedgePolicy hedge;
+  private final ShortageClassifier shortage = new ShortageClassifier();
+  private final CapacityPlanner planner;
   private final ReserveHolds holds;
-  private double hotTarget;
+  private final double spareShare;
+  private final double[] targets;
   private long uptimeMs;
-  private long maskedUntilMs = Long.MIN_VALUE;
 
-  CapacityPolicy(AutoscalerConfig config, AdmissionConfig admission, ReserveHolds holds) {
-    this.config = config;
-    this.admission = admission;
-    this.feedback = new BacklogFeedback(admission.deadline().toMillis());
-    this.hedge = new HedgePolicy(config, admission);
+  CapacityPolicy(HeadstartConfig headstart, ReserveHolds holds) {
+    this.headstart = headstart;
+    this.config = headstart.autoscaler();
+    this.feedback = new BacklogFeedback(headstart.admission().deadline().toMillis());
+    this.planner = new CapacityPlanner(headstart);
     this.holds = holds;
+    this.spareShare = SuspensionSpare.computeShare(headstart);
+    this.targets = new double[headstart.listWarmTiers().size() + 1];
   }
 
   PoolTarget chooseTarget(
@@ -60,98 +84,126 @@ final class CapacityPolicy {
       long nowMs) {
     uptimeMs += elapsedMs;
     RuntimeSettings settings = observation.settings();
-    double ceiling = settings.resolveCeiling(admission);
+    double ceiling = settings.resolveCeiling(headstart.admission());
+    Supply supply = Supply.create(headstart, learned, ceiling, observation.maxWaitMs());
+    double hotCapacity = fleet.getCapacity(PoolState.HOT);
     feedback.addReading(
-        observation.backlog(),
-        observation.capacityRefusedCount(),
-        fleet.getCapacity(PoolState.HOT),
+        observation.backlog(), observation.capacityRefusedCount(), hotCapacity, nowMs);
+    shortage.addRates(
+        forecast.load(),
+        forecast.complete() ? forecast.getOfferedRate() : Double.POSITIVE_INFINITY,
+        hotCapacity,
         nowMs);
+    shortage.setRefusing(feedback.isRefusing(nowMs), supply.getSlowestResumeMs());
     holds.advanceTime(
         elapsedMs,
         isMatchLive(observation, forecast, learned),
         forecast.alertAgeMs().isPresent() || feedback.isRefusing(nowMs));
 
-    if (config.hedgeAfterBurst() && forecast.matches().stream().anyMatch(this::isTextMasked)) {
-      maskedUntilMs = nowMs + config.maxLead().minus(config.minRamp()).toMillis();
+    Demand demand =
+        holds.isReserveNeeded()
+            ? findDemand(forecast, learned, supply, ceiling, nowMs)
+            : new Demand(targets.length, feedback.getDrainCapacity(0));
+    for (int level = 0; level < targets.length; level++) {
+      double capacity = demand.levels[level];
+      // A resume is billed without scoring, so following every fluctuation costs more than it
+      // saves.
+      double tolerance = SHRINK_TOLERANCE * Math.min(capacity, forecast.load());
+      targets[level] =
+          Math.min(
+              supply.reserveCapacity(),
+              Math.max(capacity, Math.min(targets[level], capacity + tolerance)));
     }
-
-    double peakCapacity =
-        FleetSizing.getPeakCapacity(config, ceiling) / (1 - learned.resumeFailureShare());
-    Demand demand = findLargestDemand(forecast, learned, ceiling, peakCapacity, nowMs);
-    double capacity = Math.min(demand.capacity(), peakCapacity);
-    // A resume is billed without scoring, so following every fluctuation costs more than it saves.
-    double tolerance = SHRINK_TOLERANCE * Math.min(capacity, forecast.load());
-    hotTarget =
-        Math.min(peakCapacity, Math.max(capacity, Math.min(hotTarget, capacity + tolerance)));
-
     int pinnedCount =
         Math.min(config.maxWorkers(), settings.getPinnedWorkerCount(observation.wallClockMs()));
+    int minHotCount = Math.max(config.minWorkers(), pinnedCount);
+    double[] levels =
+        supply.fillWarmTiers(
+            targets.clone(),
+            Math.max(targets[0], minHotCount * learned.workerRate()),
+            holds.isReserveNeeded()
+                ? SuspensionSpare.extendReserve(config, learned, supply, spareShare)
+                : getStandbyCapacity(observation, learned, ceiling));
     String reason =
-        pinnedCount * learned.workerRate() > hotTarget ? "pinned minimum fleet" : demand.reason();
-    boolean shrinkAllowed =
-        uptimeMs >= START_UP_HOLD_MS
-            && forecast.phase() != Phase.BURST
-            && forecast.complete()
-            && feedback.allowsShrink();
+        pinnedCount * learned.workerRate() > levels[0] ? "pinned minimum fleet" : demand.reason;
     return new PoolTarget(
-        hotTarget,
-        holds.isReserveNeeded() ? peakCapacity : 0,
-        Math.max(config.minWorkers(), pinnedCount),
-        shrinkAllowed,
+        Arrays.stream(levels).boxed().toList(),
+        Math.min(forecast.load(), levels[0]),
+        minHotCount,
+        spareShare > 0 || forecast.alertAgeMs().isPresent()
+            ? Math.max(
+                MIN_SUSPENDING_OF_RESERVE * supply.reserveCapacity(),
+                fleet.getTotalCapacity() - ceiling)
+            : Double.POSITIVE_INFINITY,
+        chooseShrink(forecast),
         forecast.describePhase() + ": " + reason);
   }
 
-  private Demand findLargestDemand(
-      ClusterForecast forecast,
-      LearnedValues learned,
-      double ceiling,
-      double peakCapacity,
-      long nowMs) {
-    double load = forecast.load();
-    double margin =
-        Math.max(config.headroom() * load, DRIFT_DEVIATIONS * forecast.driftDeviation());
-    Demand demand =
-        new Demand(load + margin, "load plus headroom")
-            .raiseTo(forecast.forecastRate(), "sustained rise");
-    if (forecast.phase() == Phase.BURST) {
-      demand =
-          demand.raiseTo(
-              forecast.forecastRate() * peakCapacity / ceiling + margin,
-              "rate forecast one resume delay ahead");
-    }
-    double baseline =
-        forecast.matches().stream().mapToDouble(match -> match.signals().baselineRate()).sum();
-    Hedge.Levels levels = new Hedge.Levels(baseline, load, ceiling);
-    if (holds.isReserveNeeded()) {
-      demand = demand.raiseTo(load + hedge.computeStandingHedge(levels, learned), "standing hedge");
-    }
-    if (forecast.alertAgeMs().isPresent()) {
-      demand =
-          demand.raiseTo(
-              load + hedge.computeAlertHedge(levels, forecast.alertAgeMs().getAsLong(), learned),
-              "hedge against the steepest ramp");
-    }
-    if (nowMs < maskedUntilMs) {
-      demand =
-          demand.raiseTo(load + hedge.computeFullHedge(levels, learned), "hedge after a burst");
-    }
-    if (holds.getCoverHoldMs() > 0 && holds.isReserveNeeded()) {
-      demand =
-          demand.raiseTo(
-              peakCapacity - config.maxWarmWorkers() * learned.workerRate(),
-              "cover beyond max_warm_workers");
-    }
-    demand = demand.raiseTo(feedback.getDrainCapacity(load), "backlog drain");
-    return feedback.isRefusing(nowMs)
-        ? demand.raiseTo(peakCapacity, "capacity refusals hide the demand")
-        : demand;
+  /** Returns whether waiting or retrying producers make the offered rate differ from the demand. */
+  boolean isRateDistorted() {
+    return shortage.isRecovering() || feedback.isStale();
   }
 
-  private boolean isTextMasked(MatchForecast match) {
-    SignalReading reading = match.signals();
-    return config.policy() == AutoscalerConfig.Policy.SIGNAL
-        && match.phase() == Phase.DECAY
-        && reading.rate() > MASKING_RATE_RATIO * reading.baselineRate();
+  private Demand findDemand(
+      ClusterForecast forecast, LearnedValues learned, Supply supply, double ceiling, long nowMs) {
+    boolean retrying = shortage.isRecovering() && forecast.rise().onset() != Rise.Onset.WARNED;
+    double load =
+        retrying ? Math.min(forecast.load(), shortage.getCapacityLimit()) : forecast.load();
+    BurstLimits limits =
+        BurstLimits.create(config, learned, load, forecast.getBaselineRate(), ceiling);
+    Demand demand =
+        new Demand(
+            targets.length,
+            Math.max(
+                load * (1 + config.headroom()),
+                load + DRIFT_DEVIATIONS * forecast.driftDeviation()));
+    demand.raiseTo(
+        "cover for a burst without a timely warning",
+        planner.planCover(supply, limits, OptionalLong.empty()));
+    if (forecast.alertAgeMs().isPresent()) {
+      demand.raiseTo(
+          "hedge against the steepest ramp",
+          planner.planCover(supply, limits, forecast.alertAgeMs()));
+    }
+    if (!retrying) {
+      demand.raiseTo(
+          "rate forecast one resume delay ahead",
+          planner.planRise(supply, limits, forecast.rise()));
+    }
+    demand.raiseTo("backlog drain", feedback.getDrainCapacity(load, shortage.getCapacityLimit()));
+    if (feedback.isRefusing(nowMs)) {
+      double limit = shortage.getCapacityLimit();
+      demand.raiseTo(
+          Double.isInfinite(limit)
+              ? "capacity refusals hide the demand"
+              : "catching up after a loss of capacity",
+          limit);
+    }
+    return demand;
+  }
+
+  private PoolTarget.Shrink chooseShrink(ClusterForecast forecast) {
+    if (uptimeMs < START_UP_HOLD_MS
+        || forecast.phase() == Phase.BURST
+        || !forecast.complete()
+        || !feedback.allowsShrink()) {
+      return PoolTarget.Shrink.NONE;
+    }
+    if (!holds.isReserveNeeded()) {
+      return PoolTarget.Shrink.RELEASE;
+    }
+    return holds.getCoverHoldMs() > 0 ? PoolTarget.Shrink.SUSPEND : PoolTarget.Shrink.TERMINATE;
+  }
+
+  /** Returns the capacity that serves an unscheduled kickoff while the reserve is launched. */
+  private static double getStandbyCapacity(
+      Observation observation, LearnedValues learned, double ceiling) {
+    if (observation.settings().hasFixtureAfter(observation.wallClockMs())) {
+      return 0;
+    }
+    TrafficProfile traffic = learned.getTrafficOrEmpty();
+    return Math.min(
+        ceiling, Math.max(STANDBY_OF_CEILING * ceiling, STANDBY_OF_MEAN_RATE * traffic.meanRate()));
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.List;
  * @param reason what determines the hot capacity
  * @param limits names of the limits that constrained the decision
  * @param outlook advice for every broker's admission gate
+ * @param idle whether the reserve is reduced because there is no traffic, event or fixture
  * @param stateChanged whether the caller should replicate {@link Autoscaler#getState}
  */
 public record Decision(
@@ -23,4 +24,5 @@ public record Decision(
     List<String> limits,
     List<MatchForecast> matches,
     CapacityOutlook outlook,
+    boolean idle,
     boolean stateChanged) {}

@@ -1,10 +1,16 @@
 package dev.headstart.autoscaler;
 
+import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.feedback.LearnedValues;
-import dev.headstart.autoscaler.forecast.Hedge;
-import dev.headstart.core.config.AdmissionConfig;
+import dev.headstart.autoscaler.plan.BurstLimits;
+import dev.headstart.autoscaler.plan.CapacityPlanner;
+import dev.headstart.autoscaler.plan.Supply;
+import dev.headstart.autoscaler.plan.SuspensionSpare;
 import dev.headstart.core.config.AutoscalerConfig;
-import dev.headstart.core.config.PricesConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The fleet that the autoscaler holds at a steady load while a match is live, from configured
@@ -12,6 +18,7 @@ import dev.headstart.core.config.PricesConfig;
  *
  * @param hotWorkers hot workers without an alert
  * @param warmWorkers warm workers without an alert
+ * @param warmWorkersByTier the same, in the order of {@link HeadstartConfig#listWarmTiers}
  * @param alertHotWorkers hot workers during an alert
  * @param peakWorkers workers that the ceiling needs, which may exceed {@code max_workers}
  * @param reachesCeiling whether {@code max_workers} workers can score the ceiling
@@ -22,6 +29,7 @@ import dev.headstart.core.config.PricesConfig;
 public record FleetSizing(
     int hotWorkers,
     int warmWorkers,
+    List<Integer> warmWorkersByTier,
     int alertHotWorkers,
     int peakWorkers,
     boolean reachesCeiling,
@@ -30,33 +38,37 @@ public record FleetSizing(
     double peakCores) {
 
   /** Sizes the fleet for {@code offeredRate} messages per second. */
-  public static FleetSizing compute(
-      AutoscalerConfig config, AdmissionConfig admission, PricesConfig prices, double offeredRate) {
-    double ceiling = admission.ceiling().perSecond();
+  public static FleetSizing compute(HeadstartConfig headstart, double offeredRate) {
+    AutoscalerConfig config = headstart.autoscaler();
+    double ceiling = headstart.admission().ceiling().perSecond();
+    LearnedValues expected = LearnedValues.fromConfig(headstart);
+    Supply supply =
+        Supply.create(
+            headstart, expected, ceiling, AdmissionGate.getMaxWaitMs(headstart.admission()));
+    BurstLimits limits = BurstLimits.create(config, expected, offeredRate, offeredRate, ceiling);
+    CapacityPlanner planner = new CapacityPlanner(headstart);
+    double reserve =
+        SuspensionSpare.extendReserve(
+            config, expected, supply, SuspensionSpare.computeShare(headstart));
+    int[] quietCounts =
+        distributeWorkers(
+            headstart, planner.planCover(supply, limits, OptionalLong.empty()), reserve);
+    int[] alertCounts =
+        distributeWorkers(
+            headstart,
+            planner.planCover(supply, limits, OptionalLong.of(config.maxLead().toMillis())),
+            reserve);
     int peakCount = countWorkers(config, getPeakCapacity(config, ceiling));
-    int totalCount = Math.min(peakCount, config.maxWorkers());
-    HedgePolicy hedge = new HedgePolicy(config, admission);
-    LearnedValues expected = LearnedValues.fromConfig(config);
-    Hedge.Levels levels = new Hedge.Levels(offeredRate, offeredRate, ceiling);
-    double margin =
-        Math.max(config.headroom() * offeredRate, hedge.computeStandingHedge(levels, expected));
-    int hotCount = Math.min(totalCount, countWorkers(config, offeredRate + margin));
-    int warmCount = Math.min(totalCount - hotCount, config.maxWarmWorkers());
-    int hedgedCount =
-        countWorkers(
-            config,
-            offeredRate
-                + Math.max(margin, config.alertHedge() * hedge.computeFullHedge(levels, expected)));
-    int alertCount = Math.min(totalCount, Math.max(totalCount - warmCount, hedgedCount));
     return new FleetSizing(
-        hotCount,
-        warmCount,
-        alertCount,
+        quietCounts[0],
+        Arrays.stream(quietCounts).skip(1).sum(),
+        Arrays.stream(quietCounts).skip(1).boxed().toList(),
+        alertCounts[0],
         peakCount,
         config.maxWorkers() * config.workerRate().perSecond() >= ceiling,
-        computeCores(prices, hotCount, warmCount),
-        computeCores(prices, alertCount, totalCount - alertCount),
-        computeCores(prices, totalCount, 0));
+        computeCores(headstart, quietCounts),
+        computeCores(headstart, alertCounts),
+        computeCores(headstart, Math.min(peakCount, config.maxWorkers())));
   }
 
   /** Returns the messages per second of hot plus warm capacity that {@code ceiling} needs. */
@@ -69,7 +81,35 @@ public record FleetSizing(
         config.minWorkers(), (int) Math.ceil(capacity / config.workerRate().perSecond() - 1e-6));
   }
 
-  private static double computeCores(PricesConfig prices, int hotCount, int warmCount) {
-    return prices.brokerCores() + hotCount * prices.hot() + warmCount * prices.warm();
+  /** Returns the hot count and each tier's count. What a tier cannot hold goes to a faster one. */
+  private static int[] distributeWorkers(
+      HeadstartConfig headstart, double[] levels, double reserve) {
+    AutoscalerConfig config = headstart.autoscaler();
+    int remainingCount = Math.min(config.maxWorkers(), countWorkers(config, reserve));
+    int[] counts = new int[levels.length];
+    int assignedCount = 0;
+    for (int level = 0; level < levels.length - 1; level++) {
+      counts[level] =
+          Math.max(
+              0, Math.min(remainingCount, countWorkers(config, levels[level]) - assignedCount));
+      assignedCount += counts[level];
+      remainingCount -= counts[level];
+    }
+    remainingCount = Math.min(remainingCount, config.maxWarmWorkers() - assignedCount + counts[0]);
+    for (int level = levels.length - 1; level > 0; level--) {
+      int freeCount = headstart.listWarmTiers().get(level - 1).maxWorkers() - counts[level];
+      int addedCount = Math.max(-counts[level], Math.min(remainingCount, freeCount));
+      counts[level] += addedCount;
+      remainingCount -= addedCount;
+    }
+    return counts;
+  }
+
+  private static double computeCores(HeadstartConfig headstart, int... counts) {
+    double cores = headstart.prices().brokerCores() + counts[0] * headstart.prices().hot();
+    for (int level = 1; level < counts.length; level++) {
+      cores += counts[level] * headstart.listWarmTiers().get(level - 1).price();
+    }
+    return cores;
   }
 }

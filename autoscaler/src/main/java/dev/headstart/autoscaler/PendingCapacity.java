@@ -1,11 +1,11 @@
 package dev.headstart.autoscaler;
 
 import dev.headstart.autoscaler.admission.CapacityOutlook;
+import dev.headstart.autoscaler.feedback.DelayEstimator;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.pool.Fleet;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
-import dev.headstart.autoscaler.pool.PoolTarget;
 import dev.headstart.autoscaler.pool.PoolWorker;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,25 +25,29 @@ record PendingCapacity(
   private static final long ARRIVAL_TOLERANCE_MS = 750;
   private static final long OVERDUE_AFTER_MS = 2000;
 
+  /** The outlook is for the current texts, which score {@code textSpeedup} times as fast. */
   static PendingCapacity estimate(
-      Fleet fleet, LearnedValues learned, long latestCompletedResumeStartMs, long nowMs) {
+      Fleet fleet, LearnedValues learned, DelayEstimator delays, double textSpeedup, long nowMs) {
     List<String> failedWorkerIds = new ArrayList<>();
     Map<Long, Double> capacityByDelay = new TreeMap<>();
     double overdueCapacity = 0;
     for (PoolState state : List.of(PoolState.STARTING, PoolState.RESUMING)) {
       boolean resuming = state == PoolState.RESUMING;
       for (PoolWorker worker : fleet.getWorkers(state)) {
+        long resumeMs = fleet.getResumeMs(worker);
         long delayMs =
-            worker.stateSinceMs() + (resuming ? learned.resumeMs() : learned.coldStartMs()) - nowMs;
+            (resuming
+                    ? delays.getResumeStartMs(worker) + resumeMs
+                    : worker.stateSinceMs() + learned.coldStartMs())
+                - nowMs;
         if (delayMs >= -ARRIVAL_TOLERANCE_MS) {
           capacityByDelay.merge(
               Math.max(0, delayMs) / ARRIVAL_RESOLUTION_MS * ARRIVAL_RESOLUTION_MS,
               fleet.getRate(worker) * (resuming ? 1 - learned.resumeFailureShare() : 1),
               Double::sum);
-        } else if (resuming && -delayMs > OVERDUE_AFTER_MS + learned.resumeMs() / 2) {
+        } else if (resuming && -delayMs > OVERDUE_AFTER_MS + resumeMs / 2) {
           overdueCapacity += fleet.getRate(worker);
-          if (-delayMs > FAILED_AFTER_MS + learned.resumeMs()
-              && worker.stateSinceMs() <= latestCompletedResumeStartMs) {
+          if (-delayMs > FAILED_AFTER_MS + resumeMs && delays.isOvertaken(worker)) {
             failedWorkerIds.add(worker.id());
           }
         }
@@ -51,12 +55,15 @@ record PendingCapacity(
     }
     List<CapacityOutlook.Arrival> arrivals = new ArrayList<>();
     capacityByDelay.forEach(
-        (delayMs, capacity) -> arrivals.add(new CapacityOutlook.Arrival(delayMs, capacity)));
+        (delayMs, capacity) ->
+            arrivals.add(new CapacityOutlook.Arrival(delayMs, textSpeedup * capacity)));
     int hotCount = fleet.getCount(PoolState.HOT);
     double workerRate =
         hotCount == 0 ? learned.workerRate() : fleet.getCapacity(PoolState.HOT) / hotCount;
     return new PendingCapacity(
-        new CapacityOutlook(workerRate, hotCount, arrivals), overdueCapacity, failedWorkerIds);
+        new CapacityOutlook(textSpeedup * workerRate, hotCount, arrivals),
+        overdueCapacity,
+        failedWorkerIds);
   }
 
   /**
@@ -74,19 +81,5 @@ record PendingCapacity(
             failedWorkerIds,
             "the resume timed out"));
     return extended;
-  }
-
-  /** Raises {@code target} so that other workers replace the overdue ones. */
-  PoolTarget compensateOverdue(PoolTarget target) {
-    double hotCapacity =
-        Math.min(
-            target.hotCapacity() + overdueCapacity,
-            Math.max(target.hotCapacity(), target.totalCapacity()));
-    return new PoolTarget(
-        hotCapacity,
-        target.totalCapacity(),
-        target.minHotWorkers(),
-        target.shrinkAllowed(),
-        target.reason());
   }
 }

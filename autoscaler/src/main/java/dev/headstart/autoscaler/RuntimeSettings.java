@@ -29,6 +29,10 @@ public record RuntimeSettings(@Nullable Double ceiling, List<Fixture> fixtures, 
     return pin != null && wallClockMs < pin.untilMs() ? pin.workerCount() : 0;
   }
 
+  boolean hasFixtureAfter(long wallClockMs) {
+    return fixtures.stream().anyMatch(fixture -> fixture.startMs() > wallClockMs);
+  }
+
   /** Returns whether a fixture is in progress or starts within {@code leadMs}. */
   boolean hasFixtureWithin(long leadMs, long wallClockMs) {
     return fixtures.stream()

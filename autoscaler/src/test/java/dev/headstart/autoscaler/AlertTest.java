@@ -87,7 +87,10 @@ class AlertTest {
   @Test
   void feedbackPolicyHoldsNoHedgeBeforeOrAfterABurst() {
     AutoscalerDriver feedback =
-        new AutoscalerDriver(HeadstartConfig.DEFAULTS.with("autoscaler.policy", "feedback"));
+        new AutoscalerDriver(
+            HeadstartConfig.DEFAULTS
+                .with("autoscaler.policy", "feedback")
+                .with("autoscaler.unwarned_rise", "0"));
     feedback.sendEvent(MatchEventType.GOAL);
     feedback.sendWarningText(0.5, 20);
     assertThat(feedback.countWorkers(PoolState.HOT)).isLessThan(50);

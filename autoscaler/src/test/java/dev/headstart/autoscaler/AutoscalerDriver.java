@@ -45,7 +45,7 @@ final class AutoscalerDriver {
   /** Starts without workers, and runs until the reserve is built. */
   AutoscalerDriver(HeadstartConfig config) {
     this.config = config;
-    autoscaler = new Autoscaler(config.autoscaler(), config.admission(), AutoscalerState.INITIAL);
+    autoscaler = new Autoscaler(config, AutoscalerState.INITIAL);
     runSeconds(90);
   }
 
@@ -70,10 +70,7 @@ final class AutoscalerDriver {
   /** Replaces the autoscaler by a new one that has only the JSON-encoded state. */
   void failOver() {
     autoscaler =
-        new Autoscaler(
-            config.autoscaler(),
-            config.admission(),
-            Json.decode(Json.encode(getState()), AutoscalerState.class));
+        new Autoscaler(config, Json.decode(Json.encode(getState()), AutoscalerState.class));
   }
 
   AutoscalerState getState() {

@@ -13,10 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class ManyMatchesTest {
   private final Autoscaler autoscaler =
-      new Autoscaler(
-          HeadstartConfig.DEFAULTS.autoscaler(),
-          HeadstartConfig.DEFAULTS.admission(),
-          AutoscalerState.INITIAL);
+      new Autoscaler(HeadstartConfig.DEFAULTS, AutoscalerState.INITIAL);
 
   @Test
   void forecastsALargeMatchThatStartsAfterManySmallOnes() {

@@ -4,10 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.autoscaler.feedback.BacklogReading;
 import dev.headstart.autoscaler.pool.PoolState;
-import dev.headstart.core.config.AdmissionConfig;
-import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
-import dev.headstart.core.config.PricesConfig;
 import dev.headstart.core.message.MatchEventType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,10 +29,19 @@ class ReserveTest {
   }
 
   @Test
+  void keepsAStandbyForAKickoffThatIsNotScheduled() {
+    driver.rate = 0;
+    driver.runSeconds(1300);
+    assertThat(driver.countWorkers(PoolState.HOT)).isEqualTo(2);
+    assertThat(driver.countWorkers(PoolState.WARM)).isEqualTo(88);
+    driver.rate = 40_000;
+    driver.runSeconds(11);
+    assertThat(driver.countWorkers(PoolState.HOT)).isGreaterThanOrEqualTo(44);
+  }
+
+  @Test
   void holdsTheFleetThatTheSizingPredictsDespiteAWrongFullTime() {
-    FleetSizing sizing =
-        FleetSizing.compute(
-            AutoscalerConfig.DEFAULTS, AdmissionConfig.DEFAULTS, PricesConfig.DEFAULTS, 40_000);
+    FleetSizing sizing = FleetSizing.compute(HeadstartConfig.DEFAULTS, 40_000);
     driver.sendEvent(MatchEventType.FULL_TIME);
     driver.runSeconds(1300);
     assertThat(driver.countWorkers(PoolState.HOT)).isEqualTo(sizing.hotWorkers());

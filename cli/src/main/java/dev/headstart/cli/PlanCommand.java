@@ -93,9 +93,7 @@ final class PlanCommand implements Callable<Integer> {
     }
     checkPrice("--core-hour-price", coreHourPrice);
     checkPrice("--disk-month-price", diskMonthPrice);
-    FleetSizing fleet =
-        FleetSizing.compute(
-            config.autoscaler(), config.admission(), config.prices(), baseline.perSecond());
+    FleetSizing fleet = FleetSizing.compute(config, baseline.perSecond());
     printFleet(config, fleet, baseline);
     printDisks(config, meanRateOption == null ? baseline : meanRateOption);
     printNetwork(ceiling);

@@ -39,18 +39,28 @@ public final class BacklogFeedback {
    * Returns the capacity that scores {@code load} and drains the backlog, or 0 without a backlog.
    */
   public double getDrainCapacity(double load) {
+    return getDrainCapacity(load, Double.POSITIVE_INFINITY);
+  }
+
+  /** As above, for a demand that is known to be at most {@code maxDemand}. */
+  public double getDrainCapacity(double load, double maxDemand) {
     double queuedCount = getQueuedCount();
     if (queuedCount <= 0) {
       return 0;
     }
     // A long wait shows that the hot pool is saturated, whatever the measured load and rates say.
     boolean saturated = backlog.oldestMessageAgeMs() > HIGH_WAIT_OF_DEADLINE * deadlineMs;
-    return (saturated ? Math.max(load, hotCapacity) : load) + queuedCount / DRAIN_SECONDS;
+    return (saturated ? Math.max(load, Math.min(hotCapacity, maxDemand)) : load)
+        + queuedCount / DRAIN_SECONDS;
   }
 
   /** Returns whether a current reading shows that no messages are queued. */
   public boolean allowsShrink() {
-    return backlog.readingAgeMs() <= STALE_AFTER_MS && getQueuedCount() <= 0;
+    return !isStale() && getQueuedCount() <= 0;
+  }
+
+  public boolean isStale() {
+    return backlog.readingAgeMs() > STALE_AFTER_MS;
   }
 
   private double getQueuedCount() {

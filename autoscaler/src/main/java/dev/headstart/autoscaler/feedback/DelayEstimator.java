@@ -3,13 +3,16 @@ package dev.headstart.autoscaler.feedback;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolWorker;
 import dev.headstart.autoscaler.signal.MovingAverage;
+import dev.headstart.core.config.WarmTier;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * Learns the cold-start delay, the resume delay and the share of failed resumes from the workers'
- * state changes. Not thread-safe.
+ * Learns the cold-start delay, each tier's resume delay and the share of failed resumes from the
+ * workers' state changes. Not thread-safe.
  */
 public final class DelayEstimator {
   private static final double DELAY_WINDOW_COUNT = 50;
@@ -17,16 +20,25 @@ public final class DelayEstimator {
   private static final double FAILURE_PRIOR_COUNT = 50;
   private static final double MAX_FAILURE_SHARE = 0.25;
 
+  private final List<WarmTier> tiers;
   private final MovingAverage coldStartMs = new MovingAverage(DELAY_WINDOW_COUNT);
-  private final MovingAverage resumeMs = new MovingAverage(DELAY_WINDOW_COUNT);
+  private final Map<String, MovingAverage> resumeMsByTier = new TreeMap<>();
   private final MovingAverage resumeFailures = new MovingAverage(FAILURE_WINDOW_COUNT);
+  private final long[] latestCompletedResumeStartsMs;
+  private final Map<String, Long> suspendEndMsByWorker = new HashMap<>();
   private Map<String, PoolWorker> pendingWorkers = new HashMap<>();
-  private long latestCompletedResumeStartMs = Long.MIN_VALUE;
 
-  public DelayEstimator(LearnedValues initial) {
+  public DelayEstimator(List<WarmTier> tiers, LearnedValues initial) {
+    this.tiers = tiers;
+    latestCompletedResumeStartsMs = new long[tiers.size()];
+    Arrays.fill(latestCompletedResumeStartsMs, Long.MIN_VALUE);
     coldStartMs.addValue((double) initial.coldStartMs());
-    resumeMs.addValue((double) initial.resumeMs());
     resumeFailures.addValue(initial.resumeFailureShare(), FAILURE_PRIOR_COUNT);
+    for (WarmTier tier : tiers) {
+      if (initial.getResumeMs(tier) != tier.resume().toMillis()) {
+        resumeMsByTier.put(tier.name(), createAverage(initial.getResumeMs(tier)));
+      }
+    }
   }
 
   /**
@@ -40,20 +52,21 @@ public final class DelayEstimator {
     Map<String, PoolWorker> stillPending = new HashMap<>();
     for (PoolWorker worker : workers) {
       PoolWorker previous = pendingWorkers.isEmpty() ? null : pendingWorkers.remove(worker.id());
-      if (worker.state() == PoolState.STARTING || worker.state() == PoolState.RESUMING) {
-        if (worker.stateSinceMs() > firstDecisionMs) {
-          stillPending.put(worker.id(), worker);
+      if (worker.state() != PoolState.HOT
+          && worker.state() != PoolState.WARM
+          && worker.stateSinceMs() > firstDecisionMs) {
+        stillPending.put(worker.id(), worker);
+      }
+      if (previous != null && previous.state() == PoolState.SUSPENDING) {
+        if (worker.state() == PoolState.RESUMING) {
+          suspendEndMsByWorker.put(
+              worker.id(),
+              previous.stateSinceMs()
+                  + tiers.get(previous.findTierIndex(tiers)).suspend().toMillis());
         }
       } else if (previous != null && worker.state() == PoolState.HOT) {
-        double delayMs = (double) Math.max(0, worker.stateSinceMs() - previous.stateSinceMs());
-        if (previous.state() == PoolState.STARTING) {
-          coldStartMs.addValue(delayMs);
-        } else {
-          resumeMs.addValue(delayMs);
-          resumeFailures.addValue(0);
-          latestCompletedResumeStartMs =
-              Math.max(latestCompletedResumeStartMs, previous.stateSinceMs());
-        }
+        recordDelay(
+            previous, (double) Math.max(0, worker.stateSinceMs() - previous.stateSinceMs()));
       }
     }
     for (PoolWorker lost : pendingWorkers.values()) {
@@ -62,22 +75,54 @@ public final class DelayEstimator {
       }
     }
     pendingWorkers = stillPending;
+    suspendEndMsByWorker.keySet().retainAll(stillPending.keySet());
   }
 
-  /** Returns the latest time at which a resume began that has since completed. */
-  public long getLatestCompletedResumeStartMs() {
-    return latestCompletedResumeStartMs;
+  /** Returns when a resume really begins, which is after a suspension that was in progress. */
+  public long getResumeStartMs(PoolWorker worker) {
+    return Math.max(
+        worker.stateSinceMs(), suspendEndMsByWorker.getOrDefault(worker.id(), Long.MIN_VALUE));
+  }
+
+  /** Returns whether a comparable resume that began no earlier has completed. */
+  public boolean isOvertaken(PoolWorker worker) {
+    return !suspendEndMsByWorker.containsKey(worker.id())
+        && worker.stateSinceMs() <= latestCompletedResumeStartsMs[worker.findTierIndex(tiers)];
   }
 
   public long getColdStartMs() {
     return Math.round(coldStartMs.getMean());
   }
 
-  public long getResumeMs() {
-    return Math.round(resumeMs.getMean());
+  /** Returns the delays of the tiers that have been measured. */
+  public Map<String, Long> getResumeMsByTier() {
+    Map<String, Long> delays = new TreeMap<>();
+    resumeMsByTier.forEach((name, average) -> delays.put(name, Math.round(average.getMean())));
+    return delays;
   }
 
   public double getResumeFailureShare() {
     return Math.min(MAX_FAILURE_SHARE, resumeFailures.getMean());
+  }
+
+  private void recordDelay(PoolWorker pending, double delayMs) {
+    if (pending.state() == PoolState.STARTING) {
+      coldStartMs.addValue(delayMs);
+    } else if (!suspendEndMsByWorker.containsKey(pending.id())) {
+      int index = pending.findTierIndex(tiers);
+      WarmTier tier = tiers.get(index);
+      resumeMsByTier
+          .computeIfAbsent(tier.name(), unused -> createAverage(tier.resume().toMillis()))
+          .addValue(delayMs);
+      resumeFailures.addValue(0);
+      latestCompletedResumeStartsMs[index] =
+          Math.max(latestCompletedResumeStartsMs[index], pending.stateSinceMs());
+    }
+  }
+
+  private static MovingAverage createAverage(long initialMs) {
+    MovingAverage average = new MovingAverage(DELAY_WINDOW_COUNT);
+    average.addValue((double) initialMs);
+    return average;
   }
 }

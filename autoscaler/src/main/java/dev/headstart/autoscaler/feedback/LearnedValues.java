@@ -1,23 +1,48 @@
 package dev.headstart.autoscaler.feedback;
 
-import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.WarmTier;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The measurements that replace configured expectations.
  *
  * @param workerRate mean messages per second of one worker
+ * @param resumeMs resume delay of the fastest tier
+ * @param resumeMsByTier resume delays by tier name; null in the state that release 0.1 saved
  * @param resumeFailureShare fraction of resumes after which the worker never scored
- * @param rampMs shortest time from a burst's onset to the ceiling
+ * @param rampMs shortest time from a burst's onset to the ceiling, or 0 if no burst was steeper
+ *     than {@code min_ramp}
+ * @param traffic null before any traffic is observed
  */
 public record LearnedValues(
-    double workerRate, long coldStartMs, long resumeMs, double resumeFailureShare, long rampMs) {
+    double workerRate,
+    long coldStartMs,
+    long resumeMs,
+    @Nullable Map<String, Long> resumeMsByTier,
+    double resumeFailureShare,
+    long rampMs,
+    @Nullable TrafficProfile traffic) {
   /** Returns the values to use before anything is measured. */
-  public static LearnedValues fromConfig(AutoscalerConfig config) {
+  public static LearnedValues fromConfig(HeadstartConfig config) {
     return new LearnedValues(
-        config.workerRate().perSecond(),
-        config.coldStart().toMillis(),
-        config.resume().toMillis(),
+        config.autoscaler().workerRate().perSecond(),
+        config.autoscaler().coldStart().toMillis(),
+        config.listWarmTiers().get(0).resume().toMillis(),
+        Map.of(),
         0,
-        config.minRamp().toMillis());
+        0,
+        null);
+  }
+
+  public TrafficProfile getTrafficOrEmpty() {
+    return traffic == null ? TrafficProfile.EMPTY : traffic;
+  }
+
+  /** Returns the measured resume delay of {@code tier}, or else its configured one. */
+  public long getResumeMs(WarmTier tier) {
+    return (resumeMsByTier == null ? Map.of("warm", resumeMs) : resumeMsByTier)
+        .getOrDefault(tier.name(), tier.resume().toMillis());
   }
 }

@@ -17,7 +17,7 @@ public final class RampEstimator {
   }
 
   public void restoreRamp(long savedRampMs) {
-    rampMs = Math.min(configuredRampMs, savedRampMs);
+    rampMs = savedRampMs > 0 ? Math.min(configuredRampMs, savedRampMs) : configuredRampMs;
   }
 
   /**
@@ -28,6 +28,11 @@ public final class RampEstimator {
     double observedRampMs = durationMs / (1 - Math.sqrt(1 - Math.min(1, ceilingFraction)));
     long recoveredRampMs = rampMs + (configuredRampMs - rampMs) / RECOVERY_BURST_COUNT;
     rampMs = Math.min(Math.round(observedRampMs), recoveredRampMs);
+  }
+
+  /** Returns the estimate, or 0 if it is only {@code min_ramp}, which a restart may change. */
+  public long getObservedRampMs() {
+    return rampMs + RECOVERY_BURST_COUNT < configuredRampMs ? rampMs : 0;
   }
 
   public long getRampMs() {

@@ -15,13 +15,11 @@ final class BurstTracker {
   private static final double MIN_RISE_OF_CEILING = 0.015;
   private static final double MIN_BURST_OF_CEILING = 0.1;
   private static final double CERTAIN_BURST_RATIO = 6;
-  private static final double ALERT_ONSET_SIGNIFICANCE = 3.5;
-  private static final double QUIET_ONSET_SIGNIFICANCE = 6;
+  private static final double ONSET_SIGNIFICANCE = 3.5;
   private static final double SLOPE_MULTIPLIER = 1.5;
   private static final long PEAK_AFTER_MS = 1500;
   private static final long MIN_BURST_DURATION_MS = 7000;
   private static final long PEAK_CERTAIN_AFTER_MS = 3000;
-  private static final long MAX_COMMIT_MS = 22_000;
   private static final long MAX_DECAY_MS = 180_000;
 
   private final RateDetector rates = new RateDetector();
@@ -31,6 +29,7 @@ final class BurstTracker {
   private double onsetRate;
   private double peakRate;
   private double steepestRise;
+  private boolean warned;
   // Too large for noise and too long for a bot spike, and not yet past its peak.
   private boolean confirmed;
 
@@ -44,12 +43,10 @@ final class BurstTracker {
     rates.addRate(
         rate, phase == Phase.QUIET || (phase == Phase.DECAY && !isLarge(peakRate, ceiling)));
     double significance = rates.getRiseSignificance(MIN_RISE_OF_CEILING * ceiling);
-    if (significance
-        >= (alerted || phase == Phase.BURST
-            ? ALERT_ONSET_SIGNIFICANCE
-            : QUIET_ONSET_SIGNIFICANCE)) {
+    if (significance >= ONSET_SIGNIFICANCE) {
       if (!isBeforePeak()) {
         beginBurst(precedingRate, nowMs);
+        warned = alerted;
       }
       phase = Phase.BURST;
       lastRiseMs = nowMs;
@@ -80,23 +77,24 @@ final class BurstTracker {
     return false;
   }
 
-  /**
-   * Returns the highest rate expected within {@code horizonMs}.
-   *
-   * <p>The first seconds of a ramp do not reveal its peak: an accelerating ramp to the ceiling
-   * starts more slowly than a small linear one. So an onset during an alert forecasts the ceiling.
-   */
-  double forecastRate(boolean alerted, double ceiling, long horizonMs, long nowMs) {
+  /** Returns the rise in progress. One that outlasts {@code maxRampMs} is not the steep kind. */
+  Rise getRise(boolean alerted, long maxRampMs, long nowMs) {
     if (phase != Phase.BURST) {
       // A rise too slow to be an onset still outgrows the headroom within one resume delay.
-      double slope = rates.getSustainedSlope();
-      return slope > 0 ? rates.getRate(1) + slope * horizonMs / 1000 : getLoad();
+      double slope = Math.max(0, rates.getSustainedSlope());
+      return new Rise(Rise.Onset.NONE, slope > 0 ? rates.getRate(1) : getLoad(), slope);
     }
-    if (alerted && nowMs - onsetMs < MAX_COMMIT_MS) {
-      return ceiling;
-    }
-    return Math.min(
-        ceiling, getLoad() + SLOPE_MULTIPLIER * Math.max(0, rates.getSlope()) * horizonMs / 1000);
+    return new Rise(
+        alerted && nowMs - onsetMs < maxRampMs + PEAK_AFTER_MS
+            ? Rise.Onset.WARNED
+            : Rise.Onset.UNWARNED,
+        getLoad(),
+        SLOPE_MULTIPLIER * Math.max(0, rates.getSlope()));
+  }
+
+  /** Returns whether the rate includes a burst that began during an alert. */
+  boolean isInWarnedBurst(double ceiling) {
+    return warned && (phase == Phase.BURST || (phase == Phase.DECAY && isLarge(peakRate, ceiling)));
   }
 
   /** Returns the current rate, averaged over a longer window when it is stable. */

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
  * @param phase the most urgent phase of any match
  * @param load the smoothed offered rate
  * @param forecastRate the highest rate expected within one resume delay, without the hedge
+ * @param inWarnedBurst whether {@code load} includes a burst that began during an alert
  * @param driftDeviation standard deviation of the load's change over 10 s, without bursts
  * @param alertAgeMs age of the oldest open warning; empty without an alert
  * @param complete whether every broker's traffic is known
@@ -19,11 +20,23 @@ public record ClusterForecast(
     Phase phase,
     double load,
     double forecastRate,
+    Rise rise,
+    boolean inWarnedBurst,
     double driftDeviation,
     OptionalLong alertAgeMs,
     boolean complete,
     List<MatchForecast> matches) {
   private static final int MAX_DESCRIBED_MATCH_COUNT = 3;
+
+  /** Returns the offered rate of the latest second. */
+  public double getOfferedRate() {
+    return matches.stream().mapToDouble(match -> match.signals().rate()).sum();
+  }
+
+  /** Returns the recent rate outside bursts. */
+  public double getBaselineRate() {
+    return matches.stream().mapToDouble(match -> match.signals().baselineRate()).sum();
+  }
 
   /** Describes the phase and its causes, as in {@code alert on m1 (keyword, event)}. */
   public String describePhase() {

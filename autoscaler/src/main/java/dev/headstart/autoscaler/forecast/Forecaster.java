@@ -83,6 +83,8 @@ public final class Forecaster {
     double forecastRate = 0;
     double driftDeviation = 0;
     long alertAgeMs = -1;
+    Rise rise = Rise.NONE;
+    boolean inWarnedBurst = false;
     for (Map.Entry<String, MatchForecaster> entry : matches.entrySet()) {
       MatchForecaster match = entry.getValue();
       MatchForecast forecast = match.updateForecast(entry.getKey(), ceiling, horizonMs, nowMs);
@@ -90,6 +92,8 @@ public final class Forecaster {
       phase = forecast.phase().compareTo(phase) > 0 ? forecast.phase() : phase;
       load += match.getBurst().getLoad();
       forecastRate += forecast.forecastRate();
+      rise = rise.addRise(match.getRise(nowMs));
+      inWarnedBurst |= match.getBurst().isInWarnedBurst(ceiling);
       driftDeviation = Math.hypot(driftDeviation, match.getBurst().getRates().getDriftDeviation());
       for (Warning warning : match.getAlert().getActiveWarnings()) {
         alertAgeMs = Math.max(alertAgeMs, nowMs - warning.startMs());
@@ -99,6 +103,8 @@ public final class Forecaster {
         phase,
         load,
         Math.min(ceiling, forecastRate),
+        rise,
+        inWarnedBurst,
         driftDeviation,
         alertAgeMs < 0 ? OptionalLong.empty() : OptionalLong.of(alertAgeMs),
         merger.isComplete(nowMs),

@@ -47,7 +47,8 @@ final class MatchAlert {
 
   MatchAlert(AutoscalerConfig config, SignalStatistics statistics) {
     this.config = config.signals();
-    this.lifetimeMs = config.maxLead().minus(config.minRamp()).toMillis() + ONSET_DETECTION_MS;
+    this.lifetimeMs =
+        config.maxLead().minus(config.getShortestRise()).toMillis() + ONSET_DETECTION_MS;
     this.minLeadMs = config.minLead().toMillis();
     this.statistics = statistics;
   }

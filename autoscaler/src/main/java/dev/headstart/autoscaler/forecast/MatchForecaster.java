@@ -62,8 +62,14 @@ final class MatchForecaster {
         alert.getActiveWarnings().stream().map(Warning::signal).distinct().toList();
     Phase phase =
         signals.isEmpty() || burst.getPhase() == Phase.BURST ? burst.getPhase() : Phase.ALERT;
-    return new MatchForecast(
-        match, phase, reading, burst.forecastRate(isHedged(), ceiling, horizonMs, nowMs), signals);
+    Rise rise = getRise(nowMs);
+    double forecastRate =
+        rise.onset() == Rise.Onset.WARNED ? ceiling : rise.extrapolateRate(horizonMs);
+    return new MatchForecast(match, phase, reading, Math.min(ceiling, forecastRate), signals);
+  }
+
+  Rise getRise(long nowMs) {
+    return burst.getRise(isHedged(), config.maxRamp().toMillis(), nowMs);
   }
 
   BurstTracker getBurst() {

@@ -1,42 +1,71 @@
 package dev.headstart.autoscaler.pool;
 
+import dev.headstart.core.config.WarmTier;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 
-/** The usable workers at one instant, with their counts and capacities by state. */
+/**
+ * The usable workers at one instant, with their counts and capacities by state and by level. Level
+ * 0 is the hot pool, and level k the k-th warm tier. A suspending worker counts as warm.
+ */
 public final class Fleet {
+  static final double EPSILON = 1e-6;
+
   private static final class Pool {
-    int count;
+    final List<PoolWorker> workers = new ArrayList<>();
     double capacity;
   }
 
-  private final List<PoolWorker> workers;
+  private final int totalCount;
   private final int coldSlotCount;
+  private final List<WarmTier> tiers;
+  private final ToLongFunction<WarmTier> resumeMs;
   private final ToDoubleFunction<String> workerRate;
   private final Pool starting = new Pool();
   private final Pool hot = new Pool();
   private final Pool warm = new Pool();
   private final Pool resuming = new Pool();
+  private final int[] warmCounts;
+  private final double[] warmCapacities;
 
   /**
    * Creates a view of {@code workers}.
    *
    * @param coldSlotCount how many more workers can be launched
+   * @param resumeMs each tier's measured resume delay
    * @param workerRate messages per second by worker id; for an unknown id, those of a new worker
    */
-  public Fleet(List<PoolWorker> workers, int coldSlotCount, ToDoubleFunction<String> workerRate) {
-    this.workers = workers;
+  public Fleet(
+      List<PoolWorker> workers,
+      int coldSlotCount,
+      List<WarmTier> tiers,
+      ToLongFunction<WarmTier> resumeMs,
+      ToDoubleFunction<String> workerRate) {
+    this.totalCount = workers.size();
     this.coldSlotCount = coldSlotCount;
+    this.tiers = tiers;
+    this.resumeMs = resumeMs;
     this.workerRate = workerRate;
+    warmCounts = new int[tiers.size() + 1];
+    warmCapacities = new double[tiers.size() + 1];
     for (PoolWorker worker : workers) {
       Pool pool = getPool(worker.state());
-      pool.count++;
-      pool.capacity += workerRate.applyAsDouble(worker.id());
+      double rate = getRate(worker);
+      pool.workers.add(worker);
+      pool.capacity += rate;
+      if (pool.equals(warm)) {
+        int level = getWarmLevel(worker);
+        warmCounts[level]++;
+        warmCapacities[level] += rate;
+      }
     }
   }
 
   public int getCount(PoolState state) {
-    return getPool(state).count;
+    return getWorkers(state).size();
   }
 
   public double getCapacity(PoolState state) {
@@ -47,20 +76,43 @@ public final class Fleet {
     return workerRate.applyAsDouble(worker.id());
   }
 
+  /** The caller must not modify the result. */
   public List<PoolWorker> getWorkers(PoolState state) {
-    return getCount(state) == 0
-        ? List.of()
-        : workers.stream()
-            .filter(worker -> getPool(worker.state()).equals(getPool(state)))
-            .toList();
+    return getPool(state).workers;
+  }
+
+  /** Returns the resume delay of the tier that {@code worker} is in or resumes from. */
+  public long getResumeMs(PoolWorker worker) {
+    return resumeMs.applyAsLong(getTier(getWarmLevel(worker)));
+  }
+
+  public double getTotalCapacity() {
+    return starting.capacity + hot.capacity + warm.capacity + resuming.capacity;
+  }
+
+  int getWarmLevel(PoolWorker worker) {
+    return worker.findTierIndex(tiers) + 1;
+  }
+
+  int getLastLevel() {
+    return tiers.size();
+  }
+
+  WarmTier getTier(int level) {
+    return tiers.get(level - 1);
+  }
+
+  int countFreeSlots(int level) {
+    return getTier(level).maxWorkers() - warmCounts[level];
+  }
+
+  /** Returns the capacity of the warm tiers up to {@code level}. */
+  double getWarmCapacity(int level) {
+    return Arrays.stream(warmCapacities, 0, level + 1).sum();
   }
 
   int getTotalCount() {
-    return workers.size();
-  }
-
-  double getTotalCapacity() {
-    return starting.capacity + hot.capacity + warm.capacity + resuming.capacity;
+    return totalCount;
   }
 
   int getColdSlotCount() {
@@ -68,7 +120,7 @@ public final class Fleet {
   }
 
   double getNewWorkerRate() {
-    return workers.isEmpty() ? workerRate.applyAsDouble("") : getTotalCapacity() / workers.size();
+    return totalCount == 0 ? workerRate.applyAsDouble("") : getTotalCapacity() / totalCount;
   }
 
   private Pool getPool(PoolState state) {

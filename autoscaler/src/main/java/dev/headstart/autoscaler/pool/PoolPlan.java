@@ -7,4 +7,13 @@ import java.util.List;
  *
  * @param limits names of the limits that kept the plan below the target
  */
-public record PoolPlan(List<PoolAction> actions, List<String> limits) {}
+public record PoolPlan(List<PoolAction> actions, List<String> limits) {
+  /** Appends an action on {@code workers}, unless there are none. */
+  void addAction(PoolAction.Type type, List<PoolWorker> workers, String reason, String tier) {
+    if (!workers.isEmpty()) {
+      actions.add(
+          new PoolAction(
+              type, workers.size(), workers.stream().map(PoolWorker::id).toList(), reason, tier));
+    }
+  }
+}

@@ -1,18 +1,51 @@
 package dev.headstart.autoscaler.pool;
 
+import java.util.List;
+
 /**
- * The fleet that a policy requests.
+ * The fleet that a policy requests. Capacities are in messages per second.
  *
- * @param hotCapacity messages per second that must be hot, or become hot as soon as possible
- * @param totalCapacity messages per second of all pools together, warm included; the surplus over
- *     {@code hotCapacity} is limited by {@code max_warm_workers}
+ * @param levels ascending: the hot capacity, then that plus each warm tier from fastest to slowest
+ * @param survivingCapacity hot capacity that must remain after the loss of any one machine
  * @param minHotWorkers lower bound of the hot worker count
- * @param shrinkAllowed whether workers may be suspended or terminated
- * @param reason why {@code hotCapacity} is needed; copied to the actions
+ * @param maxSuspendingCapacity upper bound of the capacity that slow suspensions make unavailable
+ * @param reason why the capacity is needed; copied to the actions
  */
 public record PoolTarget(
-    double hotCapacity,
-    double totalCapacity,
+    List<Double> levels,
+    double survivingCapacity,
     int minHotWorkers,
-    boolean shrinkAllowed,
-    String reason) {}
+    double maxSuspendingCapacity,
+    Shrink shrink,
+    String reason) {
+
+  /** What may happen to surplus workers. */
+  public enum Shrink {
+    NONE,
+    /** They are suspended, or stay hot if no tier has room. */
+    SUSPEND,
+    /** Those without room are terminated, and so is a reserve that stays too large. */
+    TERMINATE,
+    /** No match is live: everything above the last level is terminated at once. */
+    RELEASE
+  }
+
+  public double getHotCapacity() {
+    return levels.get(0);
+  }
+
+  public double getTotalCapacity() {
+    return levels.get(levels.size() - 1);
+  }
+
+  /** Returns a copy in which every level is higher by {@code capacity}, up to the total. */
+  public PoolTarget raiseLevels(double capacity) {
+    return new PoolTarget(
+        levels.stream().map(level -> Math.min(level + capacity, getTotalCapacity())).toList(),
+        survivingCapacity,
+        minHotWorkers,
+        maxSuspendingCapacity,
+        shrink,
+        reason);
+  }
+}

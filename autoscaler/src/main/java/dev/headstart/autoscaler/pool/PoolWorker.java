@@ -1,5 +1,8 @@
 package dev.headstart.autoscaler.pool;
 
+import dev.headstart.core.config.WarmTier;
+import java.util.List;
+
 /**
  * One usable worker. Terminating, dead and unreachable workers are omitted from an observation.
  *
@@ -14,5 +17,14 @@ public record PoolWorker(
   /** Creates a worker of the first tier that has a machine to itself. */
   public PoolWorker(String id, PoolState state, long stateSinceMs) {
     this(id, state, stateSinceMs, "", id);
+  }
+
+  /** Returns the index of this worker's tier in {@code tiers}. */
+  public int findTierIndex(List<WarmTier> tiers) {
+    int index = tiers.size() - 1;
+    while (index > 0 && !tiers.get(index).name().equals(tier)) {
+      index--;
+    }
+    return index;
   }
 }

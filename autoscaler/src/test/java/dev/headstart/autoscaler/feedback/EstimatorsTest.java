@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolWorker;
-import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.HeadstartConfig;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,6 +16,26 @@ class EstimatorsTest {
     return IntStream.range(0, count)
         .mapToObj(index -> new PoolWorker("w" + index, state, sinceMs))
         .toList();
+  }
+
+  private static DelayEstimator createDelayEstimator() {
+    return new DelayEstimator(
+        HeadstartConfig.DEFAULTS.listWarmTiers(),
+        LearnedValues.fromConfig(HeadstartConfig.DEFAULTS));
+  }
+
+  @Test
+  void neitherLearnsFromNorFailsAResumeThatWaitsForASuspension() {
+    DelayEstimator estimator = createDelayEstimator();
+    estimator.observeWorkers(createWorkers(1, PoolState.SUSPENDING, 1000), 0);
+    List<PoolWorker> resuming = createWorkers(3, PoolState.RESUMING, 2000);
+    estimator.observeWorkers(resuming, 0);
+    estimator.observeWorkers(
+        List.of(resuming.get(0), resuming.get(1), new PoolWorker("w2", PoolState.HOT, 12_000)), 0);
+    assertThat(estimator.isOvertaken(resuming.get(0))).isFalse();
+    assertThat(estimator.isOvertaken(resuming.get(1))).isTrue();
+    estimator.observeWorkers(createWorkers(1, PoolState.HOT, 70_000), 0);
+    assertThat(estimator.getResumeMsByTier()).containsEntry("warm", 10_000L);
   }
 
   @Test
@@ -39,19 +59,17 @@ class EstimatorsTest {
 
   @Test
   void learnsTheResumeDelayAndFailureShare() {
-    DelayEstimator estimator =
-        new DelayEstimator(LearnedValues.fromConfig(AutoscalerConfig.DEFAULTS));
+    DelayEstimator estimator = createDelayEstimator();
     estimator.observeWorkers(createWorkers(500, PoolState.RESUMING, 1000), 0);
     estimator.observeWorkers(createWorkers(475, PoolState.HOT, 16_000), 0);
-    assertThat(estimator.getResumeMs()).isEqualTo(15_000);
+    assertThat(estimator.getResumeMsByTier()).containsEntry("warm", 15_000L);
     assertThat(estimator.getColdStartMs()).isEqualTo(60_000);
     assertThat(estimator.getResumeFailureShare()).isCloseTo(0.05, within(0.01));
   }
 
   @Test
   void ignoresStartsThatBeganUnderThePreviousController() {
-    DelayEstimator estimator =
-        new DelayEstimator(LearnedValues.fromConfig(AutoscalerConfig.DEFAULTS));
+    DelayEstimator estimator = createDelayEstimator();
     estimator.observeWorkers(createWorkers(10, PoolState.STARTING, 0), 0);
     estimator.observeWorkers(createWorkers(10, PoolState.HOT, 2000), 0);
     assertThat(estimator.getColdStartMs()).isEqualTo(60_000);
@@ -59,11 +77,10 @@ class EstimatorsTest {
 
   @Test
   void ignoresResumesThatSpanAPauseOfTheController() {
-    DelayEstimator estimator =
-        new DelayEstimator(LearnedValues.fromConfig(AutoscalerConfig.DEFAULTS));
+    DelayEstimator estimator = createDelayEstimator();
     estimator.observeWorkers(createWorkers(10, PoolState.RESUMING, 1000), 0);
     estimator.observeWorkers(createWorkers(10, PoolState.HOT, 54_000), 54_000);
-    assertThat(estimator.getResumeMs()).isEqualTo(10_000);
+    assertThat(estimator.getResumeMsByTier()).isEmpty();
   }
 
   @Test

@@ -124,8 +124,7 @@ public final class SimulatorCommand implements Callable<Integer> {
                     String.valueOf(reference.prices().brokerCores() * scale)));
     // An idle live cluster would otherwise begin the trace with fewer hot workers than the
     // simulation.
-    FleetSizing opening =
-        FleetSizing.compute(config.autoscaler(), config.admission(), config.prices(), openingRate);
+    FleetSizing opening = FleetSizing.compute(config, openingRate);
     return config.with("autoscaler.min_workers", String.valueOf(opening.hotWorkers()));
   }
 

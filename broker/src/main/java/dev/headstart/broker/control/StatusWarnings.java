@@ -36,7 +36,7 @@ final class StatusWarnings {
   /** Logs a warning if no number of agents would let this configuration reach its ceiling. */
   void checkConfiguredCeiling() {
     AutoscalerConfig autoscaler = config.autoscaler();
-    if (!FleetSizing.compute(autoscaler, config.admission(), config.prices(), 0).reachesCeiling()) {
+    if (!FleetSizing.compute(config, 0).reachesCeiling()) {
       LOG.warn(
           "{}",
           describeShortfall(

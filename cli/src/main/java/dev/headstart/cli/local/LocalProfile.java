@@ -72,8 +72,7 @@ public enum LocalProfile {
    */
   private static HeadstartConfig addReferenceDelays(HeadstartConfig config) {
     double baselineRate = config.admission().ceiling().perSecond() / REFERENCE_BURST_FACTOR;
-    FleetSizing fleet =
-        FleetSizing.compute(config.autoscaler(), config.admission(), config.prices(), baselineRate);
+    FleetSizing fleet = FleetSizing.compute(config, baselineRate);
     return config
         .with("agent.cold_start_delay", "60s")
         .with("agent.resume_delay", "10s")

@@ -1,6 +1,7 @@
 package dev.headstart.core.config;
 
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * The {@code autoscaler} section. The defaults are the reference parameters.
@@ -19,13 +20,17 @@ import java.time.Duration;
  *     without a warning is scored on time without refusals. It is 0 by default because it about
  *     doubles the cost of a night; set it when such a burst must not be refused. See
  *     journal/hedge.md.
- * @param hedgeAfterBurst whether to hold the hedge while reactions to a burst could hide a
- *     text-only warning of the same match. Without it a night costs about an eighth less, which is
- *     safe if every burst has a match event. See journal/detectors.md.
- * @param minRamp shortest expected time from a burst's onset to the ceiling
+ * @param unwarnedRise the rise within 10 s that is covered without a warning on volatile traffic,
+ *     as a fraction of the ceiling; 0 also disables learning from such rises. See
+ *     journal/unwarned-rises.md.
+ * @param maxPeak highest expected total rate after a warning; by default the ceiling
+ * @param minRamp shortest expected time from a burst's onset to the ceiling, on a ramp that begins
+ *     at twice the linear slope
+ * @param maxRamp longest expected time from the onset to the peak of a burst with {@code minLead}
  * @param minLead shortest expected time from a warning to its burst's peak
  * @param maxLead longest expected time from a warning to its burst's peak
- * @param idleTimeout time without traffic, events or fixtures after which the reserve is released
+ * @param idleTimeout time without traffic, events or fixtures after which the reserve is released;
+ *     a standby remains unless a fixture is scheduled
  * @param signals the detectors
  */
 public record AutoscalerConfig(
@@ -40,8 +45,10 @@ public record AutoscalerConfig(
     double reserveHeadroom,
     double alertHedge,
     double standingHedge,
-    boolean hedgeAfterBurst,
+    double unwarnedRise,
+    Optional<Rate> maxPeak,
     Duration minRamp,
+    Duration maxRamp,
     Duration minLead,
     Duration maxLead,
     Duration idleTimeout,
@@ -59,8 +66,10 @@ public record AutoscalerConfig(
           0.05,
           1,
           0,
-          true,
+          0.27,
+          Optional.empty(),
           Duration.ofSeconds(10),
+          Duration.ofSeconds(20),
           Duration.ofSeconds(30),
           Duration.ofSeconds(90),
           Duration.ofMinutes(20),
@@ -91,11 +100,20 @@ public record AutoscalerConfig(
     AgentConfig.requireAssignableDelay(coldStart, "cold_start");
     AgentConfig.requireAssignableDelay(resume, "resume");
     ConfigChecks.requirePositive(minRamp, "min_ramp");
+    ConfigChecks.requirePositive(maxRamp, "max_ramp");
+    ConfigChecks.requireFraction(unwarnedRise, "unwarned_rise");
+    maxPeak.ifPresent(rate -> ConfigChecks.requirePositive(rate.perSecond(), "max_peak"));
     ConfigChecks.requirePositive(minLead, "min_lead");
     ConfigChecks.require(
-        maxLead.compareTo(minLead) >= 0 && maxLead.compareTo(minRamp) > 0,
+        maxLead.compareTo(minLead) >= 0
+            && (maxLead.compareTo(minRamp) > 0 || maxLead.compareTo(maxRamp) > 0),
         "max_lead",
-        "must be at least min_lead and longer than min_ramp");
+        "must be at least min_lead and longer than min_ramp or max_ramp");
     ConfigChecks.requirePositive(idleTimeout, "idle_timeout");
+  }
+
+  /** Returns the shortest time from an onset to its peak. A ramp may end below the ceiling. */
+  public Duration getShortestRise() {
+    return minRamp.compareTo(maxRamp) < 0 ? minRamp : maxRamp;
   }
 }

@@ -39,6 +39,10 @@ final class RecordBinder {
     Map<String, NodeTuple> entries = getEntries(node, path);
     entries.forEach(
         (key, entry) -> {
+          String upgradeStep = RemovedSettings.UPGRADE_STEPS.get(prefix + key);
+          if (upgradeStep != null) {
+            throw createError(entry.getKeyNode(), prefix + key + " was removed; " + upgradeStep);
+          }
           if (!keys.contains(key)) {
             throw createError(
                 entry.getKeyNode(), "unknown key '" + prefix + key + "'; expected one of " + keys);

@@ -71,19 +71,14 @@ final class ProductionPolicy implements ScalingPolicy {
               "autoscaler." + entry.getKey().replaceFirst("_s$", ""),
               Parameter.formatValue(entry.getValue()) + unit);
     }
-    autoscaler = new Autoscaler(config.autoscaler(), config.admission(), AutoscalerState.INITIAL);
+    autoscaler = new Autoscaler(config, AutoscalerState.INITIAL);
     maxWaitMs = AdmissionGate.getMaxWaitMs(config.admission());
-    sizing =
-        FleetSizing.compute(
-            config.autoscaler(),
-            config.admission(),
-            config.prices(),
-            context.workload().getOpeningRate());
+    sizing = FleetSizing.compute(config, context.workload().getOpeningRate());
   }
 
   @Override
   public OpeningFleet getOpeningFleet() {
-    return new OpeningFleet(sizing.hotWorkers(), List.of(sizing.warmWorkers()));
+    return new OpeningFleet(sizing.hotWorkers(), sizing.warmWorkersByTier());
   }
 
   @Override

@@ -67,11 +67,11 @@ class SignalPolicyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"LONG_WARNING", "DECOY_STORM"})
-  void launchesTheCoverBeyondACappedWarmPoolOnce(Scenario scenario) {
+  @ValueSource(strings = {"LONG_WARNING", "DECOY_STORM", "REPEATED_BURSTS"})
+  void holdsWithACappedWarmPoolWithoutThrash(Scenario scenario) {
     Report report = simulateScenario(scenario, "autoscaler.max_warm_workers=200");
     assertThat(report.listFailedWindows()).isEmpty();
-    assertThat(report.totals().coldStarts()).isBetween(380L, 390L);
+    assertThat(report.totals().coldStarts()).isZero();
     assertThat(report.decisions()).noneMatch(decision -> decision.action().startsWith("terminate"));
   }
 
@@ -80,18 +80,6 @@ class SignalPolicyTest {
     assertThat(simulateScenario(Scenario.UNWARNED).totals().refused()).isPositive();
     assertThat(simulateScenario(Scenario.UNWARNED, "autoscaler.standing_hedge=1").totals().late())
         .isZero();
-  }
-
-  @Test
-  void hedgeAfterBurstKeepsWorkersHotThroughTheDecay() {
-    assertThat(
-            simulateScenario(Scenario.LONG_WARNING, "autoscaler.hedge_after_burst=false")
-                .timeline()
-                .get(330)
-                .hot())
-        .isLessThan(150);
-    assertThat(simulateScenario(Scenario.LONG_WARNING).timeline().get(330).hot())
-        .isGreaterThan(380);
   }
 
   @ParameterizedTest

@@ -65,7 +65,7 @@ public final class Controller {
     this.output = output;
     shardCount = config.cluster().shards();
     maxWorkers = config.autoscaler().maxWorkers();
-    autoscaler = new Autoscaler(config.autoscaler(), config.admission(), AutoscalerState.INITIAL);
+    autoscaler = new Autoscaler(config, AutoscalerState.INITIAL);
     maxWaitMs = AdmissionGate.getMaxWaitMs(config.admission());
     tiers = config.listWarmTiers();
     commandedTiers =

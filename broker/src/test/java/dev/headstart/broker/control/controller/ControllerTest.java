@@ -32,8 +32,8 @@ class ControllerTest {
   @Test
   void keepsTheFleetWhileDelayedAcknowledgementsHideTheLoad() {
     harness.offeredPerInterval = 2250;
-    buildReserve();
-    harness.advanceTime(300_000);
+    harness.electController();
+    harness.advanceTime(360_000);
     int hotCount = harness.update.workers().hot();
 
     harness.offeredPerInterval = 250;

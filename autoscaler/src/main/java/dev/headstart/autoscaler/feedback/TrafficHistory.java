@@ -1,0 +1,120 @@
+package dev.headstart.autoscaler.feedback;
+
+import dev.headstart.autoscaler.signal.MovingAverage;
+import java.util.Arrays;
+
+/**
+ * Learns a {@link TrafficProfile} from the total offered rate. Only seconds with traffic age it, so
+ * it carries over an idle day to the next night. Not thread-safe.
+ */
+public final class TrafficHistory {
+  private static final int LAG_S = 10;
+  private static final int WINDOW_S = 5;
+  private static final int MEAN_WINDOW_S = 1800;
+  private static final int VOLATILITY_WINDOW_S = 600;
+  private static final int MIN_VOLATILITY_SAMPLE_COUNT = 20;
+  private static final int RESTORED_WEIGHT_S = 300;
+  // For independent noise, the ratio of the two second differences below is 1 / sqrt(WINDOW_S).
+  private static final double NOISE_RATIO = 1 / Math.sqrt(WINDOW_S);
+  private static final double RISE_DECAY_PER_S = StrictMath.pow(0.5, 1.0 / 3600);
+  private static final double PEAK_DECAY_PER_S = StrictMath.pow(0.5, 1.0 / 36_000);
+  private static final int EPISODE_GAP_S = 30;
+
+  private final double[] rates = new double[2 * LAG_S + WINDOW_S];
+  private final double[] slowChanges = new double[VOLATILITY_WINDOW_S];
+  private final double[] fastChanges = new double[VOLATILITY_WINDOW_S];
+  private final MovingAverage meanRate = new MovingAverage(MEAN_WINDOW_S);
+  private long nextSampleMs = Long.MIN_VALUE;
+  private long usableSeconds;
+  private long changeCount;
+  private double volatility;
+  private double restoredVolatility;
+  private double peakRate;
+  private double episodeRise;
+  private long episodeAgeS;
+  private double largestRise;
+  private double repeatedRise;
+
+  /** Merges another controller's profile into this one. */
+  public void restoreProfile(TrafficProfile saved) {
+    if (saved.meanRate() > 0) {
+      meanRate.addValue(saved.meanRate(), RESTORED_WEIGHT_S);
+    }
+    restoredVolatility = saved.volatility();
+    peakRate = Math.max(peakRate, saved.peakRate());
+    repeatedRise = Math.max(repeatedRise, saved.repeatedRise());
+    // Both controllers may have seen the open episode, which is then no repetition.
+    largestRise = Math.max(largestRise, Math.max(episodeRise, saved.largestRise()));
+    episodeRise = 0;
+    usableSeconds = 0;
+  }
+
+  /**
+   * Adds the mean rate of the latest second. Calls within one second of a sample are ignored.
+   *
+   * @param usable false if the rate is incomplete or distorted, or follows a warning's burst
+   */
+  public void addRate(double rate, boolean usable, long nowMs) {
+    usableSeconds = usable && rate > 0 ? usableSeconds : 0;
+    if (nowMs < nextSampleMs || rate <= 0) {
+      return;
+    }
+    nextSampleMs = Math.max(nextSampleMs, nowMs - 500) + 1000;
+    System.arraycopy(rates, 0, rates, 1, rates.length - 1);
+    rates[0] = rate;
+    peakRate = Math.max(peakRate * PEAK_DECAY_PER_S, getMean(0));
+    largestRise *= RISE_DECAY_PER_S;
+    repeatedRise *= RISE_DECAY_PER_S;
+    if (++episodeAgeS > EPISODE_GAP_S) {
+      repeatedRise = Math.max(repeatedRise, Math.min(largestRise, episodeRise));
+      largestRise = Math.max(largestRise, episodeRise);
+      episodeRise = 0;
+    }
+    if (usable && ++usableSeconds > rates.length) {
+      meanRate.addValue(rate);
+      measureChanges();
+    }
+  }
+
+  public TrafficProfile getProfile() {
+    return new TrafficProfile(
+        meanRate.getMean(),
+        peakRate,
+        changeCount < RESTORED_WEIGHT_S ? Math.max(volatility, restoredVolatility) : volatility,
+        Math.max(largestRise, episodeRise),
+        repeatedRise);
+  }
+
+  /** Second differences ignore a trend, and their medians ignore isolated spikes. */
+  private void measureChanges() {
+    double latest = getMean(0);
+    double middle = getMean(LAG_S);
+    double oldest = getMean(2 * LAG_S);
+    // The recovery from a dip is no rise.
+    double rise = latest - Math.max(middle, oldest);
+    if (rise > episodeRise) {
+      episodeRise = rise;
+      episodeAgeS = 0;
+    }
+    int index = (int) (changeCount++ % VOLATILITY_WINDOW_S);
+    slowChanges[index] = computeCurvature(latest, middle, oldest);
+    fastChanges[index] = computeCurvature(rates[0], rates[1], rates[2]);
+    if (changeCount >= MIN_VOLATILITY_SAMPLE_COUNT && changeCount % WINDOW_S == 0) {
+      volatility = Math.max(0, getMedian(slowChanges) - NOISE_RATIO * getMedian(fastChanges));
+    }
+  }
+
+  private static double computeCurvature(double first, double second, double third) {
+    return 3 * Math.abs(first - 2 * second + third) / (first + second + third);
+  }
+
+  private double getMedian(double[] changes) {
+    double[] sorted = Arrays.copyOf(changes, (int) Math.min(changeCount, changes.length));
+    Arrays.sort(sorted);
+    return sorted[sorted.length / 2];
+  }
+
+  private double getMean(int ageS) {
+    return Arrays.stream(rates, ageS, ageS + WINDOW_S).sum() / WINDOW_S;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.headstart.autoscaler.plan;
+
+import dev.headstart.autoscaler.feedback.LearnedValues;
+import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.WarmTier;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Where capacity can be held. Capacities are in messages per second.
+ *
+ * @param sources the hot pool, the warm tiers from fastest to slowest, and cold starts
+ * @param maxWarmCapacity upper bound of all warm tiers together
+ * @param reserveCapacity the capacity that the ceiling needs, with its headroom
+ * @param maxWaitMs how long a message may wait for a worker
+ */
+public record Supply(
+    List<Source> sources, double maxWarmCapacity, double reserveCapacity, long maxWaitMs) {
+
+  /**
+   * One pool.
+   *
+   * @param delayMs time from a decision until its workers score
+   * @param cycleMs time billed in full for taking a worker out and returning it at once
+   */
+  public record Source(long delayMs, double price, double maxCapacity, long cycleMs) {}
+
+  public static Supply create(
+      HeadstartConfig config, LearnedValues learned, double ceiling, long maxWaitMs) {
+    AutoscalerConfig autoscaler = config.autoscaler();
+    double reserve =
+        ceiling * (1 + autoscaler.reserveHeadroom()) / (1 - learned.resumeFailureShare());
+    List<Source> sources = new ArrayList<>();
+    sources.add(new Source(0, config.prices().hot(), reserve, 0));
+    for (WarmTier tier : config.listWarmTiers()) {
+      long delayMs = roundToStep(learned.getResumeMs(tier));
+      sources.add(
+          new Source(
+              delayMs,
+              tier.price(),
+              Math.min(
+                  2 * reserve,
+                  Math.min(tier.maxWorkers(), autoscaler.maxWarmWorkers()) * learned.workerRate()),
+              Math.max(delayMs, tier.minBilling().toMillis()) + tier.suspend().toMillis()));
+    }
+    long coldStartMs = roundToStep(learned.coldStartMs());
+    sources.add(new Source(coldStartMs, 0, reserve, coldStartMs));
+    return new Supply(
+        sources,
+        Math.min(2 * reserve, autoscaler.maxWarmWorkers() * learned.workerRate()),
+        reserve,
+        roundToStep(maxWaitMs));
+  }
+
+  /** Raises the last of {@code levels} towards {@code totalCapacity}, as far as the tiers allow. */
+  public double[] fillWarmTiers(double[] levels, double hotCapacity, double totalCapacity) {
+    int last = levels.length - 1;
+    levels[last] =
+        Math.max(levels[last], Math.min(totalCapacity, hotCapacity + getWarmLimit(0, last)));
+    return levels;
+  }
+
+  public long getSlowestResumeMs() {
+    return sources.get(getLevelCount() - 1).delayMs();
+  }
+
+  /** Returns the number of levels in a plan: one for each source but cold starts. */
+  int getLevelCount() {
+    return sources.size() - 1;
+  }
+
+  /** Returns how much the warm tiers after {@code level}, up to {@code lastLevel}, can hold. */
+  double getWarmLimit(int level, int lastLevel) {
+    double capacity = 0;
+    for (int index = level + 1; index <= lastLevel; index++) {
+      capacity += sources.get(index).maxCapacity();
+    }
+    return Math.min(capacity, maxWarmCapacity);
+  }
+
+  /** Returns the index of the first source after {@code level} that can hold workers. */
+  int findNextSource(int level) {
+    int index = level + 1;
+    while (index < getLevelCount() && sources.get(index).maxCapacity() <= 0) {
+      index++;
+    }
+    return index;
+  }
+
+  Supply disableSource(int index) {
+    List<Source> changed = new ArrayList<>(sources);
+    Source source = sources.get(index);
+    changed.set(index, new Source(source.delayMs(), source.price(), 0, source.cycleMs()));
+    return new Supply(changed, maxWarmCapacity, reserveCapacity, maxWaitMs);
+  }
+
+  /** Returns the sum of each source's price times its capacity in {@code levels}. */
+  double computeCost(double[] levels) {
+    double cost = 0;
+    for (int level = 0; level < levels.length; level++) {
+      cost += levels[level] * (sources.get(level).price() - sources.get(level + 1).price());
+    }
+    return cost;
+  }
+
+  private static long roundToStep(long durationMs) {
+    return Math.round((double) durationMs / LevelSolver.STEP_MS) * LevelSolver.STEP_MS;
+  }
+}

@@ -1,0 +1,14 @@
+package dev.headstart.core.config;
+
+import java.util.Map;
+
+/** The settings of earlier releases that no longer exist. */
+final class RemovedSettings {
+  /** What to do instead, by dotted key. */
+  static final Map<String, String> UPGRADE_STEPS =
+      Map.of(
+          "autoscaler.hedge_after_burst",
+          "delete it, because warnings are now detected during a burst's reactions");
+
+  private RemovedSettings() {}
+}
