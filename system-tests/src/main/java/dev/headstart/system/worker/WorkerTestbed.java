@@ -133,6 +133,16 @@ public final class WorkerTestbed implements AutoCloseable {
     return Objects.requireNonNull(report);
   }
 
+  /** Returns the kernel's state letter, with Z also for a process that has been reaped. */
+  public static char readState(long pid) {
+    try {
+      String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
+      return stat.charAt(stat.lastIndexOf(')') + 2);
+    } catch (IOException e) {
+      return 'Z';
+    }
+  }
+
   /** Sends SIGSTOP, which Java cannot send itself. */
   public static void freezeProcess(ProcessHandle process) throws IOException {
     new ProcessBuilder("/bin/sh", "-c", "kill -s STOP " + process.pid()).start().onExit().join();

@@ -1,5 +1,6 @@
 package dev.headstart.system.worker;
 
+import static dev.headstart.system.worker.WorkerTestbed.readState;
 import static dev.headstart.system.worker.WorkerTestbed.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -198,15 +199,5 @@ class AgentProcessTest {
     Path file = directory.resolve("a." + workerId + ".pid");
     waitUntil(file + " is written", () -> file.toFile().length() > 0);
     return Long.parseLong(Files.readString(file).strip());
-  }
-
-  /** Returns the kernel's state letter, with Z also for a process that has been reaped. */
-  private static char readState(long pid) {
-    try {
-      String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
-      return stat.charAt(stat.lastIndexOf(')') + 2);
-    } catch (IOException e) {
-      return 'Z';
-    }
   }
 }

@@ -20,6 +20,8 @@ final class AgentTable {
   /** How long after a worker's failure its agent gets launches only if no other has a slot. */
   static final long FAILURE_BACKOFF_MS = 300_000;
 
+  private static final long FAILURE_RANK_MS = 30_000;
+
   /** One agent's latest report, with its workers indexed by id. */
   record Entry(AgentReport report, Map<String, WorkerReport> workers, long receivedMs) {
     boolean isReachable(long nowMs) {
@@ -52,9 +54,15 @@ final class AgentTable {
     lastFailureMsByAgent.put(agentId, nowMs);
   }
 
-  /** Returns the time of the agent's recent worker failure, or {@code Long.MIN_VALUE}. */
-  long getLastFailureMs(String agentId) {
-    return lastFailureMsByAgent.getOrDefault(agentId, Long.MIN_VALUE);
+  /**
+   * Returns 0 without a recent worker failure, and more the later the failure was. Agents that
+   * failed together mostly have the same rank, so that they share the replacements.
+   */
+  long getFailureRank(String agentId, long nowMs) {
+    Long failureMs = lastFailureMsByAgent.get(agentId);
+    return failureMs == null
+        ? 0
+        : 1 + FAILURE_BACKOFF_MS / FAILURE_RANK_MS - (nowMs - failureMs) / FAILURE_RANK_MS;
   }
 
   @Nullable Entry getEntry(String agentId) {
@@ -68,6 +76,11 @@ final class AgentTable {
   boolean isReachable(String agentId, long nowMs) {
     Entry entry = entries.get(agentId);
     return entry != null && entry.isReachable(nowMs);
+  }
+
+  boolean hasMissedReport(String agentId, long nowMs) {
+    Entry entry = entries.get(agentId);
+    return entry == null || nowMs - entry.receivedMs() > AgentReport.INTERVAL.toMillis() * 3 / 2;
   }
 
   List<AgentReport> getReachableReports(long nowMs) {

@@ -154,13 +154,7 @@ public final class Controller {
     agents.removeExpired(nowMs);
     ControllerTerm acting = term;
     FleetView fleet =
-        fleetTracker.createView(
-            state.fleet(),
-            agent ->
-                acting == null
-                    || !acting.commander.isReconciled(nowMs)
-                    || acting.commander.isApplyingCommands(agent, nowMs),
-            nowMs);
+        fleetTracker.createView(state.fleet(), agent -> isUsable(agent, nowMs), nowMs);
     PoolCounts pools = new PoolCounts(agents, state.fleet(), tiers);
     cost.addInterval(pools, Math.min(elapsedMs, Autoscaler.MAX_DECISION_GAP_MS), nowMs);
     Decision decision =
@@ -180,7 +174,12 @@ public final class Controller {
     if (acting.canPropose(nowMs)) {
       proposeChange(
           acting,
-          new ProposalBuilder(acting.epoch, decision, fleet, agents, wallClockMs),
+          new ProposalBuilder(
+              acting.epoch,
+              decision,
+              fleet,
+              () -> new LaunchPlacement(fleet, agents, nowMs),
+              wallClockMs),
           fleet,
           unhealthyIds,
           nowMs);
@@ -199,6 +198,16 @@ public final class Controller {
             StatusCalculator.describeMatches(decision),
             StatusCalculator.describeEvents(state),
             StatusCalculator.describeSignals(state)));
+  }
+
+  private boolean isUsable(AgentReport agent, long nowMs) {
+    // Two independent signs of a dead machine need not wait for the report timeout.
+    if (agents.hasMissedReport(agent.agentId(), nowMs) && workerHealth.areHotWorkersLost(agent)) {
+      return false;
+    }
+    return term == null
+        || !term.commander.isReconciled(nowMs)
+        || term.commander.isApplyingCommands(agent, nowMs);
   }
 
   private void recordFailures(List<String> workerIds, long nowMs) {
@@ -251,8 +260,10 @@ public final class Controller {
     proposal.addFailures(unhealthyIds, "the workers are unresponsive, failing or too slow");
     if (nowMs - listeningSinceMs > AgentTable.EXPIRY_MS) {
       proposal.addExpiredWorkers(fleet, maxWorkers);
+      recordFailures(fleet.expiredIds(), nowMs);
     }
     proposal.addExcessWorkers(fleet, maxWorkers);
+    proposal.addRebalancingLaunches(fleet, maxWorkers);
     if (proposal.changesFleet()
         || acting.isCheckpointDue(nowMs)
         || handledEventCount > state.checkpoint().handledEventCount()) {

@@ -1,6 +1,7 @@
 package dev.headstart.broker.control.controller;
 
 import dev.headstart.autoscaler.Decision;
+import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolWorker;
@@ -10,12 +11,10 @@ import dev.headstart.broker.control.state.FleetChange;
 import dev.headstart.core.Json;
 import dev.headstart.core.control.ScalingDecision;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.function.Supplier;
 
 /** Turns one autoscaler decision and the failed workers into a fleet change with its reasons. */
 final class ProposalBuilder {
@@ -23,19 +22,22 @@ final class ProposalBuilder {
 
   private final long epoch;
   private final Decision decision;
-  private final AgentTable agents;
+  private final Supplier<LaunchPlacement> placements;
   private final long wallClockMs;
   private final List<ScalingDecision> explanations = new ArrayList<>();
   private final FleetChange change;
 
   ProposalBuilder(
-      long epoch, Decision decision, FleetView fleet, AgentTable agents, long wallClockMs) {
+      long epoch,
+      Decision decision,
+      FleetView fleet,
+      Supplier<LaunchPlacement> placements,
+      long wallClockMs) {
     this.epoch = epoch;
     this.decision = decision;
-    this.agents = agents;
+    this.placements = placements;
     this.wallClockMs = wallClockMs;
-    boolean launches =
-        decision.actions().stream().anyMatch(action -> action.type() == PoolAction.Type.LAUNCH);
+
     change =
         new FleetChange(
             new ArrayList<>(),
@@ -44,7 +46,7 @@ final class ProposalBuilder {
             new ArrayList<>(),
             new ArrayList<>(),
             new LinkedHashMap<>(),
-            launches ? "-" + Long.toHexString(wallClockMs & ID_SUFFIX_MASK) : "");
+            "-" + Long.toHexString(wallClockMs & ID_SUFFIX_MASK));
     decision.actions().forEach(action -> addAction(action, fleet));
   }
 
@@ -84,12 +86,41 @@ final class ProposalBuilder {
     addExplanation(new ScalingDecision.Actions(0, 0, 0, count), "the fleet exceeds max_workers");
   }
 
+  /** In a quiet phase, launches extra workers on machines that have far less than their share. */
+  void addRebalancingLaunches(FleetView fleet, int maxWorkers) {
+    if (changesFleet()
+        || decision.phase() != Phase.QUIET
+        || fleet.isGrowing(decision)
+        || fleet.uncertainCount() > 0
+        || fleet.countFreeSlots() == 0) {
+      return;
+    }
+    LaunchPlacement placement = placements.get();
+    int targetCount =
+        (int)
+            Math.min(
+                fleet.existingCount(),
+                Math.ceil(
+                    decision.inputs().targetTotalCapacity() / decision.inputs().workerRate()));
+    change
+        .launchAgentIds()
+        .addAll(
+            placement.selectAgents(
+                Math.min(
+                    placement.countRebalancingLaunches(targetCount),
+                    maxWorkers - fleet.existingCount())));
+    addExplanation(
+        new ScalingDecision.Actions(change.launchAgentIds().size(), 0, 0, 0),
+        "the fleet is on too few of the machines");
+  }
+
   boolean changesFleet() {
     return !explanations.isEmpty();
   }
 
   ControlEntry.Proposal buildProposal(long baseVersion, ControllerCheckpoint checkpoint) {
-    return new ControlEntry.Proposal(epoch, baseVersion, change, explanations, checkpoint);
+    return new ControlEntry.Proposal(
+        epoch, baseVersion, changesFleet() ? change : FleetChange.NONE, explanations, checkpoint);
   }
 
   private void addAction(PoolAction action, FleetView fleet) {
@@ -98,7 +129,7 @@ final class ProposalBuilder {
           case LAUNCH -> {
             // The planner omits uncertain workers: that justifies resumes, but not yet cold starts.
             List<String> agentIds =
-                selectAgents(action.count() - fleet.uncertainCount(), fleet.freeSlots());
+                placements.get().selectAgents(action.count() - fleet.uncertainCount());
             change.launchAgentIds().addAll(agentIds);
             yield new ScalingDecision.Actions(agentIds.size(), 0, 0, 0);
           }
@@ -121,29 +152,6 @@ final class ProposalBuilder {
           }
         };
     addExplanation(counts, action.reason());
-  }
-
-  /**
-   * Assigns each worker to the agent with the most free slots, which spreads the fleet. Agents with
-   * a recent worker failure come last, or a faulty machine would get every replacement.
-   */
-  private List<String> selectAgents(int count, Map<String, Integer> freeSlots) {
-    Queue<Map.Entry<String, Integer>> candidates =
-        new PriorityQueue<>(
-            Comparator.<Map.Entry<String, Integer>>comparingLong(
-                    agent -> agents.getLastFailureMs(agent.getKey()))
-                .thenComparing(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-                .thenComparing(Map.Entry.comparingByKey()));
-    candidates.addAll(freeSlots.entrySet());
-    List<String> agentIds = new ArrayList<>();
-    while (agentIds.size() < count && !candidates.isEmpty()) {
-      Map.Entry<String, Integer> agent = candidates.remove();
-      if (agent.getValue() > 0) {
-        agentIds.add(agent.getKey());
-        candidates.add(Map.entry(agent.getKey(), agent.getValue() - 1));
-      }
-    }
-    return agentIds;
   }
 
   private void addExplanation(ScalingDecision.Actions actions, String reason) {

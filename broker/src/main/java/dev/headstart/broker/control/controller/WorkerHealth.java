@@ -2,6 +2,9 @@ package dev.headstart.broker.control.controller;
 
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolWorker;
+import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.WorkerReport;
+import dev.headstart.core.control.WorkerState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -60,8 +63,7 @@ final class WorkerHealth {
       if (previousIds != null && !previousIds.contains(workerId)) {
         returnedAtMs.put(workerId, nowMs);
       }
-      if (!returnedAtMs.containsKey(workerId)
-          && (isFailing(workerId) || isDisconnected(workerId))) {
+      if (!returnedAtMs.containsKey(workerId) && isSuspect(workerId)) {
         suspects.put(workerId, suspectSinceMs.getOrDefault(workerId, nowMs));
       }
     }
@@ -81,6 +83,20 @@ final class WorkerHealth {
           }
         });
     return selected;
+  }
+
+  /** Returns whether {@code agent} has hot workers, and the dispatchers can use none of them. */
+  boolean areHotWorkersLost(AgentReport agent) {
+    List<String> hotIds =
+        agent.workers().stream()
+            .filter(worker -> worker.state() == WorkerState.HOT)
+            .map(WorkerReport::workerId)
+            .toList();
+    return !hotIds.isEmpty() && hotIds.stream().allMatch(this::isSuspect);
+  }
+
+  private boolean isSuspect(String workerId) {
+    return isFailing(workerId) || isDisconnected(workerId);
   }
 
   private boolean isFailing(String workerId) {

@@ -38,6 +38,8 @@ final class ControllerHarness implements ControllerOutput {
   final Set<String> exitedWorkers = new HashSet<>();
   final Set<String> unavailableWorkers = new HashSet<>();
   final Set<String> rejectingAgents = new HashSet<>();
+  final Map<String, Integer> slotCounts = new TreeMap<>();
+  LoadReport.Dispatch dispatch;
   LaunchFailures launchFailures = LaunchFailures.NONE;
   ControlState state = ControlState.INITIAL;
   Controller controller;
@@ -93,7 +95,7 @@ final class ControllerHarness implements ControllerOutput {
                   List.of(
                       new MatchDigest(
                           "m1", offeredPerInterval, 70 * offeredPerInterval, List.of()))),
-              null),
+              dispatch),
           nowMs);
       controller.makeDecision(
           List.of(
@@ -145,7 +147,7 @@ final class ControllerHarness implements ControllerOutput {
             agentId,
             1,
             nowMs,
-            SLOTS_PER_AGENT,
+            slotCounts.getOrDefault(agentId, SLOTS_PER_AGENT),
             command.epoch(),
             command.position(),
             0,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.headstart.autoscaler.RuntimeSettings;
+import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
@@ -257,6 +258,60 @@ class ControllerTest {
     assertThat(harness.state.fleet().resumes()).isGreaterThan(before.resumes());
     assertThat(harness.state.fleet().workers()).containsOnlyKeys(before.workers().keySet());
     assertThat(harness.state.fleet().coldStarts()).isEqualTo(coldStarts);
+  }
+
+  @Test
+  void spreadsLaunchesEvenlyOverMachinesOfDifferentSizes() {
+    harness.slotCounts.put("a", 100);
+    buildReserve();
+    assertThat(harness.commands.values())
+        .allSatisfy(command -> assertThat(command.workers()).hasSizeBetween(3, 4));
+  }
+
+  @Test
+  void spreadsLaunchesOverAgentsThatAllHadAFailure() {
+    List.of("a", "b", "c").forEach(agentId -> harness.slotCounts.put(agentId, 100));
+    buildReserve();
+    for (String agentId : List.of("a", "b", "c")) {
+      harness.exitedWorkers.add(harness.commands.get(agentId).workers().get(0).workerId());
+      harness.advanceTime(1000);
+    }
+    harness.commitEntry(new ControlEntry.SetCeiling(1, 30_000.0));
+    harness.advanceTime(1000);
+    assertThat(harness.commands.values())
+        .allSatisfy(command -> assertThat(command.workers()).hasSizeBetween(10, 11));
+  }
+
+  @Test
+  void movesTheReserveToAgentsThatStartLateWithoutShrinkingIt() {
+    harness.slotCounts.put("a", 100);
+    harness.reportingAgents.retainAll(List.of("a"));
+    long reserveSize = buildReserve();
+    harness.reportingAgents.addAll(List.of("b", "c"));
+    for (int second = 0; second < 1200; second++) {
+      harness.advanceTime(1000);
+      assertThat(harness.state.fleet().workers()).hasSizeGreaterThanOrEqualTo((int) reserveSize);
+    }
+    assertThat(harness.commands.values())
+        .allSatisfy(command -> assertThat(command.workers()).hasSizeBetween(3, 5));
+    assertThat(harness.state.fleet().coldStarts()).isEqualTo(reserveSize + 6);
+  }
+
+  @Test
+  void stopsCountingAMachineAfterOneMissedReportIfItsWorkersAreGoneToo() {
+    buildReserve();
+    harness.commitEntry(
+        new ControlEntry.SetPin(1, new RuntimeSettings.Pin(11, harness.nowMs + 60_000)));
+    harness.advanceTime(1000);
+    harness.reportingAgents.removeAll(List.of("a", "b"));
+    harness.dispatch =
+        new LoadReport.Dispatch(
+            harness.commands.get("b").workers().stream()
+                .map(intent -> new WorkerThroughput(intent.workerId(), 0, 0))
+                .toList(),
+            List.of());
+    harness.advanceTime(2000);
+    assertThat(harness.update.fleet().agents()).isEqualTo(2);
   }
 
   @Test
