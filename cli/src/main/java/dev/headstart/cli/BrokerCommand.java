@@ -1,6 +1,6 @@
 package dev.headstart.cli;
 
-import dev.headstart.broker.Broker;
+import dev.headstart.broker.server.Broker;
 import dev.headstart.core.config.HeadstartConfig;
 import java.io.IOException;
 import java.util.concurrent.Callable;

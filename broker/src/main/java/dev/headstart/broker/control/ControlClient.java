@@ -1,45 +1,27 @@
 package dev.headstart.broker.control;
 
 import dev.headstart.broker.control.state.ControlEntry;
+import dev.headstart.broker.rpc.LeaderClient;
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.SettingVersion;
-import dev.headstart.core.Json;
-import dev.headstart.core.net.MessageType;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Sends requests to the leader of the control group from any broker. Thread-safe.
- *
- * <p>A request is repeated when it fails and when the leader changes, because a frozen leader
- * neither answers nor fails. After {@link #REQUEST_TIMEOUT} its outcome is unknown.
- */
-@SuppressWarnings("FutureReturnValueIgnored") // The next poll sees the outcome of each attempt.
-final class ControlClient {
+/** Calls the leader of the control group from any broker. Thread-safe. */
+final class ControlClient implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-  private static final long POLL_INTERVAL_MS = 25;
-  private static final int NO_LEADER = -1;
 
-  private record Attempt(int leaderId, CompletableFuture<byte[]> response) {}
+  private final LeaderClient leaders;
 
-  private final Replication replication;
-  private final PeerConnections peers;
-  private final ScheduledExecutorService scheduler;
-
-  ControlClient(
-      Replication replication, PeerConnections peers, ScheduledExecutorService scheduler) {
-    this.replication = replication;
-    this.peers = peers;
-    this.scheduler = scheduler;
+  ControlClient(PeerRpc rpc, Replication replication) {
+    leaders = LeaderClient.start(rpc, replication, TimeoutException::new);
   }
 
   static long createRequestId() {
@@ -60,8 +42,12 @@ final class ControlClient {
 
   /** Reads the settings and the last {@code decisionCount} decisions. */
   CompletableFuture<ControlView> readView(int decisionCount) {
-    return callLeader(ControlMessages.READ, Json.encode(decisionCount))
-        .thenApply(json -> Json.decode(json, ControlView.class));
+    return callLeader(ControlMethods.READ_VIEW, decisionCount);
+  }
+
+  @Override
+  public void close() {
+    leaders.close();
   }
 
   private CompletableFuture<?> appendVersioned(
@@ -70,49 +56,12 @@ final class ControlClient {
         .thenCompose(
             view ->
                 callLeader(
-                    ControlMessages.APPEND,
-                    Json.encode(
-                        new ControlEntry.VersionedRequest(
-                            version.apply(view), view.requestCount(), request))));
+                    ControlMethods.APPEND_REQUEST,
+                    new ControlEntry.VersionedRequest(
+                        version.apply(view), view.requestCount(), request)));
   }
 
-  private CompletableFuture<byte[]> callLeader(MessageType type, byte[] payload) {
-    CompletableFuture<byte[]> result = new CompletableFuture<>();
-    pollLeader(
-        leaderId -> peers.sendRequest(leaderId, type, payload, REQUEST_TIMEOUT),
-        null,
-        result,
-        IntervalTimer.getNowMs() + REQUEST_TIMEOUT.toMillis());
-    return result;
-  }
-
-  private void pollLeader(
-      IntFunction<CompletableFuture<byte[]>> sender,
-      @Nullable Attempt previous,
-      CompletableFuture<byte[]> result,
-      long deadlineMs) {
-    if (result.isDone()) {
-      return;
-    }
-    if (IntervalTimer.getNowMs() >= deadlineMs) {
-      result.completeExceptionally(
-          new TimeoutException(
-              "no controller answered within " + REQUEST_TIMEOUT.toSeconds() + " s"));
-      return;
-    }
-    int leaderId = replication.getLeaderId(GroupId.CONTROL).orElse(NO_LEADER);
-    Attempt attempt;
-    if (previous != null
-        && previous.leaderId() == leaderId
-        && !previous.response().isCompletedExceptionally()) {
-      attempt = previous;
-    } else {
-      attempt = new Attempt(leaderId, sender.apply(leaderId));
-      attempt.response().thenAccept(result::complete);
-    }
-    scheduler.schedule(
-        () -> pollLeader(sender, attempt, result, deadlineMs),
-        POLL_INTERVAL_MS,
-        TimeUnit.MILLISECONDS);
+  private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request) {
+    return leaders.call(GroupId.CONTROL, method, request, REQUEST_TIMEOUT);
   }
 }

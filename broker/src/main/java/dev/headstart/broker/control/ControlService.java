@@ -7,14 +7,14 @@ import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.LoadReport;
-import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlStateMachine;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.WorkerStatistics;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.ingress.IngressGate;
+import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.ShardService;
-import dev.headstart.core.Json;
+import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.control.AgentReport;
@@ -24,7 +24,6 @@ import dev.headstart.replication.NotLeaderException;
 import dev.headstart.replication.ReplicatedGroup;
 import dev.headstart.replication.Replication;
 import dev.headstart.replication.StateSnapshot;
-import dev.headstart.replication.peer.ClusterHandlers;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -46,7 +45,7 @@ public final class ControlService implements AutoCloseable {
   private final IntervalTimer diskTimer = new IntervalTimer("control-disk");
   private final AgentConnections agents = new AgentConnections();
   private final StatusHistory history = new StatusHistory();
-  private final PeerConnections peers;
+
   private final EpochFence fence;
   private final CeilingOverride ceilingOverride;
   private final AdmissionGate admission;
@@ -70,8 +69,7 @@ public final class ControlService implements AutoCloseable {
     this.dispatcher = dispatcher;
     HeadstartConfig config = context.config();
     int brokerId = context.address().id();
-    peers = new PeerConnections(context.transport(), context.cluster());
-    client = new ControlClient(replication, peers, context.transport().getEventLoops());
+    client = new ControlClient(context.rpc(), replication);
     retention =
         new RetentionReconciler(
             shards, config.storage().retention().toMillis(), client::appendRetention);
@@ -109,7 +107,7 @@ public final class ControlService implements AutoCloseable {
       throws IOException {
     ControlService service = new ControlService(context, replication, shards, dispatcher);
     service.warnings.checkConfiguredCeiling();
-    service.registerHandlers(context.getClusterHandlers());
+    service.registerHandlers(context.rpc());
     ControlClient client = service.client;
     StatusRoutes.registerRoutes(router, service.status, service.history, client);
     EventRoute.registerRoute(router, client);
@@ -148,21 +146,19 @@ public final class ControlService implements AutoCloseable {
     reportTimer.close();
     diskTimer.close();
     getRunner().ifPresent(ControllerRunner::onClosed);
-    peers.close();
+    client.close();
   }
 
   private ControlStateMachine openReplica(ReplicatedGroup group, Optional<StateSnapshot> snapshot) {
-    ControllerRunner opened =
-        new ControllerRunner(context, group, agents, peers, shards::getStatistics);
+    ControllerRunner opened = new ControllerRunner(context, group, agents, shards::getStatistics);
     ControlStateMachine stateMachine = new ControlStateMachine(snapshot, opened);
     opened.startDeciding();
     runner = opened;
     return stateMachine;
   }
 
-  private void registerHandlers(ClusterHandlers handlers) {
-    context
-        .handlers()
+  private void registerHandlers(PeerRpc rpc) {
+    rpc.getNodeHandlers()
         .onJsonMessage(
             AgentMessages.AGENT_REPORT,
             AgentReport.class,
@@ -171,26 +167,20 @@ public final class ControlService implements AutoCloseable {
                 getRunner().ifPresent(local -> local.acceptAgentReport(report));
               }
             });
-    handlers.onJsonMessage(
-        ControlMessages.BROKER_REPORT,
-        LoadReport.class,
-        (connection, report) -> {
+    rpc.registerReceiver(
+        ControlMethods.REPORT_LOAD,
+        report -> {
           admission.acceptPeerReport(report.admission(), IntervalTimer.getNowMs());
           status.recordPid(report.brokerId(), report.pid());
           getRunner().ifPresent(local -> local.acceptBrokerReport(report));
         });
-    handlers.onJsonMessage(
-        ControlMessages.CONTROLLER_UPDATE,
-        ControllerUpdate.class,
-        (connection, update) -> acceptUpdate(update));
-    handlers.onJsonRequest(
-        ControlMessages.APPEND,
-        ControlEntry.VersionedRequest.class,
-        (connection, request) -> getLeadingRunner().appendRequest(request));
-    handlers.onJsonRequest(
-        ControlMessages.READ,
-        Integer.class,
-        (connection, decisionCount) -> getLeadingRunner().readView(decisionCount));
+    rpc.registerReceiver(ControlMethods.PUBLISH_UPDATE, this::acceptUpdate);
+    rpc.registerHandler(
+        ControlMethods.APPEND_REQUEST,
+        (sender, request) -> getLeadingRunner().appendRequest(request));
+    rpc.registerHandler(
+        ControlMethods.READ_VIEW,
+        (sender, decisionCount) -> getLeadingRunner().readView(decisionCount));
   }
 
   private synchronized void acceptUpdate(ControllerUpdate update) {
@@ -208,26 +198,29 @@ public final class ControlService implements AutoCloseable {
 
   private void finishInterval() {
     long nowMs = IntervalTimer.getNowMs();
-    peers.updatePeers(replication.getBrokers(), nowMs);
+
     List<WorkerStatistics> workers = dispatcher.getStatistics().workers();
     LoadReport report =
         reporter.createReport(
             shards.getStatistics(), workers, gate.pollProducersDelayed(nowMs), nowMs);
     workerConnected = !workers.stream().allMatch(WorkerStatistics::needsReplacement);
-    byte[] complete = Json.encode(report);
-    byte[] admissionOnly =
-        Json.encode(
-            new LoadReport(
-                report.brokerId(),
-                report.pid(),
-                report.admission(),
-                report.producersDelayed(),
-                null,
-                null));
+    LoadReport admissionOnly =
+        new LoadReport(
+            report.brokerId(),
+            report.pid(),
+            report.admission(),
+            report.producersDelayed(),
+            null,
+            null);
     List<Integer> replicaIds = replication.getReplicaIds(GroupId.CONTROL);
-    peers.broadcastMessage(
-        ControlMessages.BROKER_REPORT,
-        brokerId -> replicaIds.contains(brokerId) ? complete : admissionOnly);
+    for (BrokerAddress broker : replication.getBrokers()) {
+      context
+          .rpc()
+          .send(
+              broker.id(),
+              ControlMethods.REPORT_LOAD,
+              replicaIds.contains(broker.id()) ? report : admissionOnly);
+    }
     if (++intervalCount % INTERVALS_PER_SECOND == 0) {
       agents.closeIdleConnections(nowMs);
       getRunner()

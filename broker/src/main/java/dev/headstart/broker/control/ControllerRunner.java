@@ -9,9 +9,9 @@ import dev.headstart.broker.control.state.ControlCodec;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.ControlStateMachine;
+import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardStatistics;
-import dev.headstart.core.Json;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.replication.NotLeaderException;
@@ -51,7 +51,7 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
 
   private final ReplicatedGroup group;
   private final AgentConnections agents;
-  private final PeerConnections peers;
+  private final PeerRpc rpc;
   private final Supplier<List<ShardStatistics>> shardStatistics;
   private final IntervalTimer timer = new IntervalTimer("controller");
   private final Map<String, AgentReport> agentReports = new ConcurrentHashMap<>();
@@ -70,11 +70,10 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
       BrokerContext context,
       ReplicatedGroup group,
       AgentConnections agents,
-      PeerConnections peers,
       Supplier<List<ShardStatistics>> shardStatistics) {
     this.group = group;
     this.agents = agents;
-    this.peers = peers;
+    this.rpc = context.rpc();
     this.shardStatistics = shardStatistics;
     controller = new Controller(context.address().id(), context.config(), this, lastDecisionMs);
   }
@@ -184,8 +183,7 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
 
   @Override
   public void publishUpdate(ControllerUpdate update) {
-    byte[] payload = Json.encode(update);
-    peers.broadcastMessage(ControlMessages.CONTROLLER_UPDATE, brokerId -> payload);
+    rpc.broadcast(ControlMethods.PUBLISH_UPDATE, update);
   }
 
   private CompletableFuture<byte[]> appendEntry(ControlEntry entry) {

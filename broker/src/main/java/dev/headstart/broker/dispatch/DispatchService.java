@@ -3,17 +3,18 @@ package dev.headstart.broker.dispatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageHandlers;
-import dev.headstart.core.task.ClusterMembership;
+import dev.headstart.core.net.TrafficClass;
+import dev.headstart.core.task.BrokerList;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.WorkerHello;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,8 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DispatchService.class);
   private static final long CYCLE_INTERVAL_MS = 20;
   private static final long MAX_CLOCK_STEP_MS = 3 * CYCLE_INTERVAL_MS;
-  private static final Duration QUARANTINE_TIMEOUT = Duration.ofSeconds(5);
+  private static final RpcMethod<String, Boolean> QUARANTINE_TEXT =
+      RpcMethod.ofJson(307, "quarantine text", TrafficClass.QUERY, String.class, Boolean.class);
   private static final byte[] EMPTY = {};
 
   private record ConnectionLink(Connection connection) implements WorkerLink {
@@ -52,7 +54,7 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
   private final TaskScheduler scheduler = new TaskScheduler(this::broadcastQuarantine);
   private final Set<Connection> workerConnections = ConcurrentHashMap.newKeySet();
   private volatile DispatchStatistics statistics = DispatchStatistics.EMPTY;
-  private ClusterMembership published = new ClusterMembership("", List.of());
+  private BrokerList published = new BrokerList(List.of());
   private volatile byte[] encodedBrokers = EMPTY;
   private long nextMembershipCheckMs;
   private long lastClockMs;
@@ -69,7 +71,7 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
     DispatchService service = new DispatchService(context, membership);
     service.publishBrokers(context.config().cluster().brokers());
     service.publishBrokers(membership.get());
-    service.registerHandlers(context.handlers());
+    service.registerHandlers(context.rpc().getNodeHandlers());
     DispatchMeters.registerMeters(context.meters(), service);
     service.events.start("dispatcher", CYCLE_INTERVAL_MS, service::runCycle);
     return service;
@@ -117,13 +119,10 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
           return CompletableFuture.completedFuture(encodedBrokers);
         });
     context
-        .getClusterHandlers()
-        .onMessage(
-            TaskProtocol.QUARANTINE,
-            (connection, text) ->
-                events.submit(
-                    nowMs ->
-                        scheduler.quarantineText(new String(text, UTF_8), advanceClock(nowMs))));
+        .rpc()
+        .registerReceiver(
+            QUARANTINE_TEXT,
+            text -> events.submit(nowMs -> scheduler.quarantineText(text, advanceClock(nowMs))));
   }
 
   private void handleHello(Connection connection, byte[] payload) {
@@ -170,7 +169,7 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
   }
 
   private void publishBrokers(List<BrokerAddress> brokers) {
-    ClusterMembership current = new ClusterMembership(context.cluster().getClusterId(), brokers);
+    BrokerList current = new BrokerList(brokers);
     if (!brokers.isEmpty() && !current.equals(published)) {
       published = current;
       encodedBrokers = current.encode();
@@ -183,18 +182,10 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
   private void broadcastQuarantine(String text) {
     byte[] payload = text.getBytes(UTF_8);
     LOG.warn("Quarantined a text of {} bytes that fails the scorer", payload.length);
-    byte[] message = context.cluster().addClusterId(payload);
+
     for (BrokerAddress broker : published.brokers()) {
       if (broker.id() != context.address().id()) {
-        var unused =
-            context
-                .transport()
-                .connect(broker.host(), broker.getInternalPort(), new MessageHandlers())
-                .thenCompose(
-                    connection ->
-                        connection
-                            .request(TaskProtocol.QUARANTINE, message, QUARANTINE_TIMEOUT)
-                            .whenComplete((response, failure) -> connection.close()));
+        context.rpc().send(broker.id(), QUARANTINE_TEXT, text);
       }
     }
   }

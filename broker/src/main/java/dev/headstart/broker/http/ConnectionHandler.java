@@ -3,6 +3,7 @@ package dev.headstart.broker.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.headstart.core.Failures;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -123,8 +124,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       if (message.decoderResult().isFailure()) {
         abortRequest(
             400,
-            "malformed HTTP request: "
-                + FailureResponses.describeFailure(message.decoderResult().cause()));
+            "malformed HTTP request: " + Failures.describeFailure(message.decoderResult().cause()));
       } else if (message instanceof HttpRequest head) {
         beginRequest(head);
       } else {

@@ -1,11 +1,12 @@
 package dev.headstart.broker.http;
 
+import static dev.headstart.core.Failures.describeFailure;
+import static dev.headstart.core.Failures.unwrapFailure;
+
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.net.RemoteException;
 import java.io.IOException;
-import java.util.Objects;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,17 +16,6 @@ public final class FailureResponses {
   private static final Logger LOG = LoggerFactory.getLogger(FailureResponses.class);
 
   private FailureResponses() {}
-
-  /** Strips the {@link CompletionException} that dependent futures add. */
-  public static Throwable unwrapFailure(Throwable failure) {
-    Throwable cause = failure.getCause();
-    return failure instanceof CompletionException && cause != null ? cause : failure;
-  }
-
-  public static String describeFailure(Throwable failure) {
-    Throwable cause = unwrapFailure(failure);
-    return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
-  }
 
   static ApiResponse toResponse(Throwable failure) {
     Throwable cause = unwrapFailure(failure);

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.headstart.broker.membership.Topology.MemberState;
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
@@ -12,13 +14,9 @@ import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.core.membership.ClusterLayout.BrokerView;
 import dev.headstart.core.membership.ClusterLayout.GroupView;
 import dev.headstart.core.membership.RecoveryResult;
-import dev.headstart.core.net.MessageType;
+import dev.headstart.core.net.TrafficClass;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.ReplicaTransport;
-import dev.headstart.replication.peer.ClusterHandlers;
-import dev.headstart.replication.peer.PeerLink;
-import dev.headstart.replication.peer.PeerLinks;
-import dev.headstart.replication.peer.ReplicationMessages;
 import dev.headstart.replication.ratis.SerialExecutor;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 
 /**
  * The operator's commands, which any broker accepts. They run one at a time on their own thread. A
@@ -39,12 +36,18 @@ public final class ClusterAdmin {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SETTLING_TIME = Duration.ofMillis(1500);
 
+  private static final RpcMethod<Move, Boolean> MOVE_GROUP =
+      RpcMethod.ofJson(122, "move group", TrafficClass.HEARTBEAT, Move.class, Boolean.class);
+  private static final RpcMethod<RecoveryPlanner.Step, Boolean> RECOVER_GROUP =
+      RpcMethod.ofJson(
+          123, "recover group", TrafficClass.HEARTBEAT, RecoveryPlanner.Step.class, Boolean.class);
+
   private final int selfId;
   private final ReplicationConfig config;
   private final TopologyStore topology;
   private final TopologyReplicator replicator;
   private final ClusterObserver observer;
-  private final PeerLinks links;
+  private final PeerRpc rpc;
   private final LocalReplicas replicas;
   private final MoveExecutor moves;
   private final SerialExecutor executor;
@@ -55,7 +58,7 @@ public final class ClusterAdmin {
       TopologyStore topology,
       TopologyReplicator replicator,
       ClusterObserver observer,
-      PeerLinks links,
+      PeerRpc rpc,
       LocalReplicas replicas,
       MoveExecutor moves,
       SerialExecutor executor) {
@@ -64,19 +67,15 @@ public final class ClusterAdmin {
     this.topology = topology;
     this.replicator = replicator;
     this.observer = observer;
-    this.links = links;
+    this.rpc = rpc;
     this.replicas = replicas;
     this.moves = moves;
     this.executor = executor;
   }
 
-  void registerHandlers(ClusterHandlers handlers) {
-    handlers.onJsonRequest(
-        ReplicationMessages.MOVE_GROUP, Move.class, (connection, move) -> startForcedMove(move));
-    handlers.onJsonRequest(
-        ReplicationMessages.RECOVER_GROUP,
-        RecoveryPlanner.Step.class,
-        (connection, step) -> startRecovery(step));
+  void registerHandlers() {
+    rpc.registerHandler(MOVE_GROUP, (sender, move) -> startForcedMove(move));
+    rpc.registerHandler(RECOVER_GROUP, (sender, step) -> startRecovery(step));
   }
 
   public CompletableFuture<ClusterLayout> describeLayout() {
@@ -157,7 +156,7 @@ public final class ClusterAdmin {
           }
           if (leaderId != toId && !Objects.equals(group.incomingId(), toId)) {
             Move move = new MovePlanner(layout, config).planForcedMove(group, leaderId, target);
-            runOnBroker(leaderId, ReplicationMessages.MOVE_GROUP, move, this::startForcedMove);
+            runOnBroker(leaderId, MOVE_GROUP, move);
           }
           return observer.describeLayout();
         });
@@ -170,7 +169,7 @@ public final class ClusterAdmin {
           List<RecoveryResult.RecoveredGroup> recovered = new ArrayList<>();
           for (RecoveryPlanner.Step step : planSettledRecovery()) {
             for (int brokerId : step.brokerIds()) {
-              runOnBroker(brokerId, ReplicationMessages.RECOVER_GROUP, step, this::startRecovery);
+              runOnBroker(brokerId, RECOVER_GROUP, step);
             }
             recovered.add(
                 new RecoveryResult.RecoveredGroup(
@@ -241,24 +240,12 @@ public final class ClusterAdmin {
         });
   }
 
-  private <T> void runOnBroker(
-      int brokerId,
-      MessageType type,
-      T command,
-      Function<T, CompletableFuture<Boolean>> localHandler)
+  private <T> void runOnBroker(int brokerId, RpcMethod<T, Boolean> method, T command)
       throws IOException {
     ReplicaTransport.awaitResponse(
-        brokerId == selfId
-            ? localHandler
-                .apply(command)
-                .thenApply(Json::encode)
-                .orTimeout(REQUEST_TIMEOUT.toMillis(), MILLISECONDS)
-            : links.request(
-                brokerId,
-                PeerLink::getPriorityConnection,
-                type,
-                Json.encode(command),
-                REQUEST_TIMEOUT));
+        rpc.call(brokerId, method, command, REQUEST_TIMEOUT)
+            .thenApply(Json::encode)
+            .orTimeout(REQUEST_TIMEOUT.toMillis(), MILLISECONDS));
   }
 
   /** The others close their links to a removed broker, and a group would wait for it forever. */

@@ -6,7 +6,6 @@ import dev.headstart.core.membership.ClusterLayout.BrokerView;
 import dev.headstart.core.membership.ClusterLayout.GroupView;
 import dev.headstart.core.membership.ClusterLayout.ReplicaView;
 import dev.headstart.core.net.Incarnation;
-import dev.headstart.replication.peer.IncarnationFence;
 import dev.headstart.replication.replica.ReplicaReport;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,18 +3,14 @@ package dev.headstart.broker.membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.rpc.RpcReplicaTransport;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.ResourceStack;
-import dev.headstart.core.net.MessageHandlers;
-import dev.headstart.core.net.Transport;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
 import dev.headstart.replication.StateMachineFactory;
-import dev.headstart.replication.peer.ClusterScope;
-import dev.headstart.replication.peer.IncarnationFence;
-import dev.headstart.replication.peer.PeerLinkTransport;
-import dev.headstart.replication.peer.PeerLinks;
 import dev.headstart.replication.ratis.RaftNode;
 import dev.headstart.replication.ratis.SerialExecutor;
 import dev.headstart.replication.replica.ReplicaContext;
@@ -33,7 +29,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -50,7 +45,7 @@ public final class ClusterReplication implements Replication, AutoCloseable {
 
   private final ResourceStack resources;
   private final int brokerId;
-  private final ClusterScope cluster;
+
   private final ReportExchange exchange;
   private final LocalReplicas replicas;
   private final ClusterObserver observer;
@@ -58,28 +53,22 @@ public final class ClusterReplication implements Replication, AutoCloseable {
   private final ClusterAdmin admin;
 
   private ClusterReplication(
-      HeadstartConfig config,
-      BrokerAddress address,
-      MeterRegistry meters,
-      ToIntFunction<BrokerAddress> raftPorts,
-      ResourceStack resources)
+      HeadstartConfig config, PeerRpc rpc, MeterRegistry meters, ResourceStack resources)
       throws IOException {
     this.resources = resources;
+    BrokerAddress address = rpc.getAddress();
     brokerId = address.id();
     Path directory = config.node().dataDirectory().toAbsolutePath().resolve("replicas");
     TopologyStore topology =
         new TopologyStore(directory.resolve("topology"), config.cluster().shards());
-    Transport transport =
-        resources.add(
-            Transport.createForBroker(
-                config.security(), Math.min(4, Runtime.getRuntime().availableProcessors())));
+
     IncarnationFence fence = new IncarnationFence(brokerId, topology::getIncarnations);
-    cluster = new ClusterScope(() -> topology.get().map(Topology::clusterId).orElse(""));
-    PeerLinks links = resources.add(new PeerLinks(transport, raftPorts, cluster, fence));
+
     ScheduledExecutorService timer = startScheduler("replication-timer", resources);
     SerialExecutor reportExecutor = resources.add(new SerialExecutor("replication-report"));
-    exchange = new ReportExchange(address, config.cluster().brokers(), topology, links);
-    MessageHandlers handlers = new MessageHandlers();
+    exchange = new ReportExchange(address, config.cluster().brokers(), topology, rpc, fence);
+    topology.setChangeListener(exchange::publishMembership);
+    exchange.publishMembership();
     replicas =
         resources.add(
             new LocalReplicas(
@@ -87,15 +76,15 @@ public final class ClusterReplication implements Replication, AutoCloseable {
                     brokerId,
                     config.replication(),
                     directory,
-                    new PeerLinkTransport(links, handlers),
+                    new RpcReplicaTransport(rpc),
                     exchange,
                     timer,
                     meters,
                     exchange::announceChange),
                 topology));
     MoveExecutor moves = new MoveExecutor(replicas);
-    String machineId = MachineIds.resolveMachineId(config, brokerId);
-    TopologyReplicator replicator = new TopologyReplicator(brokerId, machineId, topology, links);
+    String machineId = rpc.getMachineId();
+    TopologyReplicator replicator = new TopologyReplicator(brokerId, machineId, topology, rpc);
     observer = new ClusterObserver(brokerId, machineId, topology, fence, exchange, replicas, moves);
     loop =
         new MembershipLoop(config, brokerId, topology, fence, exchange, replicas, observer, moves);
@@ -106,16 +95,15 @@ public final class ClusterReplication implements Replication, AutoCloseable {
             topology,
             replicator,
             observer,
-            links,
+            rpc,
             replicas,
             moves,
             resources.add(new SerialExecutor("replication-admin")));
 
-    exchange.registerHandlers(handlers, () -> reportExecutor.submit(observer::createOwnReport));
-    replicator.registerHandlers(
-        cluster.restrictHandlers(handlers), resources.add(new SerialExecutor("topology-save")));
-    admin.registerHandlers(cluster.restrictHandlers(handlers));
-    resources.add(transport.listen(config.node().bindHost(), address.getRaftPort(), handlers));
+    exchange.registerHandlers(() -> reportExecutor.submit(observer::createOwnReport));
+    replicator.registerHandlers(resources.add(new SerialExecutor("topology-save")));
+    admin.registerHandlers();
+
     var unusedPolls =
         timer.scheduleWithFixedDelay(exchange::pollBrokers, 0, POLL_INTERVAL_MS, MILLISECONDS);
     var unusedSteps =
@@ -123,24 +111,11 @@ public final class ClusterReplication implements Replication, AutoCloseable {
             .scheduleWithFixedDelay(loop::runStep, 0, POLL_INTERVAL_MS, MILLISECONDS);
   }
 
-  public static ClusterReplication start(
-      HeadstartConfig config, BrokerAddress address, MeterRegistry meters) throws IOException {
-    return start(config, address, meters, BrokerAddress::getRaftPort);
-  }
-
-  /**
-   * {@code raftPorts} gives the port to dial for each other broker, so tests can insert a relay.
-   */
-  static ClusterReplication start(
-      HeadstartConfig config,
-      BrokerAddress address,
-      MeterRegistry meters,
-      ToIntFunction<BrokerAddress> raftPorts)
+  public static ClusterReplication start(HeadstartConfig config, PeerRpc rpc, MeterRegistry meters)
       throws IOException {
     ResourceStack resources = new ResourceStack();
     try {
-      ClusterReplication replication =
-          new ClusterReplication(config, address, meters, raftPorts, resources);
+      ClusterReplication replication = new ClusterReplication(config, rpc, meters, resources);
       replication.registerGauges(meters, GroupId.CONTROL);
       IntStream.range(0, config.cluster().shards())
           .forEach(shard -> replication.registerGauges(meters, GroupId.ofShard(shard)));
@@ -149,10 +124,6 @@ public final class ClusterReplication implements Replication, AutoCloseable {
       resources.close();
       throw e;
     }
-  }
-
-  public ClusterScope getCluster() {
-    return cluster;
   }
 
   public ClusterAdmin getAdmin() {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
-import dev.headstart.replication.peer.IncarnationFence;
 import dev.headstart.replication.ratis.RaftNode;
 import java.io.IOException;
 import java.util.List;

@@ -1,15 +1,14 @@
 package dev.headstart.broker.membership;
 
+import dev.headstart.broker.rpc.PeerMembership;
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.rpc.PeerScope;
+import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.core.InvalidInputException;
-import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
-import dev.headstart.core.net.MessageHandlers;
+import dev.headstart.core.net.TrafficClass;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.guard.RejoinGuard;
-import dev.headstart.replication.peer.IncarnationFence;
-import dev.headstart.replication.peer.PeerLink;
-import dev.headstart.replication.peer.PeerLinks;
-import dev.headstart.replication.peer.ReplicationMessages;
 import dev.headstart.replication.replica.GroupDirectory;
 import dev.headstart.replication.replica.Recovery;
 import dev.headstart.replication.replica.ReplicaReport;
@@ -22,7 +21,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +34,15 @@ final class ReportExchange implements GroupDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(ReportExchange.class);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
-  private record Poll(BrokerAddress sender, @Nullable Topology topology) {}
+  static final RpcMethod<Poll, BrokerReport> EXCHANGE_REPORTS =
+      RpcMethod.ofJson(
+              120, "exchange reports", TrafficClass.HEARTBEAT, Poll.class, BrokerReport.class)
+          .withScope(PeerScope.ANY_BROKER);
+  private static final RpcMethod<Integer, Boolean> REPORT_CHANGED =
+      RpcMethod.ofJson(121, "report changed", TrafficClass.HEARTBEAT, Integer.class, Boolean.class)
+          .withScope(PeerScope.SAME_CLUSTER);
+
+  record Poll(BrokerAddress sender, @Nullable Topology topology) {}
 
   /** A report, when it was requested, and since when the broker has answered without a gap. */
   private record Answer(BrokerReport report, long requestedAtNs, long reachableSinceNs) {
@@ -51,7 +57,8 @@ final class ReportExchange implements GroupDirectory {
   private final BrokerAddress self;
   private final List<BrokerAddress> configuredBrokers;
   private final TopologyStore topology;
-  private final PeerLinks links;
+  private final PeerRpc rpc;
+  private final IncarnationFence fence;
   private final long startedAtNs = System.nanoTime();
   private final Map<Integer, Answer> answers = new ConcurrentHashMap<>();
   private final Set<Integer> pollsInFlight = ConcurrentHashMap.newKeySet();
@@ -67,21 +74,21 @@ final class ReportExchange implements GroupDirectory {
       BrokerAddress self,
       List<BrokerAddress> configuredBrokers,
       TopologyStore topology,
-      PeerLinks links) {
+      PeerRpc rpc,
+      IncarnationFence fence) {
     this.self = self;
     this.configuredBrokers =
         configuredBrokers.stream().sorted(Comparator.comparingInt(BrokerAddress::id)).toList();
     this.topology = topology;
-    this.links = links;
+    this.rpc = rpc;
+    this.fence = fence;
     configuredBrokers.forEach(address -> addressOverrides.put(address.id(), address));
   }
 
-  void registerHandlers(
-      MessageHandlers handlers, Supplier<CompletableFuture<BrokerReport>> ownReport) {
-    handlers.onJsonRequest(
-        ReplicationMessages.EXCHANGE_REPORTS,
-        Poll.class,
-        (connection, poll) -> {
+  void registerHandlers(Supplier<CompletableFuture<BrokerReport>> ownReport) {
+    rpc.registerHandler(
+        EXCHANGE_REPORTS,
+        (sender, poll) -> {
           // A blank broker joins only through the brokers that it polls itself, because another
           // cluster may still poll its address.
           if (poll.sender().id() != self.id()
@@ -93,13 +100,18 @@ final class ReportExchange implements GroupDirectory {
           }
           return ownReport.get();
         });
-    links
-        .getCluster()
-        .restrictHandlers(handlers)
-        .onJsonMessage(
-            ReplicationMessages.REPORT_CHANGED,
-            Integer.class,
-            (connection, brokerId) -> pollBroker(brokerId));
+    rpc.registerReceiver(REPORT_CHANGED, this::pollBroker);
+  }
+
+  void publishMembership() {
+    synchronized (topology) {
+      rpc.updateMembership(
+          new PeerMembership(
+              topology.get().map(Topology::clusterId).orElse(""),
+              fence.getOwn(),
+              topology.getIncarnations(),
+              getBrokers()));
+    }
   }
 
   /** Returns the cluster's brokers; the configured ones until the topology is known. */
@@ -130,15 +142,13 @@ final class ReportExchange implements GroupDirectory {
   void pollBrokers() {
     List<BrokerAddress> peers =
         getBrokers().stream().filter(broker -> broker.id() != self.id()).toList();
-    links.setAddresses(peers);
+    publishMembership();
     peers.forEach(peer -> pollBroker(peer.id()));
   }
 
   /** Makes the other brokers poll this one at once. */
   void announceChange() {
-    getBrokers()
-        .forEach(
-            broker -> links.sendJson(broker.id(), ReplicationMessages.REPORT_CHANGED, self.id()));
+    rpc.broadcast(REPORT_CHANGED, self.id());
   }
 
   /** Returns the reports of the other brokers that have answered within the last second. */
@@ -185,7 +195,7 @@ final class ReportExchange implements GroupDirectory {
 
   @Override
   public void updateGuardReports(GroupId group, long sinceNs, RejoinGuard guard) {
-    IncarnationFence fence = links.getFence();
+
     answers.forEach(
         (brokerId, answer) -> {
           BrokerReport report = answer.report();
@@ -216,7 +226,7 @@ final class ReportExchange implements GroupDirectory {
    * not displace one that they still use.
    */
   private void claimBrokerId() {
-    IncarnationFence fence = links.getFence();
+
     if (findDuplicateAddress().isEmpty() && fence.claimBrokerId()) {
       topology.update(known -> known.withIncarnation(fence.getOwn()));
       announceChange();
@@ -225,29 +235,24 @@ final class ReportExchange implements GroupDirectory {
 
   /** One poll per broker is in flight, so its reports arrive in order. */
   private void pollBroker(int brokerId) {
+    if (brokerId == self.id()) {
+      return;
+    }
     pollsRequested.add(brokerId);
     if (!pollsInFlight.add(brokerId)) {
       return;
     }
     pollsRequested.remove(brokerId);
     long requestedAtNs = System.nanoTime();
-    byte[] poll = Json.encode(new Poll(self, topology.get().orElse(null)));
     var unused =
-        links
-            .requestWithoutPrefix(
+        rpc.call(
                 brokerId,
-                PeerLink::getPriorityConnection,
-                ReplicationMessages.EXCHANGE_REPORTS,
-                poll,
+                EXCHANGE_REPORTS,
+                new Poll(self, topology.get().orElse(null)),
                 POLL_TIMEOUT)
-            .thenAccept(
-                reply ->
-                    recordAnswer(brokerId, Json.decode(reply, BrokerReport.class), requestedAtNs))
+            .thenAccept(reply -> recordAnswer(brokerId, reply, requestedAtNs))
             .whenComplete(
                 (result, failure) -> {
-                  if (failure != null && failure.getCause() instanceof TimeoutException) {
-                    links.findLink(brokerId).ifPresent(PeerLink::reconnect);
-                  }
                   pollsInFlight.remove(brokerId);
                   if (failure == null && pollsRequested.contains(brokerId)) {
                     pollBroker(brokerId);

@@ -2,12 +2,11 @@ package dev.headstart.broker.membership;
 
 import dev.headstart.broker.membership.Topology.Member;
 import dev.headstart.broker.membership.Topology.MemberState;
-import dev.headstart.core.Json;
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.rpc.PeerScope;
+import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.core.config.BrokerAddress;
-import dev.headstart.replication.peer.ClusterHandlers;
-import dev.headstart.replication.peer.PeerLink;
-import dev.headstart.replication.peer.PeerLinks;
-import dev.headstart.replication.peer.ReplicationMessages;
+import dev.headstart.core.net.TrafficClass;
 import dev.headstart.replication.ratis.SerialExecutor;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,24 +29,27 @@ final class TopologyReplicator {
   /** The topology that is on a broker's disk. */
   private record SavedCopy(int brokerId, String machineId, Topology topology) {}
 
+  private static final RpcMethod<Topology, SavedCopy> SAVE_TOPOLOGY =
+      RpcMethod.ofJson(
+              124, "save topology", TrafficClass.HEARTBEAT, Topology.class, SavedCopy.class)
+          .withScope(PeerScope.SAME_CLUSTER);
+
   private final int selfId;
   private final String machineId;
   private final TopologyStore store;
-  private final PeerLinks links;
+  private final PeerRpc rpc;
 
-  TopologyReplicator(int selfId, String machineId, TopologyStore store, PeerLinks links) {
+  TopologyReplicator(int selfId, String machineId, TopologyStore store, PeerRpc rpc) {
     this.selfId = selfId;
     this.machineId = machineId;
     this.store = store;
-    this.links = links;
+    this.rpc = rpc;
   }
 
   /** {@code saveExecutor} must not run commands, or two brokers could wait for each other. */
-  void registerHandlers(ClusterHandlers handlers, SerialExecutor saveExecutor) {
-    handlers.onJsonRequest(
-        ReplicationMessages.SAVE_TOPOLOGY,
-        Topology.class,
-        (connection, topology) -> saveExecutor.submit(() -> saveLocally(topology)));
+  void registerHandlers(SerialExecutor saveExecutor) {
+    rpc.registerHandler(
+        SAVE_TOPOLOGY, (sender, topology) -> saveExecutor.submit(() -> saveLocally(topology)));
   }
 
   /**
@@ -94,14 +96,8 @@ final class TopologyReplicator {
   }
 
   private CompletableFuture<Optional<SavedCopy>> requestSave(int brokerId, Topology topology) {
-    return links
-        .request(
-            brokerId,
-            PeerLink::getPriorityConnection,
-            ReplicationMessages.SAVE_TOPOLOGY,
-            Json.encode(topology),
-            SAVE_TIMEOUT)
-        .thenApply(reply -> Optional.of(Json.decode(reply, SavedCopy.class)))
+    return rpc.call(brokerId, SAVE_TOPOLOGY, topology, SAVE_TIMEOUT)
+        .thenApply(Optional::of)
         .exceptionally(failure -> Optional.empty());
   }
 

@@ -23,6 +23,7 @@ final class TopologyStore {
   private final Object saveLock = new Object();
   private volatile Optional<Topology> current = Optional.empty();
   private volatile Optional<Topology> saved;
+  private Runnable changeListener = () -> {};
 
   TopologyStore(Path file, int shardCount) throws IOException {
     this.file = file;
@@ -74,16 +75,25 @@ final class TopologyStore {
               + other.getShardCount());
     }
     current = Optional.of(own.equals(other) ? own : own.merge(other));
+    changeListener.run();
   }
 
   synchronized void update(UnaryOperator<Topology> change) {
     current = current.map(change);
+    changeListener.run();
+  }
+
+  synchronized void setChangeListener(Runnable listener) {
+    changeListener = listener;
   }
 
   /** Writes the topology if it has changed, and returns what is on disk. */
   Optional<Topology> save() throws IOException {
     synchronized (saveLock) {
-      Optional<Topology> latest = current;
+      Optional<Topology> latest;
+      synchronized (this) {
+        latest = current; // The listener has fenced every incarnation that this one supersedes.
+      }
       if (!latest.equals(saved)) {
         DurableFiles.write(file, FORMAT_VERSION, Json.encode(latest.orElseThrow()));
         saved = latest;

@@ -2,9 +2,9 @@ package dev.headstart.broker.output;
 
 import dev.headstart.broker.http.BodySink;
 import dev.headstart.broker.http.BodyStream;
-import dev.headstart.broker.http.FailureResponses;
 import dev.headstart.broker.shard.ScoredCursor;
 import dev.headstart.broker.shard.ShardService;
+import dev.headstart.core.Failures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -258,9 +258,7 @@ final class ScoreStream implements BodyStream {
 
   private void abortStream(BodySink sink, Throwable failure) {
     LOG.warn(
-        "Aborting a scores response at {}: {}",
-        nextOffsets,
-        FailureResponses.describeFailure(failure));
+        "Aborting a scores response at {}: {}", nextOffsets, Failures.describeFailure(failure));
     sink.abortBody();
   }
 }

@@ -1,5 +1,6 @@
 package dev.headstart.broker.rpc;
 
+import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.Handshake;
 import dev.headstart.core.net.MessageHandlers;
@@ -25,7 +26,7 @@ final class PeerEndpoint implements AutoCloseable {
   private static final long SILENCE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1900);
 
   /** Which broker is expected at which port, and the identity that this broker presents to it. */
-  record Target(PeerIdentity local, int brokerId, String host, int port, boolean isRaftPort) {}
+  record Target(PeerIdentity local, BrokerAddress broker, boolean isRaftPort) {}
 
   /** The connections of one traffic class, used in rotation. */
   private record Pool(AtomicReferenceArray<PeerSession> sessions, AtomicInteger selectionCount) {}
@@ -35,11 +36,11 @@ final class PeerEndpoint implements AutoCloseable {
   private final List<Reconnector> reconnectors = new ArrayList<>();
   private volatile long lastActivityNs = System.nanoTime();
 
-  PeerEndpoint(Transport transport, Target target) {
+  PeerEndpoint(Transport transport, Target target, int port) {
     this.target = target;
     for (TrafficClass trafficClass : TrafficClass.values()) {
       if (trafficClass.usesRaftPort() == target.isRaftPort()) {
-        pools.put(trafficClass, openPool(transport, trafficClass.getConnectionCount()));
+        pools.put(trafficClass, openPool(transport, port, trafficClass.getConnectionCount()));
       }
     }
   }
@@ -86,15 +87,15 @@ final class PeerEndpoint implements AutoCloseable {
     reconnectors.forEach(Reconnector::close);
   }
 
-  private Pool openPool(Transport transport, int connectionCount) {
+  private Pool openPool(Transport transport, int port, int connectionCount) {
     Pool pool = new Pool(new AtomicReferenceArray<>(connectionCount), new AtomicInteger());
     for (int index = 0; index < connectionCount; index++) {
       int sessionIndex = index;
       reconnectors.add(
           Reconnector.start(
               transport,
-              target.host(),
-              target.port(),
+              target.broker().host(),
+              port,
               new MessageHandlers(),
               connection ->
                   openSession(connection)
@@ -109,10 +110,11 @@ final class PeerEndpoint implements AutoCloseable {
         .thenApply(
             response -> {
               int brokerId = response.identity().getBrokerId();
-              if (brokerId != target.brokerId()) {
+              if (brokerId != target.broker().id()) {
                 throw new CompletionException(
                     new RemoteException(
-                        "its broker id is %d, expected %d".formatted(brokerId, target.brokerId())));
+                        "its broker id is %d, expected %d"
+                            .formatted(brokerId, target.broker().id())));
               }
               recordResponse();
               return new PeerSession(connection, target.local(), response.identity());

@@ -2,7 +2,6 @@ package dev.headstart.broker.rpc;
 
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Incarnation;
-import dev.headstart.core.net.PeerIdentity;
 import java.util.List;
 
 /**
@@ -17,10 +16,6 @@ public record PeerMembership(
     Incarnation ownIncarnation,
     List<Incarnation> latestIncarnations,
     List<BrokerAddress> brokers) {
-
-  PeerIdentity getOwnIdentity() {
-    return new PeerIdentity(clusterId, ownIncarnation);
-  }
 
   boolean isLatest(Incarnation incarnation) {
     for (Incarnation latest : latestIncarnations) {

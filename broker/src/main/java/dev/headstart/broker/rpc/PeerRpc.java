@@ -39,6 +39,7 @@ public final class PeerRpc implements AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
   private final String bindHost;
   private final BrokerAddress self;
+  private final String machineId;
   private final RpcPort raftPort;
   private final RpcPort internalPort;
   private final Map<Integer, RpcHandler<?, ?>> handlersByCode = new ConcurrentHashMap<>();
@@ -53,9 +54,10 @@ public final class PeerRpc implements AutoCloseable {
       HeadstartConfig config, BrokerAddress self, ToIntFunction<BrokerAddress> raftPorts) {
     this.self = self;
     bindHost = config.node().bindHost();
+    machineId = MachineIds.resolveMachineId(config, self.id());
     membership =
         new PeerMembership("", Incarnation.createUnclaimed(self.id()), List.of(), List.of());
-    PeerIdentity identity = membership.getOwnIdentity();
+    PeerIdentity identity = getIdentity();
     raftPort = resources.add(new RpcPort(config.security(), identity, true, raftPorts));
     internalPort =
         resources.add(
@@ -77,6 +79,15 @@ public final class PeerRpc implements AutoCloseable {
     return self;
   }
 
+  public String getMachineId() {
+    return machineId;
+  }
+
+  PeerIdentity getIdentity() {
+    PeerMembership current = membership;
+    return new PeerIdentity(current.clusterId(), current.ownIncarnation(), machineId);
+  }
+
   public PeerMembership getMembership() {
     return membership;
   }
@@ -88,8 +99,8 @@ public final class PeerRpc implements AutoCloseable {
   public synchronized void updateMembership(PeerMembership newMembership) {
     if (!newMembership.equals(membership)) {
       membership = newMembership;
-      raftPort.updatePeers(newMembership.getOwnIdentity(), newMembership.brokers());
-      internalPort.updatePeers(newMembership.getOwnIdentity(), newMembership.brokers());
+      raftPort.updatePeers(getIdentity(), newMembership.brokers());
+      internalPort.updatePeers(getIdentity(), newMembership.brokers());
     }
   }
 
@@ -131,6 +142,7 @@ public final class PeerRpc implements AutoCloseable {
       return failedFuture(new IOException("no writable connection to broker " + brokerId));
     }
     if (!session.isInScope(method.scope(), membership)) {
+      session.closeIfSuperseded(membership);
       return failedFuture(session.createFencedError(method));
     }
     return session
@@ -174,7 +186,7 @@ public final class PeerRpc implements AutoCloseable {
           new RemoteException(ErrorCode.UNKNOWN_MESSAGE, "no handler for " + method.type().name()));
     }
     return completedFuture(request)
-        .thenCompose(value -> handler.handleRequest(membership.getOwnIdentity(), value));
+        .thenCompose(value -> handler.handleRequest(getIdentity(), value));
   }
 
   private <Q, R> CompletableFuture<byte[]> serveRequest(

@@ -10,5 +10,7 @@ public enum PeerScope {
    * Both ends are also the latest known incarnations of their broker ids. A replaced process can
    * resume at any time, and two voters with one id could form two disjoint majorities.
    */
-  LATEST_INCARNATION
+  LATEST_INCARNATION,
+  /** The two ends also have different machine ids. */
+  OTHER_MACHINE
 }

@@ -4,9 +4,28 @@ import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.ErrorCode;
 import dev.headstart.core.net.PeerIdentity;
 import dev.headstart.core.net.RemoteException;
+import java.util.concurrent.TimeUnit;
 
 /** A connection between two brokers, with the identities that they exchanged in its handshake. */
-record PeerSession(Connection connection, PeerIdentity local, PeerIdentity remote) {
+record PeerSession(
+    Connection connection, PeerIdentity local, PeerIdentity remote, long openedAtNs) {
+  private static final long MIN_REDIAL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  PeerSession(Connection connection, PeerIdentity local, PeerIdentity remote) {
+    this(connection, local, remote, System.nanoTime());
+  }
+
+  /**
+   * Closes a connection to a superseded process, whose address may now lead to its successor. A
+   * fenced connection sends nothing, so no timeout would replace it.
+   */
+  void closeIfSuperseded(PeerMembership membership) {
+    if (!membership.isLatest(remote.incarnation())
+        && System.nanoTime() - openedAtNs >= MIN_REDIAL_INTERVAL_NS) {
+      connection.close();
+    }
+  }
+
   boolean isInScope(PeerScope scope, PeerMembership membership) {
     return switch (scope) {
       case ANY_BROKER -> true;
@@ -14,16 +33,27 @@ record PeerSession(Connection connection, PeerIdentity local, PeerIdentity remot
       case SAME_CLUSTER -> !local.clusterId().isEmpty() && !remote.clusterId().isEmpty();
       case LATEST_INCARNATION ->
           isInScope(PeerScope.SAME_CLUSTER, membership)
-              && local.equals(membership.getOwnIdentity())
+              && local.clusterId().equals(membership.clusterId())
+              && local.incarnation().equals(membership.ownIncarnation())
               && membership.isLatest(local.incarnation())
               && membership.isLatest(remote.incarnation());
+      case OTHER_MACHINE ->
+          !isOnOneMachine() && isInScope(PeerScope.LATEST_INCARNATION, membership);
     };
   }
 
   RemoteException createFencedError(RpcMethod<?, ?> method) {
+    String reason =
+        method.scope() == PeerScope.OTHER_MACHINE && isOnOneMachine()
+            ? "both run on machine " + local.machineId()
+            : "one of them is starting or has been replaced";
     return new RemoteException(
         ErrorCode.FENCED,
-        "broker %d refuses \"%s\" with broker %d: one of them is starting or has been replaced"
-            .formatted(local.getBrokerId(), method.type().name(), remote.getBrokerId()));
+        "broker %d refuses \"%s\" with broker %d: %s"
+            .formatted(local.getBrokerId(), method.type().name(), remote.getBrokerId(), reason));
+  }
+
+  private boolean isOnOneMachine() {
+    return local.machineId().equals(remote.machineId());
   }
 }

@@ -78,19 +78,18 @@ final class RpcPort implements AutoCloseable {
     List<PeerEndpoint.Target> targets =
         brokers.stream()
             .filter(broker -> broker.id() != identity.getBrokerId())
-            .map(
-                peer ->
-                    new PeerEndpoint.Target(
-                        identity, peer.id(), peer.host(), peerPorts.applyAsInt(peer), isRaftPort))
+            .map(peer -> new PeerEndpoint.Target(identity, peer, isRaftPort))
             .toList();
     for (PeerEndpoint endpoint : List.copyOf(endpoints.values())) {
       if (!targets.contains(endpoint.getTarget())) {
-        endpoints.remove(endpoint.getTarget().brokerId());
+        endpoints.remove(endpoint.getTarget().broker().id());
         endpoint.close();
       }
     }
     for (PeerEndpoint.Target target : targets) {
-      endpoints.computeIfAbsent(target.brokerId(), id -> new PeerEndpoint(transport, target));
+      endpoints.computeIfAbsent(
+          target.broker().id(),
+          id -> new PeerEndpoint(transport, target, peerPorts.applyAsInt(target.broker())));
     }
   }
 

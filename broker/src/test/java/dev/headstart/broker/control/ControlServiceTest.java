@@ -12,6 +12,8 @@ import dev.headstart.broker.http.HttpServer;
 import dev.headstart.broker.ingress.IngressRoutes;
 import dev.headstart.broker.metrics.MetricsRoute;
 import dev.headstart.broker.replication.InMemoryReplication;
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.rpc.RpcFixtures;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardService;
@@ -33,7 +35,6 @@ import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.Transport;
 import dev.headstart.replication.GroupId;
-import dev.headstart.replication.peer.ClusterScope;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -61,6 +62,7 @@ class ControlServiceTest {
   private final HttpClient client = HttpClient.newHttpClient();
   private HttpServer server;
   private Transport transport;
+  private PeerRpc rpc;
   private BrokerAddress address;
   private ControlService control;
   private InMemoryReplication replication;
@@ -75,13 +77,11 @@ class ControlServiceTest {
             .with("admission.refuse_over_capacity", "false")
             .with("storage.min_free_disk", "0B");
     transport = resources.add(Transport.createForBroker(config.security(), 1));
-    MessageHandlers handlers = new MessageHandlers();
-    int internalPort = resources.add(transport.listen("127.0.0.1", 0, handlers)).getPort();
-    address = new BrokerAddress(0, "127.0.0.1", internalPort - 20);
+    rpc = resources.add(RpcFixtures.startRpc(config, 0));
+    RpcFixtures.joinCluster(rpc, "cluster", rpc);
+    address = rpc.getAddress();
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    BrokerContext context =
-        new BrokerContext(
-            config, address, transport, handlers, new ClusterScope(() -> "cluster"), meters);
+    BrokerContext context = new BrokerContext(config, rpc, meters);
     replication =
         resources.add(new InMemoryReplication(address, config.cluster().shards(), directory));
     Dispatcher dispatcher = resources.add(DispatchService.start(context, replication::getBrokers));
@@ -272,14 +272,11 @@ class ControlServiceTest {
   private HttpServer startForeignBroker(Path directory) throws IOException {
     HeadstartConfig config =
         HeadstartConfig.DEFAULTS.with("node.data_directory", directory.toString());
+    PeerRpc foreignRpc = resources.add(RpcFixtures.startRpc(config, 1));
+    RpcFixtures.joinCluster(foreignRpc, "foreign", rpc);
     BrokerContext context =
         new BrokerContext(
-            config,
-            address,
-            transport,
-            new MessageHandlers(),
-            new ClusterScope(() -> "foreign"),
-            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+            config, foreignRpc, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     InMemoryReplication replication = resources.add(new InMemoryReplication(address, 1, directory));
     Dispatcher dispatcher = resources.add(DispatchService.start(context, replication::getBrokers));
     ShardService shards = resources.add(ShardRouter.start(context, replication, dispatcher));

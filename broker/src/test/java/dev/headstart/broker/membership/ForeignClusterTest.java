@@ -3,18 +3,19 @@ package dev.headstart.broker.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.rpc.RpcReplicaTransport;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.SecurityConfig;
 import dev.headstart.core.net.Connection;
+import dev.headstart.core.net.Handshake;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
+import dev.headstart.core.net.PeerIdentity;
 import dev.headstart.core.net.Transport;
 import dev.headstart.replication.ReplicaMessage;
-import dev.headstart.replication.peer.ClusterScope;
-import dev.headstart.replication.peer.PeerLinkTransport;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -79,30 +80,32 @@ class ForeignClusterTest extends ClusterTestBase {
     foreign.appendValues(50);
     int leaderId = foreign.awaitLeader();
     BrokerAddress leader = foreign.getAddress(leaderId);
-    byte[] group = Json.encode(SHARD);
-    byte[] request = ByteBuffer.allocate(40 + group.length).put(40, group).array();
-    byte[] accepted = foreign.getBroker(leaderId).getCluster().addClusterId(request);
-    byte[] refused = new ClusterScope(() -> "other").addClusterId(request);
     Duration timeout = Duration.ofSeconds(60);
+    PeerRpc follower = foreign.getRpc((leaderId + 1) % 3);
+    foreign.waitUntil(
+        "the leader lists its log for a follower",
+        () ->
+            TestCluster.isSuccessful(
+                new RpcReplicaTransport(follower)
+                    .request(
+                        leaderId, ReplicaMessage.LIST_LOG_SEGMENTS, Json.encode(SHARD), timeout)));
 
     try (Transport transport = Transport.createForBroker(SecurityConfig.DEFAULTS, 1)) {
       Connection connection =
           transport.connect(leader.host(), leader.getRaftPort(), new MessageHandlers()).join();
-      assertThat(
-              connection
-                  .request(
-                      PeerLinkTransport.toMessageType(ReplicaMessage.LIST_LOG_SEGMENTS),
-                      accepted,
-                      timeout)
-                  .join())
-          .isNotEmpty();
-      for (MessageType type :
+      PeerIdentity identity =
+          new PeerIdentity(
+              "other", follower.getMembership().ownIncarnation(), follower.getMachineId());
+      assertThatThrownBy(Handshake.createOffer(identity).sendOffer(connection)::join)
+          .hasMessageContaining("expected other");
+      for (ReplicaMessage message :
           List.of(
-              PeerLinkTransport.toMessageType(ReplicaMessage.LIST_LOG_SEGMENTS),
-              PeerLinkTransport.toMessageType(ReplicaMessage.FETCH_MANIFEST),
-              PeerLinkTransport.toMessageType(ReplicaMessage.READ_INDEX))) {
-        assertThatThrownBy(() -> connection.request(type, refused, timeout).join(), type.name())
-            .hasMessageContaining("not in cluster other");
+              ReplicaMessage.LIST_LOG_SEGMENTS,
+              ReplicaMessage.FETCH_MANIFEST,
+              ReplicaMessage.READ_INDEX)) {
+        MessageType type = MessageType.fromBroker(message.getCode(), message.name());
+        assertThatThrownBy(connection.request(type, Json.encode(SHARD), timeout)::join, type.name())
+            .hasMessageContaining("no broker handshake");
       }
     }
   }

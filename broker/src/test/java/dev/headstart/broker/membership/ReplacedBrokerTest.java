@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.io.FileTrees;
-import dev.headstart.replication.peer.ReplicationMessages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -155,7 +154,7 @@ class ReplacedBrokerTest extends ClusterTestBase {
     int receiverId = processIdByAddress.getOrDefault(receiver, REPLACEMENT_ID);
     boolean isDropped =
         connectedSets.stream().noneMatch(ids -> ids.contains(senderId) && ids.contains(receiverId))
-            || (code == ReplicationMessages.EXCHANGE_REPORTS.code()
+            || (code == ReportExchange.EXCHANGE_REPORTS.type().code()
                 && idsWithoutPolls.contains(senderId));
     return isDropped
         ? Optional.empty()

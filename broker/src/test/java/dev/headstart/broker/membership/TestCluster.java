@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
@@ -48,6 +49,7 @@ final class TestCluster implements AutoCloseable {
   private final Path directory;
   private final Map<Integer, BrokerAddress> addresses = new TreeMap<>();
   private final Map<Integer, ClusterReplication> brokers = new ConcurrentHashMap<>();
+  private final Map<Integer, PeerRpc> rpcs = new ConcurrentHashMap<>();
   private final Map<Integer, MeterRegistry> meters = new ConcurrentHashMap<>();
   private final Map<Integer, RecordingStateMachine> shards = new ConcurrentHashMap<>();
   private final List<Long> acknowledged = new CopyOnWriteArrayList<>();
@@ -119,9 +121,10 @@ final class TestCluster implements AutoCloseable {
       config = config.with(setting.getKey(), setting.getValue());
     }
     meters.put(id, new SimpleMeterRegistry());
-    ClusterReplication broker =
-        ClusterReplication.start(
-            config, address, meters.get(id), peer -> raftPorts.applyAsInt(id, peer));
+    PeerRpc rpc = new PeerRpc(config, address, peer -> raftPorts.applyAsInt(id, peer));
+    rpcs.put(id, rpc);
+    ClusterReplication broker = ClusterReplication.start(config, rpc, meters.get(id));
+    rpc.listen();
     broker.register(GroupId.Kind.CONTROL, RecordingStateMachine::new);
     broker.register(
         GroupId.Kind.SHARD,
@@ -141,12 +144,17 @@ final class TestCluster implements AutoCloseable {
 
   /** Stops a broker without handing over its leaderships. */
   void stopBroker(int id) {
+    rpcs.remove(id).close();
     brokers.remove(id).close();
     shards.remove(id);
   }
 
   ClusterReplication getBroker(int id) {
     return brokers.get(id);
+  }
+
+  PeerRpc getRpc(int id) {
+    return rpcs.get(id);
   }
 
   RecordingStateMachine getShard(int id) {

@@ -21,6 +21,7 @@ import dev.headstart.core.net.TrafficClass;
 import dev.headstart.core.net.Transport;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.NotLeaderException;
+import dev.headstart.replication.ReplicaMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +39,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 class PeerRpcTest {
   private static final String CLUSTER_ID = "cluster";
+  private static final HeadstartConfig CONFIG =
+      HeadstartConfig.DEFAULTS.with("cluster.single_machine", "false");
   private static final Duration TIMEOUT = Duration.ofSeconds(50);
   private static final RpcMethod<String, String> ECHO =
       RpcMethod.ofJson(1, "echo", TrafficClass.HEARTBEAT, String.class, String.class);
@@ -49,8 +52,8 @@ class PeerRpcTest {
       RpcMethod.ofJson(4, "get sender", TrafficClass.HEARTBEAT, String.class, PeerIdentity.class)
           .withScope(PeerScope.ANY_BROKER);
 
-  @AutoClose PeerRpc caller = RpcFixtures.startRpc(HeadstartConfig.DEFAULTS, 0);
-  @AutoClose final PeerRpc server = RpcFixtures.startRpc(HeadstartConfig.DEFAULTS, 1);
+  @AutoClose PeerRpc caller = RpcFixtures.startRpc(CONFIG, 0);
+  @AutoClose final PeerRpc server = RpcFixtures.startRpc(CONFIG, 1);
   @AutoClose final Transport transport = Transport.createForBroker(SecurityConfig.DEFAULTS, 1);
   private final BlockingQueue<CompletableFuture<String>> deferred = new LinkedBlockingQueue<>();
 
@@ -125,6 +128,19 @@ class PeerRpcTest {
   }
 
   @Test
+  void brokersOnOneMachineExchangeNoRaftMessage() {
+    assertThat(caller.getMachineId()).isEqualTo(server.getMachineId());
+    new RpcReplicaTransport(server)
+        .registerHandler(ReplicaMessage.HEARTBEAT, payload -> completedFuture(payload));
+
+    assertThatThrownBy(
+            new RpcReplicaTransport(caller)
+                    .request(1, ReplicaMessage.HEARTBEAT, new byte[0], TIMEOUT)
+                ::join)
+        .hasMessageContaining("both run on machine");
+  }
+
+  @Test
   void handshakeChoosesTheHighestCommonVersion() {
     assertThat(createOffer(1, 900).sendOffer(connectToServer()).join().maxVersion())
         .isEqualTo(Handshake.createOffer(PeerIdentity.NON_BROKER).maxVersion());
@@ -190,7 +206,8 @@ class PeerRpcTest {
   /** Makes broker 1's Raft port a listener with {@code handlers}, and returns its connections. */
   private BlockingQueue<Connection> replaceServer(int reportedId, MessageHandlers handlers) {
     BlockingQueue<Connection> connections = new LinkedBlockingQueue<>();
-    PeerIdentity identity = new PeerIdentity(CLUSTER_ID, Incarnation.createUnclaimed(reportedId));
+    PeerIdentity identity =
+        new PeerIdentity(CLUSTER_ID, Incarnation.createUnclaimed(reportedId), "");
     handlers.onRequest(
         Handshake.TYPE,
         (connection, payload) -> {
@@ -199,7 +216,7 @@ class PeerRpcTest {
         });
     int raftPort = transport.listen("127.0.0.1", 0, handlers).getPort();
     caller.close();
-    caller = new PeerRpc(HeadstartConfig.DEFAULTS, caller.getAddress(), broker -> raftPort);
+    caller = new PeerRpc(CONFIG, caller.getAddress(), broker -> raftPort);
     joinCluster(caller, CLUSTER_ID, server);
     return connections;
   }
@@ -210,7 +227,7 @@ class PeerRpcTest {
   }
 
   private Handshake createOffer(int minVersion, int maxVersion) {
-    return new Handshake(minVersion, maxVersion, caller.getMembership().getOwnIdentity());
+    return new Handshake(minVersion, maxVersion, caller.getIdentity());
   }
 
   private <R> CompletableFuture<R> callServer(RpcMethod<String, R> method) {

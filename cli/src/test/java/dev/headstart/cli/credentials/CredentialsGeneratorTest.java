@@ -66,8 +66,16 @@ class CredentialsGeneratorTest {
     Dialer dialer = resources.add(new SocketDialer(getSecurity("agent")));
     CompletableFuture<Connection> mismatched = new CompletableFuture<>();
     CompletableFuture<Connection> matched = new CompletableFuture<>();
-    dialer.maintainConnection("localhost", port, new MessageHandlers(), mismatched::complete);
-    dialer.maintainConnection(HOST, port, new MessageHandlers(), matched::complete);
+    dialer.maintainConnection(
+        "localhost",
+        port,
+        new MessageHandlers(),
+        opened -> CompletableFuture.completedFuture(mismatched.complete(opened)));
+    dialer.maintainConnection(
+        HOST,
+        port,
+        new MessageHandlers(),
+        opened -> CompletableFuture.completedFuture(matched.complete(opened)));
 
     assertThat(
             matched

@@ -23,12 +23,6 @@ public interface Connection extends AutoCloseable {
     send(type, Json.encode(message));
   }
 
-  default <R> CompletableFuture<R> requestJson(
-      MessageType type, Object request, Class<R> responseType, Duration timeout) {
-    return request(type, Json.encode(request), timeout)
-        .thenApply(response -> Json.decode(response, responseType));
-  }
-
   boolean isOpen();
 
   /**

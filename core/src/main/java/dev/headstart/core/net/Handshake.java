@@ -13,15 +13,15 @@ import java.util.concurrent.CompletableFuture;
  * protocol versions, and the response narrows it to the highest that both nodes support.
  *
  * <p>The encoding is the same in all versions: the lowest and highest version (2 bytes each), the
- * broker id (4), the generation (8), the nonce (8), and the cluster id's length (1) and UTF-8 text.
- * Further bytes are ignored, so a later version can append fields.
+ * broker id (4), the generation (8), the nonce (8), and the cluster id and the machine id, each as
+ * a length (2) and UTF-8 text. Further bytes are ignored, so a later version can append fields.
  */
 public record Handshake(int minVersion, int maxVersion, PeerIdentity identity) {
   public static final MessageType TYPE = MessageType.fromAnyNode(0, "handshake");
 
   private static final int MIN_SUPPORTED_VERSION = 1;
   private static final int MAX_SUPPORTED_VERSION = 1;
-  private static final int FIXED_BYTES = 25;
+  private static final int FIXED_BYTES = 28;
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /** Returns the handshake with which this release offers all its versions. */
@@ -54,14 +54,17 @@ public record Handshake(int minVersion, int maxVersion, PeerIdentity identity) {
 
   public byte[] encode() {
     byte[] clusterId = identity.clusterId().getBytes(UTF_8);
-    return ByteBuffer.allocate(FIXED_BYTES + clusterId.length)
+    byte[] machineId = identity.machineId().getBytes(UTF_8);
+    return ByteBuffer.allocate(FIXED_BYTES + clusterId.length + machineId.length)
         .putShort((short) minVersion)
         .putShort((short) maxVersion)
         .putInt(identity.getBrokerId())
         .putLong(identity.incarnation().generation())
         .putLong(identity.incarnation().nonce())
-        .put((byte) clusterId.length)
+        .putShort((short) clusterId.length)
         .put(clusterId)
+        .putShort((short) machineId.length)
+        .put(machineId)
         .array();
   }
 
@@ -72,12 +75,18 @@ public record Handshake(int minVersion, int maxVersion, PeerIdentity identity) {
       int maxVersion = buffer.getShort();
       Incarnation incarnation =
           new Incarnation(buffer.getInt(), buffer.getLong(), buffer.getLong());
-      byte[] clusterId = new byte[Byte.toUnsignedInt(buffer.get())];
-      buffer.get(clusterId);
       return new Handshake(
-          minVersion, maxVersion, new PeerIdentity(new String(clusterId, UTF_8), incarnation));
+          minVersion,
+          maxVersion,
+          new PeerIdentity(readText(buffer), incarnation, readText(buffer)));
     } catch (BufferUnderflowException e) {
       throw new CorruptDataException("a handshake of " + payload.length + " bytes is truncated", e);
     }
+  }
+
+  private static String readText(ByteBuffer buffer) {
+    byte[] text = new byte[Short.toUnsignedInt(buffer.getShort())];
+    buffer.get(text);
+    return new String(text, UTF_8);
   }
 }

@@ -1,5 +1,6 @@
 package dev.headstart.core.net;
 
+import dev.headstart.core.Json;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,7 +11,7 @@ import java.util.function.BiFunction;
  * Routes incoming messages by type. Handlers run on the connection's I/O thread, in arrival order,
  * and must not block. They may be registered while connections are open.
  */
-public final class MessageHandlers implements HandlerRegistry {
+public final class MessageHandlers {
   private static final CompletableFuture<byte[]> NO_RESPONSE =
       CompletableFuture.completedFuture(new byte[0]);
 
@@ -19,7 +20,6 @@ public final class MessageHandlers implements HandlerRegistry {
 
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
 
-  @Override
   public void onRequest(
       MessageType type, BiFunction<Connection, byte[], CompletableFuture<byte[]>> handler) {
     Route existing = routes.putIfAbsent(type.code(), new Route(type, handler));
@@ -28,7 +28,6 @@ public final class MessageHandlers implements HandlerRegistry {
     }
   }
 
-  @Override
   public void onMessage(MessageType type, BiConsumer<Connection, byte[]> handler) {
     onRequest(
         type,
@@ -36,6 +35,13 @@ public final class MessageHandlers implements HandlerRegistry {
           handler.accept(connection, payload);
           return NO_RESPONSE;
         });
+  }
+
+  public <T> void onJsonMessage(
+      MessageType type, Class<T> messageType, BiConsumer<Connection, T> handler) {
+    onMessage(
+        type,
+        (connection, payload) -> handler.accept(connection, Json.decode(payload, messageType)));
   }
 
   boolean hasHandler(int code) {

@@ -15,9 +15,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -50,11 +51,14 @@ public final class SocketDialer implements Dialer {
 
   @Override
   public Runnable maintainConnection(
-      String host, int port, MessageHandlers handlers, Consumer<Connection> onConnect) {
+      String host,
+      int port,
+      MessageHandlers handlers,
+      Function<Connection, CompletableFuture<?>> handshake) {
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     Thread reader =
         new Thread(
-            () -> runConnections(host, port, handlers, onConnect, stopped),
+            () -> runConnections(host, port, handlers, handshake, stopped),
             "reader-" + host + ":" + port);
     stopSignals.put(reader, stopped);
     reader.start();
@@ -76,25 +80,36 @@ public final class SocketDialer implements Dialer {
       String host,
       int port,
       MessageHandlers handlers,
-      Consumer<Connection> onConnect,
+      Function<Connection, CompletableFuture<?>> handshake,
       CompletableFuture<Boolean> stopped) {
     AtomicReference<Socket> current = new AtomicReference<>(new Socket(Proxy.NO_PROXY));
     var unused =
         stopped.thenRun(() -> SocketConnection.closeSocket(Objects.requireNonNull(current.get())));
-    long retryDelayMs = ReconnectingConnection.MIN_RETRY_DELAY_MS;
+    long retryDelayMs = Reconnector.MIN_RETRY_DELAY_MS;
     while (!stopped.isDone()) {
-      long startNs = System.nanoTime();
+      AtomicBoolean wasEstablished = new AtomicBoolean();
       try (Socket socket = Objects.requireNonNull(current.get())) {
         new SocketConnection(socket, connectSocket(socket, host, port), timer)
-            .readFrames(handlers, onConnect);
+            .readFrames(
+                handlers,
+                connection -> {
+                  var unusedResult =
+                      handshake
+                          .apply(connection)
+                          .whenComplete(
+                              (result, failure) -> {
+                                if (failure == null) {
+                                  wasEstablished.set(true);
+                                } else {
+                                  connection.close();
+                                }
+                              });
+                });
       } catch (IOException | RuntimeException e) {
-        boolean endedQuickly =
-            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs)
-                <= ReconnectingConnection.MAX_RETRY_DELAY_MS;
         retryDelayMs =
-            endedQuickly
-                ? Math.min(2 * retryDelayMs, ReconnectingConnection.MAX_RETRY_DELAY_MS)
-                : ReconnectingConnection.MIN_RETRY_DELAY_MS;
+            wasEstablished.get()
+                ? Reconnector.MIN_RETRY_DELAY_MS
+                : Math.min(2 * retryDelayMs, Reconnector.MAX_RETRY_DELAY_MS);
       }
       LockSupport.parkNanos(
           TimeUnit.MILLISECONDS.toNanos(

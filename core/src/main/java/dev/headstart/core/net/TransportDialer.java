@@ -1,8 +1,9 @@
 package dev.headstart.core.net;
 
 import dev.headstart.core.config.SecurityConfig;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A {@link Dialer} on Netty, whose sends never block however large they are. */
 public final class TransportDialer implements Dialer {
@@ -14,8 +15,11 @@ public final class TransportDialer implements Dialer {
 
   @Override
   public Runnable maintainConnection(
-      String host, int port, MessageHandlers handlers, Consumer<Connection> onConnect) {
-    return ReconnectingConnection.open(transport, host, port, handlers, onConnect)::close;
+      String host,
+      int port,
+      MessageHandlers handlers,
+      Function<Connection, CompletableFuture<?>> handshake) {
+    return Reconnector.start(transport, host, port, handlers, handshake)::close;
   }
 
   @Override

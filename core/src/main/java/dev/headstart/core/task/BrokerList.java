@@ -1,5 +1,7 @@
 package dev.headstart.core.task;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.io.CorruptDataException;
 import java.util.Arrays;
@@ -11,6 +13,14 @@ import java.util.stream.Collectors;
 /** The cluster's brokers. The text form is {@code id:host:port} entries joined by commas. */
 public record BrokerList(List<BrokerAddress> brokers) {
   private static final Pattern ENTRY = Pattern.compile("(\\d{1,9}):([^:]+):(\\d{1,5})");
+
+  public byte[] encode() {
+    return format().getBytes(UTF_8);
+  }
+
+  public static BrokerList decode(byte[] payload) {
+    return parse(new String(payload, UTF_8));
+  }
 
   public String format() {
     return brokers.stream()

@@ -31,14 +31,11 @@ public final class TaskProtocol {
   /** An empty request. No task follows the response until the next {@link #HELLO}. */
   public static final MessageType DRAIN = MessageType.fromAnyNode(304, "WORKER_DRAIN");
 
-  /** An empty request from a worker or an agent. The response is a {@link ClusterMembership}. */
+  /** An empty request from a worker or an agent. The response is a {@link BrokerList}. */
   public static final MessageType HEARTBEAT = MessageType.fromAnyNode(305, "NODE_HEARTBEAT");
 
-  /** A {@link ClusterMembership}, sent to workers as soon as the membership changes. */
+  /** A {@link BrokerList}, sent to workers as soon as the membership changes. */
   public static final MessageType BROKERS = MessageType.fromBroker(306, "BROKER_LIST");
-
-  /** A request between brokers with one quarantined UTF-8 text. */
-  public static final MessageType QUARANTINE = MessageType.fromBroker(307, "QUARANTINE");
 
   /** A {@link RelayMessage}. */
   public static final MessageType RELAY = MessageType.fromAnyNode(308, "RELAY");

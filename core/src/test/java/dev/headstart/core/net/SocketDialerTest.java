@@ -43,7 +43,7 @@ class SocketDialerTest {
           HOST,
           transport.listen(HOST, 0, handlers).getPort(),
           new MessageHandlers(),
-          connections::add);
+          opened -> CompletableFuture.completedFuture(connections.add(opened)));
       Connection first = connections.take();
 
       assertThatThrownBy(first.request(UNANSWERED, payload, Duration.ofMillis(20))::join)

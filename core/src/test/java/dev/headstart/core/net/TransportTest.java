@@ -8,12 +8,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
-import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,42 +56,24 @@ class TransportTest {
   }
 
   @Test
-  void reconnectsAfterConnectionLoss() throws InterruptedException {
-    Semaphore connections = new Semaphore(0);
-    try (ReconnectingConnection peer =
-        ReconnectingConnection.open(
-            transport, HOST, listener.getPort(), handlers, opened -> connections.release())) {
+  void reconnectsAfterAFailedHandshakeAndAfterConnectionLoss() throws InterruptedException {
+    BlockingQueue<Connection> established = new LinkedBlockingQueue<>();
+    AtomicInteger attemptCount = new AtomicInteger();
+    try (Reconnector reconnector =
+        Reconnector.start(
+            transport,
+            HOST,
+            listener.getPort(),
+            handlers,
+            opened ->
+                attemptCount.incrementAndGet() == 1
+                    ? CompletableFuture.failedFuture(new IOException("refused"))
+                    : CompletableFuture.completedFuture(established.add(opened)))) {
       for (int round = 0; round < 3; round++) {
-        connections.acquire();
-        while (!peer.isOpen()) {
-          Thread.sleep(1);
-        }
-        assertThat(peer.request(ECHO, PAYLOAD, TIMEOUT).join()).isEqualTo(PAYLOAD);
-        peer.reconnect();
+        assertThat(established.take().request(ECHO, PAYLOAD, TIMEOUT).join()).isEqualTo(PAYLOAD);
+        reconnector.reconnect();
       }
     }
-  }
-
-  @Test
-  void poolSpreadsRequestsOverAllItsConnections() throws InterruptedException {
-    MessageType counted = MessageType.fromBroker(3, "counted");
-    Set<Connection> senders = ConcurrentHashMap.newKeySet();
-    handlers.onMessage(counted, (peer, payload) -> senders.add(peer));
-    try (ConnectionPool pool = new ConnectionPool(transport, HOST, listener.getPort(), 3)) {
-      while (Stream.generate(pool::selectConnection)
-              .limit(3)
-              .filter(Connection::isOpen)
-              .distinct()
-              .count()
-          < 3) {
-        Thread.sleep(1);
-      }
-      for (int index = 0; index < 3; index++) {
-        assertThat(pool.selectConnection().request(counted, PAYLOAD, TIMEOUT))
-            .succeedsWithin(TIMEOUT);
-      }
-    }
-    assertThat(senders).hasSize(3);
   }
 
   @Test

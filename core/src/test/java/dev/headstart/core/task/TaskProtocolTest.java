@@ -22,8 +22,7 @@ class TaskProtocolTest {
           TaskProgress::decode,
           WorkerHello::decode,
           RelayMessage::decode,
-          ClusterMembership::decode,
-          payload -> BrokerList.parse(new String(payload, UTF_8)));
+          BrokerList::decode);
 
   @Property(seed = "1", tries = 100)
   void taskKeepsItsTexts(
@@ -59,8 +58,7 @@ class TaskProtocolTest {
     assertThat(TaskProgress.decode(new TaskProgress(3, 4).encode()))
         .isEqualTo(new TaskProgress(3, 4));
     assertThat(BrokerList.parse(brokers.format())).isEqualTo(brokers);
-    ClusterMembership blank = new ClusterMembership("", brokers.brokers());
-    assertThat(ClusterMembership.decode(blank.encode())).isEqualTo(blank);
+    assertThat(BrokerList.decode(brokers.encode())).isEqualTo(brokers);
     assertThat(RelayMessage.decode(relayed.encode())).isEqualTo(relayed);
   }
 

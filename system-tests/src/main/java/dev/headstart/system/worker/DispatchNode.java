@@ -3,15 +3,17 @@ package dev.headstart.system.worker;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.DispatchService;
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.rpc.PeerMembership;
+import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.net.Connection;
+import dev.headstart.core.net.Incarnation;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.Transport;
-import dev.headstart.replication.peer.ClusterScope;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,19 +33,21 @@ public final class DispatchNode implements AutoCloseable {
       Supplier<List<BrokerAddress>> membership,
       BiConsumer<Connection, AgentReport> reportHandler) {
     transport = resources.add(Transport.createForBroker(config.security(), 2));
-    MessageHandlers handlers = new MessageHandlers();
+    PeerRpc rpc = resources.add(new PeerRpc(config, address));
+    MessageHandlers handlers = rpc.getNodeHandlers();
+    Supplier<List<BrokerAddress>> publishedMembership =
+        () -> {
+          List<BrokerAddress> brokers = List.copyOf(membership.get());
+          rpc.updateMembership(
+              new PeerMembership(
+                  clusterId, Incarnation.createUnclaimed(address.id()), List.of(), brokers));
+          return brokers;
+        };
     handlers.onJsonMessage(AgentMessages.AGENT_REPORT, AgentReport.class, reportHandler);
     dispatcher =
         resources.add(
             DispatchService.start(
-                new BrokerContext(
-                    config,
-                    address,
-                    transport,
-                    handlers,
-                    new ClusterScope(() -> clusterId),
-                    new SimpleMeterRegistry()),
-                membership));
+                new BrokerContext(config, rpc, new SimpleMeterRegistry()), publishedMembership));
     resources.add(transport.listen(address.host(), address.getInternalPort(), handlers));
   }
 

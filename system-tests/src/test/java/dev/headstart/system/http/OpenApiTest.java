@@ -3,7 +3,7 @@ package dev.headstart.system.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.headstart.broker.Broker;
+import dev.headstart.broker.server.Broker;
 import dev.headstart.cli.credentials.CredentialsGenerator;
 import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.LoopbackPorts;

@@ -3,9 +3,11 @@ package dev.headstart.worker.process;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.Dialer;
+import dev.headstart.core.net.Handshake;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
-import dev.headstart.core.task.ClusterMembership;
+import dev.headstart.core.net.PeerIdentity;
+import dev.headstart.core.task.BrokerList;
 import dev.headstart.core.task.TaskProtocol;
 import java.time.Duration;
 import java.util.HashMap;
@@ -15,10 +17,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * become silent, and returns the membership. The links follow the union of the lists of the
  * responsive brokers, so one stale broker cannot remove a link.
  *
- * <p>A connection carries only heartbeats unless its broker is in the followed cluster, because
+ * <p>A connection carries only heartbeats unless its handshake names the followed cluster, because
  * another cluster may use another scorer, and has its own epochs.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each heartbeat's callback handles its failure.
@@ -37,14 +40,13 @@ public final class BrokerLinks implements AutoCloseable {
   private static final long HEARTBEAT_INTERVAL_MS = 2000;
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final long BLANK_BROKER_RETRY_MS = 250;
+  private static final long HANDSHAKE_RETRY_MS = 250;
 
-  private record Report(Connection source, ClusterMembership membership) {}
+  private record Report(Connection source, String clusterId, List<BrokerAddress> brokers) {}
 
   private final class Link {
-    final AtomicBoolean retryScheduled = new AtomicBoolean();
+
     Runnable disconnect = () -> {};
-    volatile @Nullable Connection connection;
 
     volatile @Nullable Report report;
 
@@ -53,42 +55,50 @@ public final class BrokerLinks implements AutoCloseable {
 
     volatile boolean isForeign;
 
-    void attachConnection(Connection opened) {
-      connection = opened;
-      sendHeartbeat();
+    /** Repeats the handshake until the broker has joined a cluster. */
+    CompletableFuture<?> openSession(Connection opened) {
+      return Handshake.createOffer(PeerIdentity.NON_BROKER)
+          .sendOffer(opened)
+          .thenCompose(
+              response -> {
+                String brokerClusterId = response.identity().clusterId();
+                if (brokerClusterId.isEmpty()) {
+                  Executor delayed =
+                      CompletableFuture.delayedExecutor(
+                          HANDSHAKE_RETRY_MS, TimeUnit.MILLISECONDS, dialer.getTimer());
+                  return CompletableFuture.runAsync(() -> {}, delayed)
+                      .thenCompose(elapsed -> openSession(opened))
+                      .thenRun(() -> {});
+                }
+                return requestBrokers(opened)
+                    .thenAccept(
+                        brokers -> publishReport(new Report(opened, brokerClusterId, brokers)));
+              });
     }
 
     void sendHeartbeat() {
-      Connection current = connection;
-      if (current != null && current.isOpen()) {
-        current
-            .request(TaskProtocol.HEARTBEAT, new byte[0], HEARTBEAT_TIMEOUT)
-            .thenAccept(response -> recordMembership(current, response))
-            .exceptionally(
-                failure -> {
-                  current.close();
-                  return null;
-                });
-      }
+      findReport()
+          .map(Report::source)
+          .ifPresent(
+              source ->
+                  requestBrokers(source)
+                      .thenAccept(brokers -> recordBrokers(source, brokers))
+                      .exceptionally(
+                          failure -> {
+                            source.close();
+                            return null;
+                          }));
     }
 
-    void recordMembership(Connection source, byte[] payload) {
-      if (source.equals(connection)) {
-        ClusterMembership membership = ClusterMembership.decode(payload);
-        if (!membership.clusterId().isEmpty()) {
-          report = new Report(source, membership);
-          dialer.getTimer().execute(BrokerLinks.this::applyMembership);
-        } else if (retryScheduled.compareAndSet(false, true)) {
-          dialer
-              .getTimer()
-              .schedule(this::retryHeartbeat, BLANK_BROKER_RETRY_MS, TimeUnit.MILLISECONDS);
-        }
-      }
+    synchronized void recordBrokers(Connection source, List<BrokerAddress> brokers) {
+      findReport()
+          .filter(latest -> latest.source().equals(source))
+          .ifPresent(latest -> publishReport(new Report(source, latest.clusterId(), brokers)));
     }
 
-    void retryHeartbeat() {
-      retryScheduled.set(false);
-      sendHeartbeat();
+    synchronized void publishReport(Report latest) {
+      report = latest;
+      dialer.getTimer().execute(BrokerLinks.this::applyMembership);
     }
 
     /** Returns empty while the broker is not responding, or has not joined a cluster. */
@@ -99,12 +109,12 @@ public final class BrokerLinks implements AutoCloseable {
     /** Accepts or rejects the source of {@code latest}, and returns the brokers to connect to. */
     List<BrokerAddress> applyReport(BrokerAddress broker, Report latest) {
       boolean wasForeign = isForeign;
-      isForeign = !latest.membership().clusterId().equals(clusterId);
+      isForeign = !latest.clusterId().equals(clusterId);
       if (isForeign) {
         if (!wasForeign) {
           System.err.printf(
               "Ignoring the broker at %s:%d: its cluster is %s, expected %s%n",
-              broker.host(), broker.port(), latest.membership().clusterId(), clusterId);
+              broker.host(), broker.port(), latest.clusterId(), clusterId);
         }
         Optional.ofNullable(accepted).ifPresent(Connection::close);
         return List.of();
@@ -113,7 +123,7 @@ public final class BrokerLinks implements AutoCloseable {
         accepted = latest.source();
         connectListeners.forEach(listener -> listener.accept(latest.source()));
       }
-      return latest.membership().brokers();
+      return latest.brokers();
     }
   }
 
@@ -145,7 +155,10 @@ public final class BrokerLinks implements AutoCloseable {
     handlers.onMessage(
         TaskProtocol.BROKERS,
         (connection, payload) ->
-            links.values().forEach(link -> link.recordMembership(connection, payload)));
+            links
+                .values()
+                .forEach(
+                    link -> link.recordBrokers(connection, BrokerList.decode(payload).brokers())));
     addBrokers(seeds);
     dialer
         .getTimer()
@@ -197,6 +210,12 @@ public final class BrokerLinks implements AutoCloseable {
     dialer.close();
   }
 
+  private static CompletableFuture<List<BrokerAddress>> requestBrokers(Connection connection) {
+    return connection
+        .request(TaskProtocol.HEARTBEAT, new byte[0], HEARTBEAT_TIMEOUT)
+        .thenApply(response -> BrokerList.decode(response).brokers());
+  }
+
   /** Like every change to {@code links}, this runs on the timer's only thread. */
   private void applyMembership() {
     chooseCluster();
@@ -226,8 +245,7 @@ public final class BrokerLinks implements AutoCloseable {
     Map<String, Integer> countByClusterId = new HashMap<>();
     for (Link link : links.values()) {
       link.findReport()
-          .ifPresent(
-              report -> countByClusterId.merge(report.membership().clusterId(), 1, Integer::sum));
+          .ifPresent(report -> countByClusterId.merge(report.clusterId(), 1, Integer::sum));
     }
     int requiredCount = clusterId.isEmpty() && firstIntervalElapsed ? 1 : links.size() / 2 + 1;
     countByClusterId.entrySet().stream()
@@ -251,7 +269,7 @@ public final class BrokerLinks implements AutoCloseable {
       links.put(broker, link);
       link.disconnect =
           dialer.maintainConnection(
-              broker.host(), broker.getInternalPort(), handlers, link::attachConnection);
+              broker.host(), broker.getInternalPort(), handlers, link::openSession);
     }
   }
 }

@@ -3,6 +3,9 @@ package dev.headstart.broker.shard.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.headstart.broker.rpc.Codec;
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.OffsetRange;
@@ -18,64 +21,72 @@ import dev.headstart.broker.shard.replica.ShardReplica;
 import dev.headstart.broker.shard.state.BatchCodec;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.StoredRecords;
-import dev.headstart.core.net.Connection;
-import dev.headstart.core.net.MessageHandlers;
-import dev.headstart.core.net.MessageType;
+import dev.headstart.core.Json;
+import dev.headstart.core.net.TrafficClass;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.NotLeaderException;
-import dev.headstart.replication.peer.ClusterScope;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * An idempotent operation that runs on a shard's leader, whether that is this broker or another. On
- * the network, a request is the cluster id, the shard number (1 byte) and the encoded argument.
+ * the network, a request is the shard number (1 byte) and the encoded argument.
  */
-record LeaderOperation<Q, R>(
-    MessageType type, Codec<Q> requestCodec, Codec<R> responseCodec, Handler<Q, R> handler) {
+record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R> handler) {
   static final LeaderOperation<ShardCommand, Registration> SUBMIT =
-      new LeaderOperation<>(
-          MessageType.fromBroker(200, "shard-submit"),
-          new Codec<>(ShardCommand::writeTo, ShardCommand::readFrom),
-          new Codec<>(BatchCodec::writeRegistration, BatchCodec::readRegistration),
+      declare(
+          200,
+          "shard-submit",
+          TrafficClass.WRITE,
+          ShardCommand::writeTo,
+          ShardCommand::readFrom,
+          createCodec(BatchCodec::writeRegistration, BatchCodec::readRegistration),
           (replica, leader, command) -> leader.submit(command));
 
   static final LeaderOperation<ReadRequest, StoredRecords> READ =
-      new LeaderOperation<>(
-          MessageType.fromBroker(201, "shard-read"),
-          new Codec<>(ReadRequest::writeTo, ReadRequest::readFrom),
-          new Codec<>(StoredRecords::writeTo, StoredRecords::readFrom),
+      declare(
+          201,
+          "shard-read",
+          TrafficClass.READ,
+          ReadRequest::writeTo,
+          ReadRequest::readFrom,
+          createCodec(StoredRecords::writeTo, StoredRecords::readFrom),
           (replica, leader, request) -> replica.getReader().read(request));
 
   static final LeaderOperation<String, Optional<BatchId>> FIND_LATEST_BATCH =
-      new LeaderOperation<>(
-          MessageType.fromBroker(202, "shard-find-latest-batch"),
-          Codec.ofJson(String.class),
-          Codec.ofJson(BatchId.class).toOptionalCodec(),
+      declareQuery(
+          202,
+          "shard-find-latest-batch",
+          String.class,
+          Codec.ofOptionalJson(BatchId.class),
           (replica, leader, producer) -> replica.findLatestBatch(producer));
 
   static final LeaderOperation<KeyRequest, Optional<StateLimit>> RESERVE_KEYS =
-      new LeaderOperation<>(
-          MessageType.fromBroker(203, "shard-reserve-keys"),
-          Codec.ofJson(KeyRequest.class),
-          Codec.ofJson(StateLimit.class).toOptionalCodec(),
+      declareQuery(
+          203,
+          "shard-reserve-keys",
+          KeyRequest.class,
+          Codec.ofOptionalJson(StateLimit.class),
           (replica, leader, request) ->
               completedFuture(leader.reserveKeys(request.producer(), request.keys())));
 
   static final LeaderOperation<Integer, OffsetRange> GET_OFFSETS =
-      new LeaderOperation<>(
-          MessageType.fromBroker(204, "shard-get-offsets"),
-          Codec.ofJson(Integer.class),
+      declareQuery(
+          204,
+          "shard-get-offsets",
+          Integer.class,
           Codec.ofJson(OffsetRange.class),
           (replica, leader, shard) -> replica.getCommittedOffsets());
 
   static final LeaderOperation<String, List<PlayerSummary>> SUMMARIZE_MATCH =
-      new LeaderOperation<>(
-          MessageType.fromBroker(205, "shard-summarize-match"),
-          Codec.ofJson(String.class),
-          Codec.ofJson(PlayerSummary.class).toListCodec(),
+      declareQuery(
+          205,
+          "shard-summarize-match",
+          String.class,
+          new Codec<>(Json::encode, json -> List.of(Json.decode(json, PlayerSummary[].class))),
           (replica, leader, match) ->
               replica
                   .getCommittedOffsets()
@@ -94,40 +105,62 @@ record LeaderOperation<Q, R>(
     CompletableFuture<R> handle(ShardReplica replica, ShardLeader leader, Q request);
   }
 
-  CompletableFuture<R> runLocally(LocalReplicas replicas, int shard, Q request) {
-    return replicas
-        .findReplica(shard)
-        .flatMap(
-            replica -> replica.findLeader().map(leader -> handler.handle(replica, leader, request)))
-        .orElseGet(() -> failedFuture(new NotLeaderException(GroupId.ofShard(shard))));
+  record ShardRequest<Q>(int shard, Q argument) {}
+
+  void registerHandler(PeerRpc rpc, LocalReplicas replicas) {
+    rpc.registerHandler(
+        method,
+        (sender, request) ->
+            replicas
+                .findReplica(request.shard())
+                .flatMap(
+                    replica ->
+                        replica
+                            .findLeader()
+                            .map(leader -> handler.handle(replica, leader, request.argument())))
+                .orElseGet(
+                    () -> failedFuture(new NotLeaderException(GroupId.ofShard(request.shard())))));
   }
 
-  CompletableFuture<R> runRemotely(
-      Connection connection, ClusterScope cluster, int shard, Q request, Duration timeout) {
-    BinaryWriter writer = new BinaryWriter(INITIAL_BUFFER_BYTES);
-    writer.writeString(cluster.getClusterId());
-    writer.writeByte(shard);
-    requestCodec.encoder().accept(request, writer);
-    return connection
-        .request(type, writer.toByteArray(), timeout)
-        .thenApply(response -> responseCodec.decoder().apply(new BinaryReader(response)));
+  private static <Q, R> LeaderOperation<Q, R> declareQuery(
+      int code, String name, Class<Q> argumentType, Codec<R> responseCodec, Handler<Q, R> handler) {
+    return declare(
+        code,
+        name,
+        TrafficClass.QUERY,
+        (argument, writer) -> writer.writeBytes(Json.encode(argument)),
+        reader -> Json.decode(reader.readBytes(), argumentType),
+        responseCodec,
+        handler);
   }
 
-  /** Serves the {@link #runRemotely} calls of other brokers. */
-  void registerHandler(MessageHandlers handlers, ClusterScope cluster, LocalReplicas replicas) {
-    handlers.onRequest(
-        type,
-        (connection, payload) -> {
-          BinaryReader reader = new BinaryReader(payload);
-          cluster.checkClusterId(reader.readString());
-          return runLocally(replicas, reader.readByte(), requestCodec.decoder().apply(reader))
-              .thenApply(this::encodeResponse);
-        });
+  private static <Q, R> LeaderOperation<Q, R> declare(
+      int code,
+      String name,
+      TrafficClass trafficClass,
+      BiConsumer<Q, BinaryWriter> argumentEncoder,
+      Function<BinaryReader, Q> argumentDecoder,
+      Codec<R> responseCodec,
+      Handler<Q, R> handler) {
+    Codec<ShardRequest<Q>> requestCodec =
+        createCodec(
+            (request, writer) -> {
+              writer.writeByte(request.shard());
+              argumentEncoder.accept(request.argument(), writer);
+            },
+            reader -> new ShardRequest<>(reader.readByte(), argumentDecoder.apply(reader)));
+    return new LeaderOperation<>(
+        RpcMethod.of(code, name, trafficClass, requestCodec, responseCodec), handler);
   }
 
-  private byte[] encodeResponse(R response) {
-    BinaryWriter writer = new BinaryWriter(INITIAL_BUFFER_BYTES);
-    responseCodec.encoder().accept(response, writer);
-    return writer.toByteArray();
+  private static <T> Codec<T> createCodec(
+      BiConsumer<T, BinaryWriter> encoder, Function<BinaryReader, T> decoder) {
+    return new Codec<>(
+        value -> {
+          BinaryWriter writer = new BinaryWriter(INITIAL_BUFFER_BYTES);
+          encoder.accept(value, writer);
+          return writer.toByteArray();
+        },
+        bytes -> decoder.apply(new BinaryReader(bytes)));
   }
 }

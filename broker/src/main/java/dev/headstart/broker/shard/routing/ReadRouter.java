@@ -21,10 +21,10 @@ final class ReadRouter {
   private static final long MAX_LOCAL_WAIT_MS = 200;
 
   private final LocalReplicas replicas;
-  private final LeaderClient leaders;
+  private final ShardClient leaders;
   private final ReportExchange reports;
 
-  ReadRouter(LocalReplicas replicas, LeaderClient leaders, ReportExchange reports) {
+  ReadRouter(LocalReplicas replicas, ShardClient leaders, ReportExchange reports) {
     this.replicas = replicas;
     this.leaders = leaders;
     this.reports = reports;

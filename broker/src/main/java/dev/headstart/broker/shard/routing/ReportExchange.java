@@ -3,13 +3,12 @@ package dev.headstart.broker.shard.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.replica.LocalReplicas;
-import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
-import dev.headstart.core.net.Connection;
-import dev.headstart.core.net.MessageType;
-import dev.headstart.replication.peer.ClusterScope;
+import dev.headstart.core.net.TrafficClass;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 
 /**
@@ -27,7 +25,8 @@ import java.util.stream.IntStream;
  */
 final class ReportExchange {
   static final long POLL_INTERVAL_MS = 100;
-  private static final MessageType REPORT = MessageType.fromBroker(210, "shard-report");
+  private static final RpcMethod<Boolean, Report> REPORT =
+      RpcMethod.ofJson(210, "shard-report", TrafficClass.QUERY, Boolean.class, Report.class);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final long DISK_STATE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(2);
 
@@ -36,34 +35,31 @@ final class ReportExchange {
   private record Observation(ShardStatistics statistics, long timeNs, long previousScoredCount) {}
 
   private final int brokerId;
-  private final ClusterScope cluster;
+
   private final int shardCount;
   private final LocalReplicas replicas;
-  private final PeerConnections peers;
+  private final PeerRpc rpc;
   private final DiskWatermark disk;
   private final Set<Integer> polledBrokerIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> diskFullTimeNsByBroker = new ConcurrentHashMap<>();
   private final Map<Integer, Observation> observationByShard = new ConcurrentHashMap<>();
 
-  ReportExchange(
-      BrokerContext context, LocalReplicas replicas, PeerConnections peers, DiskWatermark disk) {
+  ReportExchange(BrokerContext context, LocalReplicas replicas, DiskWatermark disk) {
     this.brokerId = context.address().id();
-    this.cluster = context.cluster();
+
     this.shardCount = context.config().cluster().shards();
     this.replicas = replicas;
-    this.peers = peers;
+    this.rpc = context.rpc();
     this.disk = disk;
-    context
-        .getClusterHandlers()
-        .onRequest(REPORT, (connection, payload) -> completedFuture(Json.encode(createReport())));
+    rpc.registerHandler(REPORT, (sender, ignored) -> completedFuture(createReport()));
   }
 
   void pollBrokers(List<BrokerAddress> brokers) {
     recordReport(brokerId, createReport());
     for (BrokerAddress broker : brokers) {
-      peers
-          .findConnection(broker.id(), REPORT)
-          .ifPresent(connection -> pollBroker(broker.id(), connection));
+      if (broker.id() != brokerId) {
+        pollBroker(broker.id());
+      }
     }
   }
 
@@ -95,17 +91,14 @@ final class ReportExchange {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The next poll follows a failed one.
-  private void pollBroker(int peerId, Connection connection) {
+  private void pollBroker(int peerId) {
     if (polledBrokerIds.add(peerId)) {
-      connection
-          .request(REPORT, cluster.addClusterId(new byte[0]), POLL_TIMEOUT)
+      rpc.call(peerId, REPORT, true, POLL_TIMEOUT)
           .whenComplete(
               (response, failure) -> {
                 polledBrokerIds.remove(peerId);
                 if (failure == null) {
-                  recordReport(peerId, Json.decode(response, Report.class));
-                } else if (failure instanceof TimeoutException) {
-                  peers.reconnect(peerId);
+                  recordReport(peerId, response);
                 }
               });
     }

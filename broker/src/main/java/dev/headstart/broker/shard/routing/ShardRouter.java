@@ -18,7 +18,6 @@ import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ReadRequest;
 import dev.headstart.broker.shard.state.ShardCommand;
-import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.message.ShardHash;
@@ -44,7 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class ShardRouter implements ShardService, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRouter.class);
 
-  /** One thread may block in the file system while the other retries calls. */
+  /** One thread may block in the file system while the other polls. */
   private static final int TIMER_THREAD_COUNT = 2;
 
   private final ResourceStack resources = new ResourceStack();
@@ -54,7 +53,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private final ReservedKeyCache reservedKeys = new ReservedKeyCache();
   private final int shardCount;
   private final LocalReplicas replicas;
-  private final LeaderClient leaders;
+  private final ShardClient leaders;
   private final ReportExchange reports;
   private final ReadRouter reads;
 
@@ -62,27 +61,20 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     HeadstartConfig config = context.config();
     shardCount = config.cluster().shards();
     replicas = resources.add(new LocalReplicas(context, dispatcher, this::getOldestCommitAgeMs));
-    PeerConnections peers = resources.add(new PeerConnections(context));
-    leaders = resources.add(new LeaderClient(context, replication, replicas, peers));
+    leaders = resources.add(new ShardClient(context, replication));
     DiskWatermark disk =
         new DiskWatermark(
             config.node().dataDirectory().toFile()::getUsableSpace, config.storage().minFreeDisk());
-    reports = new ReportExchange(context, replicas, peers, disk);
+    reports = new ReportExchange(context, replicas, disk);
     reads = new ReadRouter(replicas, leaders, reports);
     Gauge.builder("headstart.disk.free.bytes", disk::getFreeBytes)
         .description("Free space in the data directory")
         .register(context.meters());
 
-    schedulePeriodically(LeaderClient.CHECK_INTERVAL_MS, leaders::checkCalls);
     schedulePeriodically(ReservedKeyCache.CLEAR_INTERVAL_MS, reservedKeys::clear);
     schedulePeriodically(ReportExchange.POLL_INTERVAL_MS, disk::measureFreeSpace);
     schedulePeriodically(
-        ReportExchange.POLL_INTERVAL_MS,
-        () -> {
-          List<BrokerAddress> brokers = replication.getBrokers();
-          peers.updateBrokers(brokers);
-          reports.pollBrokers(brokers);
-        });
+        ReportExchange.POLL_INTERVAL_MS, () -> reports.pollBrokers(replication.getBrokers()));
   }
 
   /** Starts this broker's shard replicas in the background. */
@@ -91,8 +83,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     ZstdBlocks.loadLibrary();
     ShardRouter router = new ShardRouter(context, replication, dispatcher);
     LeaderOperation.ALL.forEach(
-        operation ->
-            operation.registerHandler(context.handlers(), context.cluster(), router.replicas));
+        operation -> operation.registerHandler(context.rpc(), router.replicas));
     replication.register(GroupId.Kind.SHARD, router.replicas);
     return router;
   }

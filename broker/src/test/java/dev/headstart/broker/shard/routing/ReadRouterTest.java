@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.replication.InMemoryReplication;
+import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.replica.LocalReplicas;
@@ -13,10 +14,7 @@ import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.ResourceStack;
-import dev.headstart.core.net.MessageHandlers;
-import dev.headstart.core.net.Transport;
 import dev.headstart.replication.GroupId;
-import dev.headstart.replication.peer.ClusterScope;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,30 +29,19 @@ class ReadRouterTest {
   private static final int LEADER_RECORD_COUNT = 20;
 
   /** One independent replica of shard 0, and the client that calls it. */
-  private record Shard(LocalReplicas replicas, LeaderClient client) {}
+  private record Shard(LocalReplicas replicas, ShardClient client) {}
 
   @TempDir Path directory;
   private final ResourceStack resources = new ResourceStack();
-  private BrokerContext context;
-  private PeerConnections peers;
+  private final HeadstartConfig config = HeadstartConfig.DEFAULTS.with("cluster.shards", "1");
 
   @Test
   void laggingReplicaIsBypassedAlthoughItHoldsTheRequestedOffset() throws Exception {
     try (resources) {
-      HeadstartConfig config = HeadstartConfig.DEFAULTS.with("cluster.shards", "1");
-      context =
-          new BrokerContext(
-              config,
-              new BrokerAddress(0, "127.0.0.1", 1),
-              resources.add(Transport.createForBroker(config.security(), 1)),
-              new MessageHandlers(),
-              new ClusterScope(() -> "cluster"),
-              new SimpleMeterRegistry());
-      peers = resources.add(new PeerConnections(context));
       Shard local = createShard("local", LOCAL_RECORD_COUNT);
       Shard leader = createShard("leader", LEADER_RECORD_COUNT);
       DiskWatermark disk = new DiskWatermark(() -> Long.MAX_VALUE, config.storage().minFreeDisk());
-      ReportExchange reports = new ReportExchange(context, leader.replicas(), peers, disk);
+      ReportExchange reports = new ReportExchange(createContext(), leader.replicas(), disk);
       ReadRouter router = new ReadRouter(local.replicas(), leader.client(), reports);
 
       reports.pollBrokers(List.of());
@@ -65,13 +52,20 @@ class ReadRouterTest {
     }
   }
 
+  private BrokerContext createContext() {
+    PeerRpc rpc = resources.add(new PeerRpc(config, new BrokerAddress(0, "127.0.0.1", 1)));
+    return new BrokerContext(config, rpc, new SimpleMeterRegistry());
+  }
+
   private Shard createShard(String name, int recordCount) throws Exception {
+    BrokerContext context = createContext();
     LocalReplicas replicas =
         resources.add(new LocalReplicas(context, new TextHashDispatcher(), () -> 0));
     InMemoryReplication replication =
         resources.add(new InMemoryReplication(context.address(), 1, directory.resolve(name)));
     replication.register(GroupId.Kind.SHARD, replicas);
-    LeaderClient client = resources.add(new LeaderClient(context, replication, replicas, peers));
+    LeaderOperation.ALL.forEach(operation -> operation.registerHandler(context.rpc(), replicas));
+    ShardClient client = resources.add(new ShardClient(context, replication));
     List<ShardFixtures.Message> messages =
         ShardFixtures.createMessages(new Random(1), recordCount, 5);
     ShardCommand append =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.replication.InMemoryGroup;
+import dev.headstart.broker.rpc.RpcFixtures;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetExpiredException;
 import dev.headstart.broker.shard.OffsetRange;
@@ -105,8 +106,7 @@ class ShardRouterTest {
   @Test
   void leaderOfAnotherClusterAcknowledgesNothing() throws Exception {
     saveMessages(1, 5);
-    String clusterId = cluster.leaderClusterId;
-    cluster.leaderClusterId = "foreign";
+    RpcFixtures.joinCluster(cluster.leaderRpc, "foreign");
 
     CompletableFuture<?> save =
         saveBatch(
@@ -118,7 +118,7 @@ class ShardRouterTest {
         .isInstanceOf(TimeoutException.class);
     assertThat(read).isNotDone();
 
-    cluster.leaderClusterId = clusterId;
+    RpcFixtures.joinCluster(cluster.leaderRpc, TwoBrokerCluster.CLUSTER_ID);
     save.get();
     assertOutputFollowsModel(cluster.remote);
   }

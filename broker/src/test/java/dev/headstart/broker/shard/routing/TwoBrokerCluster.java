@@ -3,33 +3,32 @@ package dev.headstart.broker.shard.routing;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.replication.InMemoryGroup;
 import dev.headstart.broker.replication.InMemoryReplication;
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.rpc.RpcFixtures;
 import dev.headstart.broker.shard.ShardService;
-import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.ResourceStack;
-import dev.headstart.core.net.MessageHandlers;
-import dev.headstart.core.net.Transport;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
-import dev.headstart.replication.peer.ClusterScope;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 
 /** A broker that leads every shard, and one without replicas that reaches it over loopback. */
 final class TwoBrokerCluster implements AutoCloseable {
-  private static final String CLUSTER_ID = "cluster";
-  private static final String HOST = "127.0.0.1";
+  static final String CLUSTER_ID = "cluster";
 
   private final ResourceStack resources = new ResourceStack();
   private final InMemoryReplication replication;
   final TextHashDispatcher dispatcher = new TextHashDispatcher();
   final ShardService leader;
   final ShardService remote;
-  volatile String leaderClusterId = CLUSTER_ID;
+  final PeerRpc leaderRpc;
 
   TwoBrokerCluster(Path directory, HeadstartConfig leaderConfig) {
     BrokerContext leaderContext = createContext(0, directory, leaderConfig);
+    leaderRpc = leaderContext.rpc();
+    RpcFixtures.joinCluster(leaderRpc, CLUSTER_ID);
     replication =
         resources.add(
             new InMemoryReplication(
@@ -37,6 +36,7 @@ final class TwoBrokerCluster implements AutoCloseable {
     leader = resources.add(ShardRouter.start(leaderContext, replication, dispatcher));
     BrokerContext remoteContext =
         createContext(1, directory, leaderConfig.with("storage.min_free_disk", "0B"));
+    RpcFixtures.joinCluster(remoteContext.rpc(), CLUSTER_ID, leaderRpc);
     remote =
         resources.add(ShardRouter.start(remoteContext, createViewWithoutReplicas(), dispatcher));
   }
@@ -55,17 +55,8 @@ final class TwoBrokerCluster implements AutoCloseable {
         baseConfig
             .with("node.data_directory", directory.toString())
             .with("storage.operation_timeout", "30s");
-    Transport transport = resources.add(Transport.createForBroker(config.security(), 1));
-    MessageHandlers handlers = new MessageHandlers();
-    int internalPort = resources.add(transport.listen(HOST, 0, handlers)).getPort();
-    int portOffset = new BrokerAddress(0, HOST, 1).getInternalPort() - 1;
     return new BrokerContext(
-        config,
-        new BrokerAddress(brokerId, HOST, internalPort - portOffset),
-        transport,
-        handlers,
-        new ClusterScope(() -> brokerId == 0 ? leaderClusterId : CLUSTER_ID),
-        new SimpleMeterRegistry());
+        config, resources.add(RpcFixtures.startRpc(config, brokerId)), new SimpleMeterRegistry());
   }
 
   private Replication createViewWithoutReplicas() {

@@ -1,4 +1,4 @@
-package dev.headstart.replication.peer;
+package dev.headstart.broker.membership;
 
 import dev.headstart.core.net.Incarnation;
 import java.util.List;
@@ -59,13 +59,5 @@ public final class IncarnationFence {
   /** No replica may be running: the next claim needs new rejoin guards. */
   public synchronized void releaseClaim() {
     own = Incarnation.createUnclaimed(brokerId);
-  }
-
-  /** Throws unless both incarnations are the latest, and {@code receiver} is this process. */
-  public void checkRequest(Incarnation sender, Incarnation receiver) {
-    if (!isLatest(sender) || !isLatest(receiver) || !receiver.equals(own)) {
-      throw new IllegalStateException(
-          "%s refuses a request from %s to %s".formatted(own, sender, receiver));
-    }
   }
 }

@@ -1,9 +1,11 @@
-package dev.headstart.broker.shard.routing;
+package dev.headstart.broker.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.replication.GroupId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +22,8 @@ class LeaderRetrierTest {
   private Integer leaderId = 0;
   private long nowNs;
   private final LeaderRetrier retrier =
-      new LeaderRetrier(shard -> Optional.ofNullable(leaderId), () -> nowNs);
+      new LeaderRetrier(
+          group -> Optional.ofNullable(leaderId), () -> nowNs, ShardUnavailableException::new);
 
   @Test
   void leavesAFrozenLeaderAsSoonAsItsSuccessorIsKnown() {
@@ -67,6 +70,15 @@ class LeaderRetrierTest {
   }
 
   @Test
+  void invalidInputIsNotRetried() {
+    CompletableFuture<String> result = startCall();
+    attempts.get(0).response().completeExceptionally(new InvalidInputException("no such match"));
+    advanceClock(100);
+    assertThat(attempts).hasSize(1);
+    assertThatThrownBy(() -> result.getNow("")).hasCauseInstanceOf(InvalidInputException.class);
+  }
+
+  @Test
   void refusalFailsPendingAndNewCalls() {
     CompletableFuture<String> pending = startCall();
     retrier.setRefusalReason("partitioned");
@@ -79,7 +91,7 @@ class LeaderRetrierTest {
 
   private CompletableFuture<String> startCall() {
     return retrier.call(
-        0,
+        GroupId.ofShard(0),
         Duration.ofSeconds(3),
         brokerId -> {
           Attempt attempt = new Attempt(brokerId, new CompletableFuture<>());

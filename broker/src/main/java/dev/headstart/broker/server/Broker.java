@@ -1,5 +1,6 @@
-package dev.headstart.broker;
+package dev.headstart.broker.server;
 
+import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.control.ControlService;
 import dev.headstart.broker.dashboard.DashboardRoutes;
 import dev.headstart.broker.dispatch.DispatchService;
@@ -12,14 +13,13 @@ import dev.headstart.broker.membership.ClusterReplication;
 import dev.headstart.broker.membership.MembershipRoutes;
 import dev.headstart.broker.metrics.MetricsRoute;
 import dev.headstart.broker.output.OutputRoutes;
+import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.routing.ShardRouter;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.DirectoryLock;
 import dev.headstart.core.io.ResourceStack;
-import dev.headstart.core.net.MessageHandlers;
-import dev.headstart.core.net.Transport;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -59,16 +59,12 @@ public final class Broker implements AutoCloseable {
 
   private void startSubsystems(HeadstartConfig config, BrokerAddress address) throws IOException {
     resources.add(DirectoryLock.acquire(config.node().dataDirectory()));
-    int threadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
-    Transport transport = resources.add(Transport.createForBroker(config.security(), threadCount));
+    PeerRpc rpc = resources.add(new PeerRpc(config, address));
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     Map<String, BooleanSupplier> readinessChecks = new HashMap<>();
 
-    ClusterReplication replication =
-        resources.add(ClusterReplication.start(config, address, meters));
-    BrokerContext context =
-        new BrokerContext(
-            config, address, transport, new MessageHandlers(), replication.getCluster(), meters);
+    BrokerContext context = new BrokerContext(config, rpc, meters);
+    ClusterReplication replication = resources.add(ClusterReplication.start(config, rpc, meters));
     DispatchService dispatcher =
         resources.add(DispatchService.start(context, replication::getBrokers));
     ShardRouter shards = resources.add(ShardRouter.start(context, replication, dispatcher));
@@ -82,8 +78,7 @@ public final class Broker implements AutoCloseable {
     readinessChecks.put("replicas", replication::isReady);
     readinessChecks.put("workers", control::canScore);
 
-    resources.add(
-        transport.listen(config.node().bindHost(), address.getInternalPort(), context.handlers()));
+    rpc.listen();
     HealthRoutes.registerRoutes(router, readinessChecks);
     DashboardRoutes.registerRoutes(router);
     resources.add(HttpServer.start(config, address.port(), router, meters));

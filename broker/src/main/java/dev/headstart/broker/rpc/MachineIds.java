@@ -1,5 +1,6 @@
-package dev.headstart.broker.membership;
+package dev.headstart.broker.rpc;
 
+import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,19 +20,22 @@ final class MachineIds {
    * Only running brokers are compared, so the name may change at a reboot. It avoids
    * /etc/machine-id, which is the same on machines cloned from one image.
    */
-  static String resolveMachineId(HeadstartConfig config, int brokerId) throws IOException {
-    String machineId =
-        config.node().machineId().isPresent() ? config.node().machineId().get() : detectMachineId();
+  static String resolveMachineId(HeadstartConfig config, int brokerId) {
+    String machineId = config.node().machineId().orElseGet(MachineIds::detectMachineId);
     return config.cluster().singleMachine() ? machineId + "/broker-" + brokerId : machineId;
   }
 
-  private static String detectMachineId() throws IOException {
-    List<String> parts = new ArrayList<>();
-    for (Path file : IDENTITY_FILES) {
-      if (Files.isReadable(file)) {
-        parts.addAll(Files.readAllLines(file));
+  private static String detectMachineId() {
+    try {
+      List<String> parts = new ArrayList<>();
+      for (Path file : IDENTITY_FILES) {
+        if (Files.isReadable(file)) {
+          parts.addAll(Files.readAllLines(file));
+        }
       }
+      return parts.isEmpty() ? InetAddress.getLocalHost().getHostName() : String.join("/", parts);
+    } catch (IOException e) {
+      throw new InvalidInputException("cannot identify this machine; set node.machine_id", e);
     }
-    return parts.isEmpty() ? InetAddress.getLocalHost().getHostName() : String.join("/", parts);
   }
 }

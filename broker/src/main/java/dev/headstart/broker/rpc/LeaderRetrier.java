@@ -1,21 +1,23 @@
-package dev.headstart.broker.shard.routing;
+package dev.headstart.broker.rpc;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.core.Failures;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.replication.GroupId;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats idempotent calls until a shard's leader answers one.
+ * Repeats idempotent calls until a group's leader answers one.
  *
  * <p>A call is sent again when its attempt has failed, and when the leader has changed. The second
  * rule fails over from a frozen leader as soon as its successor is known. A timeout for each
@@ -27,21 +29,26 @@ final class LeaderRetrier {
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final int NO_BROKER = -1;
 
-  private final IntFunction<Optional<Integer>> findLeaderId;
+  private final Function<GroupId, Optional<Integer>> findLeaderId;
+  private final Function<String, Exception> failureFactory;
   private final LongSupplier clockNs;
   private final Set<Call<?>> calls = ConcurrentHashMap.newKeySet();
   private volatile @Nullable String refusalReason;
 
-  LeaderRetrier(IntFunction<Optional<Integer>> findLeaderId, LongSupplier clockNs) {
+  LeaderRetrier(
+      Function<GroupId, Optional<Integer>> findLeaderId,
+      LongSupplier clockNs,
+      Function<String, Exception> failureFactory) {
+    this.failureFactory = failureFactory;
     this.findLeaderId = findLeaderId;
     this.clockNs = clockNs;
   }
 
   /** Calls {@code attempt} with the leader's id until it succeeds or {@code timeout} has passed. */
   <R> CompletableFuture<R> call(
-      int shard, Duration timeout, IntFunction<CompletableFuture<R>> attempt) {
+      GroupId group, Duration timeout, IntFunction<CompletableFuture<R>> attempt) {
     long nowNs = clockNs.getAsLong();
-    Call<R> call = new Call<>(shard, nowNs + timeout.toNanos(), attempt);
+    Call<R> call = new Call<>(group, nowNs + timeout.toNanos(), attempt);
     calls.add(call);
     if (calls.size() > MAX_PENDING_CALLS) {
       call.fail(MAX_PENDING_CALLS + " operations are already pending");
@@ -63,7 +70,7 @@ final class LeaderRetrier {
 
   private final class Call<R> {
     private final CompletableFuture<R> result = new CompletableFuture<>();
-    private final int shard;
+    private final GroupId group;
     private final long deadlineNs;
     private final IntFunction<CompletableFuture<R>> attempt;
     private int targetId = NO_BROKER;
@@ -71,8 +78,8 @@ final class LeaderRetrier {
     private boolean hasAttemptFailed;
     private volatile String lastFailure = "no leader answered";
 
-    Call(int shard, long deadlineNs, IntFunction<CompletableFuture<R>> attempt) {
-      this.shard = shard;
+    Call(GroupId group, long deadlineNs, IntFunction<CompletableFuture<R>> attempt) {
+      this.group = group;
       this.deadlineNs = deadlineNs;
       this.attempt = attempt;
     }
@@ -84,7 +91,7 @@ final class LeaderRetrier {
         fail(reason != null ? reason : lastFailure);
         return;
       }
-      int leaderId = findLeaderId.apply(shard).orElse(NO_BROKER);
+      int leaderId = findLeaderId.apply(group).orElse(NO_BROKER);
       if (leaderId != NO_BROKER && claimAttempt(leaderId, nowNs)) {
         completedFuture(leaderId)
             .thenCompose(attempt::apply)
@@ -93,6 +100,9 @@ final class LeaderRetrier {
                   if (failure == null) {
                     calls.remove(this);
                     result.complete(value);
+                  } else if (Failures.unwrapFailure(failure) instanceof InvalidInputException) {
+                    calls.remove(this);
+                    result.completeExceptionally(failure);
                   } else {
                     recordFailure(nowNs, failure);
                   }
@@ -102,8 +112,7 @@ final class LeaderRetrier {
 
     void fail(String reason) {
       calls.remove(this);
-      result.completeExceptionally(
-          new ShardUnavailableException("shard " + shard + " is unavailable: " + reason));
+      result.completeExceptionally(failureFactory.apply(group + " is unavailable: " + reason));
     }
 
     private synchronized boolean claimAttempt(int leaderId, long nowNs) {
@@ -119,8 +128,7 @@ final class LeaderRetrier {
     private synchronized void recordFailure(long failedAttemptStartNs, Throwable failure) {
       if (failedAttemptStartNs == attemptStartNs) {
         hasAttemptFailed = true;
-        lastFailure =
-            String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+        lastFailure = Failures.describeFailure(failure);
       }
     }
   }

@@ -1,0 +1,26 @@
+package dev.headstart.broker.control;
+
+import static dev.headstart.core.net.TrafficClass.CONTROL;
+
+import dev.headstart.broker.control.controller.ControllerUpdate;
+import dev.headstart.broker.control.controller.LoadReport;
+import dev.headstart.broker.control.state.ControlEntry.VersionedRequest;
+import dev.headstart.broker.rpc.RpcMethod;
+
+/** The control plane's calls between brokers. */
+final class ControlMethods {
+  static final RpcMethod<LoadReport, Boolean> REPORT_LOAD =
+      RpcMethod.ofJson(410, "report load", CONTROL, LoadReport.class, Boolean.class);
+
+  static final RpcMethod<ControllerUpdate, Boolean> PUBLISH_UPDATE =
+      RpcMethod.ofJson(411, "publish update", CONTROL, ControllerUpdate.class, Boolean.class);
+
+  static final RpcMethod<VersionedRequest, Boolean> APPEND_REQUEST =
+      RpcMethod.ofJson(412, "append request", CONTROL, VersionedRequest.class, Boolean.class);
+
+  /** The request is the number of decisions to return. */
+  static final RpcMethod<Integer, ControlView> READ_VIEW =
+      RpcMethod.ofJson(413, "read view", CONTROL, Integer.class, ControlView.class);
+
+  private ControlMethods() {}
+}
