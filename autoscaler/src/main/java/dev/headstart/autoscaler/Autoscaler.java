@@ -40,6 +40,7 @@ public final class Autoscaler {
 
   private final AdmissionConfig admission;
   private final List<WarmTier> tiers;
+  private final String reserveLimitName;
   private final AutoscalerState initialState;
   private final TrafficHistory history = new TrafficHistory();
   private final SignalStatistics statistics = new SignalStatistics();
@@ -62,6 +63,7 @@ public final class Autoscaler {
     AutoscalerConfig config = headstart.autoscaler();
     admission = headstart.admission();
     tiers = headstart.listWarmTiers();
+    reserveLimitName = config.maxPeak().isPresent() ? "max_peak" : "max_warm_workers";
     initialState = state;
     ramp = new RampEstimator(config.minRamp().toMillis());
     workerRates = new WorkerRateEstimator(config.workerRate().perSecond());
@@ -116,7 +118,7 @@ public final class Autoscaler {
       limits.add("ceiling");
     }
     if (holds.isReserveNeeded() && target.getTotalCapacity() < ceiling) {
-      limits.add("max_warm_workers");
+      limits.add(reserveLimitName);
     }
     if (target.shrink() == PoolTarget.Shrink.NONE) {
       limits.add("shrink_hold");

@@ -100,9 +100,15 @@ final class CapacityPolicy {
         isMatchLive(observation, forecast, learned),
         forecast.alertAgeMs().isPresent() || feedback.isRefusing(nowMs));
 
+    double load =
+        isRetrying(forecast)
+            ? Math.min(forecast.load(), shortage.getCapacityLimit())
+            : forecast.load();
+    BurstLimits limits =
+        BurstLimits.create(config, learned, load, forecast.getBaselineRate(), ceiling);
     Demand demand =
         holds.isReserveNeeded()
-            ? findDemand(forecast, learned, supply, ceiling, nowMs)
+            ? findDemand(forecast, supply, limits, nowMs)
             : new Demand(targets.length, feedback.getDrainCapacity(0));
     for (int level = 0; level < targets.length; level++) {
       double capacity = demand.levels[level];
@@ -122,7 +128,8 @@ final class CapacityPolicy {
             targets.clone(),
             Math.max(targets[0], minHotCount * learned.workerRate()),
             holds.isReserveNeeded()
-                ? SuspensionSpare.extendReserve(config, learned, supply, spareShare)
+                ? SuspensionSpare.extendReserve(
+                    config, learned, supply.getPeakCapacity(limits), spareShare)
                 : getStandbyCapacity(observation, learned, ceiling));
     String reason =
         pinnedCount * learned.workerRate() > levels[0] ? "pinned minimum fleet" : demand.reason;
@@ -144,13 +151,14 @@ final class CapacityPolicy {
     return shortage.isRecovering() || feedback.isStale();
   }
 
+  /** Returns whether retries after a loss of workers explain any rise of the offered rate. */
+  private boolean isRetrying(ClusterForecast forecast) {
+    return shortage.isRecovering() && forecast.rise().onset() != Rise.Onset.WARNED;
+  }
+
   private Demand findDemand(
-      ClusterForecast forecast, LearnedValues learned, Supply supply, double ceiling, long nowMs) {
-    boolean retrying = shortage.isRecovering() && forecast.rise().onset() != Rise.Onset.WARNED;
-    double load =
-        retrying ? Math.min(forecast.load(), shortage.getCapacityLimit()) : forecast.load();
-    BurstLimits limits =
-        BurstLimits.create(config, learned, load, forecast.getBaselineRate(), ceiling);
+      ClusterForecast forecast, Supply supply, BurstLimits limits, long nowMs) {
+    double load = limits.load();
     Demand demand =
         new Demand(
             targets.length,
@@ -165,7 +173,7 @@ final class CapacityPolicy {
           "hedge against the steepest ramp",
           planner.planCover(supply, limits, forecast.alertAgeMs()));
     }
-    if (!retrying) {
+    if (!isRetrying(forecast)) {
       demand.raiseTo(
           "rate forecast one resume delay ahead",
           planner.planRise(supply, limits, forecast.rise()));

@@ -49,7 +49,10 @@ public record FleetSizing(
     CapacityPlanner planner = new CapacityPlanner(headstart);
     double reserve =
         SuspensionSpare.extendReserve(
-            config, expected, supply, SuspensionSpare.computeShare(headstart));
+            config,
+            expected,
+            supply.getPeakCapacity(limits),
+            SuspensionSpare.computeShare(headstart));
     int[] quietCounts =
         distributeWorkers(
             headstart, planner.planCover(supply, limits, OptionalLong.empty()), reserve);

@@ -53,7 +53,7 @@ record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits
             Math.max(
                 floor,
                 steady[level] > MAX_PARTIAL_LEVEL_OF_PEAK * limits.peakRate()
-                    ? limits.peakRate() * supply.reserveCapacity() / limits.ceiling()
+                    ? supply.getPeakCapacity(limits)
                     : steady[level]);
       }
       floors[level] = Math.max(floors[level], floor);
@@ -128,6 +128,6 @@ record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits
   }
 
   private double[] fillReserve(double[] levels) {
-    return supply.fillWarmTiers(levels, levels[0], supply.reserveCapacity());
+    return supply.fillWarmTiers(levels, levels[0], supply.getPeakCapacity(limits));
   }
 }

@@ -61,6 +61,11 @@ public record Supply(
     return levels;
   }
 
+  /** Returns the capacity that the highest expected peak needs, with the reserve's headroom. */
+  public double getPeakCapacity(BurstLimits limits) {
+    return reserveCapacity * limits.peakRate() / limits.ceiling();
+  }
+
   public long getSlowestResumeMs() {
     return sources.get(getLevelCount() - 1).delayMs();
   }

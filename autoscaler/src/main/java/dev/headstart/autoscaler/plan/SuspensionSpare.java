@@ -39,10 +39,9 @@ public final class SuspensionSpare {
     return Math.min(MAX_SHARE, share);
   }
 
-  /** Returns the reserve plus {@code share} of it, as far as {@code max_workers} allows. */
+  /** Returns {@code reserve} plus {@code share} of it, as far as {@code max_workers} allows. */
   public static double extendReserve(
-      AutoscalerConfig config, LearnedValues learned, Supply supply, double share) {
-    double reserve = supply.reserveCapacity();
+      AutoscalerConfig config, LearnedValues learned, double reserve, double share) {
     return Math.max(
         reserve, Math.min(reserve * (1 + share), config.maxWorkers() * learned.workerRate()));
   }

@@ -23,7 +23,8 @@ import java.util.Optional;
  * @param unwarnedRise the rise within 10 s that is covered without a warning on volatile traffic,
  *     as a fraction of the ceiling; 0 also disables learning from such rises. See
  *     journal/unwarned-rises.md.
- * @param maxPeak highest expected total rate after a warning; by default the ceiling
+ * @param maxPeak highest expected total rate, which sizes the hedge and the reserve; by default the
+ *     ceiling
  * @param minRamp shortest expected time from a burst's onset to the ceiling, on a ramp that begins
  *     at twice the linear slope
  * @param maxRamp longest expected time from the onset to the peak of a burst with {@code minLead}
