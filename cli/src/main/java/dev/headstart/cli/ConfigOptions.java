@@ -6,6 +6,7 @@ import dev.headstart.core.config.HeadstartConfig;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -19,6 +20,10 @@ public final class ConfigOptions {
       paramLabel = "KEY=VALUE",
       description = "Overrides one setting, such as admission.ceiling=400k/s.")
   Map<String, String> overrides = new LinkedHashMap<>();
+
+  public Optional<Path> getFile() {
+    return Optional.ofNullable(file);
+  }
 
   public HeadstartConfig loadConfig() {
     return loadConfig(HeadstartConfig.DEFAULTS);

@@ -14,6 +14,7 @@ import dev.headstart.cli.membership.RecoverCommand;
 import dev.headstart.cli.membership.ShardsCommand;
 import dev.headstart.cli.settings.SettingsCommand;
 import dev.headstart.cli.simulation.BacktestCommand;
+import dev.headstart.cli.simulation.CalibrateCommand;
 import dev.headstart.cli.simulation.CompareCommand;
 import dev.headstart.cli.simulation.EvaluateCommand;
 import dev.headstart.cli.simulation.GenerateCommand;
@@ -72,6 +73,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CompareCommand.class,
       EvaluateCommand.class,
       BacktestCommand.class,
+      CalibrateCommand.class,
 
       // Run-time settings.
       SettingsCommand.class,

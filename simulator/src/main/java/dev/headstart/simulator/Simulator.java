@@ -6,7 +6,6 @@ import dev.headstart.core.config.WarmTier;
 import dev.headstart.simulator.cluster.MachineModel;
 import dev.headstart.simulator.cluster.SimulatedCluster;
 import dev.headstart.simulator.policy.PolicyContext;
-import dev.headstart.simulator.policy.PolicyKind;
 import dev.headstart.simulator.traffic.Interval;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.Names;
@@ -63,7 +62,7 @@ public final class Simulator {
         trials.stream().map(trial -> createCluster(workload, trial)).toList();
     Consumer<Interval> runInterval =
         interval -> clusters.forEach(cluster -> cluster.runInterval(interval));
-    if (trials.stream().anyMatch(trial -> trial.policy() == PolicyKind.SIGNAL)) {
+    if (trials.stream().anyMatch(Trial::readsTexts)) {
       workload.streamIntervalsWithTexts(runInterval);
     } else {
       workload.getIntervalsWithoutTexts().forEach(runInterval);

@@ -2,6 +2,7 @@ package dev.headstart.simulator;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.SignalsConfig;
 import dev.headstart.simulator.policy.Parameter;
 import dev.headstart.simulator.policy.PolicyContext;
 import dev.headstart.simulator.policy.PolicyKind;
@@ -30,6 +31,11 @@ public record Trial(
   /** Returns the policy that a cluster with {@code config} runs. */
   public static Trial ofConfiguredPolicy(HeadstartConfig config) {
     return ofDefaults(PolicyKind.valueOf(config.autoscaler().policy().name()), config);
+  }
+
+  boolean readsTexts() {
+    SignalsConfig signals = config.autoscaler().signals();
+    return policy == PolicyKind.SIGNAL && (signals.sentiment() || signals.keywordVelocity());
   }
 
   Trial withValues(Map<String, Double> changedValues) {

@@ -11,6 +11,7 @@ import java.util.List;
  * @param sentiment recent mean lexicon score in [-1, 1]
  * @param sentimentStrength strength of the swing of {@code sentiment} from its baseline
  * @param keywordStrength strength of the rise in the share of surging tokens
+ * @param keywordShare share of recent messages with a surging token, above the expected share
  * @param firings the text signals that fire, at most one of each kind
  * @param keywords the tokens that surge most; this is users' text, to be escaped on display
  */
@@ -21,5 +22,6 @@ public record SignalReading(
     double sentiment,
     double sentimentStrength,
     double keywordStrength,
+    double keywordShare,
     List<TextFiring> firings,
     List<String> keywords) {}

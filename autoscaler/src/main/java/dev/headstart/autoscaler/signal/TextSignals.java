@@ -82,6 +82,7 @@ public final class TextSignals {
         sentiment.getSentiment(),
         getSentimentStrength(),
         getKeywordStrength(),
+        keywords.getExcessShare(),
         firings,
         getKeywordStrength() >= 1 ? keywords.getTopKeywords() : List.of());
   }

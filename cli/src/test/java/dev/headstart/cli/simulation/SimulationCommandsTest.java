@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.headstart.cli.Main;
 import dev.headstart.core.Json;
+import dev.headstart.core.config.ConfigLoader;
+import dev.headstart.core.config.HeadstartConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -49,6 +51,37 @@ class SimulationCommandsTest {
                 "simulate ~/demo.jsonl.gz --policy hpa --report ~/again.json --param " + values))
         .isZero();
     assertThat(readJson("again.json")).isEqualTo(readJson("tuned.json"));
+  }
+
+  @Test
+  void calibrateWritesAConfigurationThatHoldsAndKeepsTheGivenSettings() throws IOException {
+    runCommand("generate unwarned --output ~/night.jsonl");
+    Files.delete(directory.resolve("night.truth.json"));
+    String settings =
+        """
+        cluster:
+          brokers:
+            - {id: 1, host: a.example, port: 7400}
+            - {id: 2, host: b.example, port: 7400}
+            - {id: 3, host: c.example, port: 7400}
+        warm_pool: {tiers: [{name: frozen, kind: frozen, resume: 8s, price: 0.2}]}
+        autoscaler: {signals: {keywords: [tor, "no", 进球]}}
+        """;
+    Path given = Files.writeString(directory.resolve("given.yaml"), settings);
+    assertThat(runCommand("simulate ~/night.jsonl --config ~/given.yaml")).isOne();
+    String command = "calibrate ~/night.jsonl --config ~/given.yaml --output ";
+    assertThat(runCommand(command + "~/given.yaml")).isEqualTo(2);
+    assertThat(runCommand(command + "~/night.jsonl")).isEqualTo(2);
+    assertThat(runCommand(command + "~/new/fitted.yaml")).isZero();
+    assertThat(runCommand("simulate ~/night.jsonl --config ~/new/fitted.yaml")).isZero();
+
+    HeadstartConfig fitted =
+        ConfigLoader.loadFile(directory.resolve("new/fitted.yaml"), HeadstartConfig.DEFAULTS);
+    assertThat(fitted.autoscaler().signals().keywords()).containsExactly("tor", "no", "进球");
+    assertThat(fitted)
+        .usingRecursiveComparison()
+        .ignoringFields("autoscaler")
+        .isEqualTo(ConfigLoader.loadFile(given, HeadstartConfig.DEFAULTS));
   }
 
   @Test

@@ -19,6 +19,24 @@ public final class ConfigWriter {
     return new Yaml().dumpAsMap(convertValue(config));
   }
 
+  /** Returns only the settings that must be applied to {@code base} to obtain {@code config}. */
+  public static <T extends Record> String formatChanges(T config, T base) {
+    Map<String, @Nullable Object> entries = convertRecord(config);
+    removeEqualEntries(entries, convertRecord(base));
+    return entries.isEmpty() ? "" : new Yaml().dumpAsMap(entries);
+  }
+
+  private static void removeEqualEntries(Map<?, ?> entries, Map<?, ?> baseEntries) {
+    entries.entrySet().removeIf(baseEntries.entrySet()::contains);
+    entries.forEach(
+        (key, value) -> {
+          if (value instanceof Map<?, ?> section
+              && baseEntries.get(key) instanceof Map<?, ?> baseSection) {
+            removeEqualEntries(section, baseSection);
+          }
+        });
+  }
+
   private static @Nullable Object convertValue(Object value) {
     if (value instanceof Optional<?> optional) {
       return optional.map(ConfigWriter::convertValue).orElse(null);

@@ -79,6 +79,13 @@ public final class Workload {
         Runnable::run);
   }
 
+  /** Returns this workload as a recording: every minute is a window of the contract. */
+  public Workload withoutTruth() {
+    return truth.isEmpty()
+        ? this
+        : new Workload(name, scale, durationS, events, Optional.empty(), expanders, executor);
+  }
+
   /** Streams the trace through the samplers, in bounded memory. */
   public void streamIntervalsWithTexts(Consumer<Interval> consumer) {
     readIntervals(durationS, true, consumer);

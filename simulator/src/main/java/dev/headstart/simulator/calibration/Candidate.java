@@ -1,0 +1,43 @@
+package dev.headstart.simulator.calibration;
+
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.simulator.Outcome;
+import java.util.List;
+
+/**
+ * One configuration, simulated on every recorded night.
+ *
+ * @param name what it relies on, for the report
+ * @param outcomes in the order of the nights
+ */
+record Candidate(String name, HeadstartConfig config, List<Outcome> outcomes) {
+  // A smaller saving on a few nights is noise.
+  private static final double MIN_SAVING = 0.01;
+
+  long countHeldNights() {
+    return outcomes.stream().filter(Outcome::contractHeld).count();
+  }
+
+  boolean holdsEveryNight() {
+    return countHeldNights() == outcomes.size();
+  }
+
+  double sumCoreSeconds() {
+    return outcomes.stream().mapToDouble(Outcome::getCoreSeconds).sum();
+  }
+
+  /** Returns {@code other} only if it holds more nights, or as many for clearly less. */
+  Candidate selectBetter(Candidate other) {
+    if (other.countHeldNights() != countHeldNights()) {
+      return other.countHeldNights() > countHeldNights() ? other : this;
+    }
+    boolean cheaper = other.sumCoreSeconds() < (1 - MIN_SAVING) * sumCoreSeconds();
+    return cheaper && (holdsEveryNight() || other.countLateMessages() <= countLateMessages())
+        ? other
+        : this;
+  }
+
+  private long countLateMessages() {
+    return outcomes.stream().mapToLong(outcome -> outcome.totals().late()).sum();
+  }
+}

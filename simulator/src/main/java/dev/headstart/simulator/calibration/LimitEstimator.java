@@ -1,0 +1,165 @@
+package dev.headstart.simulator.calibration;
+
+import static dev.headstart.simulator.calibration.SampleBounds.estimateLowerLimit;
+import static dev.headstart.simulator.calibration.SampleBounds.estimateUpperLimit;
+
+import dev.headstart.autoscaler.feedback.RampEstimator;
+import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.Rate;
+import dev.headstart.core.config.SignalsConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.DoubleStream;
+
+/** Turns the recorded bursts and warnings into the limits that the autoscaler plans for. */
+final class LimitEstimator {
+  private static final double PEAK_MARGIN = 0.3;
+  private static final double RAMP_MARGIN = 0.1;
+  private static final double LEAD_MARGIN = 0.1;
+  private static final double SHARE_MARGIN = 0.5;
+  private static final double SILENCE_MARGIN = 0.5;
+  private static final double MIN_SILENCE_S = 5;
+  // Rate noise makes a ramp look steeper, and its peak earlier, than it is.
+  private static final double NOISE_TOLERANCE = 0.25;
+  private static final double TEXT_DETECTION_S = 2;
+  private static final long MAX_RAMP_MS = 120_000;
+
+  private LimitEstimator() {}
+
+  static HeadstartConfig applyPeak(HeadstartConfig config, List<RecordedNight> nights) {
+    double ceiling = config.admission().ceiling().perSecond();
+    double burstLimit =
+        estimateUpperLimit(
+            nights.stream()
+                .flatMap(night -> night.bursts().stream())
+                .mapToDouble(RecordedBurst::peakRate),
+            config.autoscaler().maxPeak().map(Rate::perSecond).orElse(ceiling),
+            PEAK_MARGIN,
+            0);
+    double highestRate = nights.stream().mapToDouble(RecordedNight::peakRate).max().orElse(0);
+    double limit = Math.max(burstLimit, (1 + PEAK_MARGIN) * highestRate);
+    return config.with(
+        "autoscaler.max_peak", limit < ceiling ? (long) Math.ceil(limit) + "/s" : "");
+  }
+
+  /** Enables only {@code signals}, and sets the limits of the {@code bursts} that they preceded. */
+  static HeadstartConfig applySignals(
+      HeadstartConfig config, Set<String> signals, List<WarnedBurst> bursts) {
+    List<WarnedBurst> warned = bursts.stream().filter(WarnedBurst::hasWarning).toList();
+    List<String> events =
+        signals.stream().filter(signal -> !RecordedWarning.isTextSignal(signal)).toList();
+    return applySilence(applyShares(applyTimes(config, warned), warned), warned)
+        .with("autoscaler.policy", "signal")
+        .with("autoscaler.signals.sentiment", "" + signals.contains(RecordedWarning.SENTIMENT))
+        .with("autoscaler.signals.keyword_velocity", "" + signals.contains(RecordedWarning.KEYWORD))
+        .with("autoscaler.signals.warning_events", events.toString());
+  }
+
+  /** Returns the {@code min_ramp} that is as steep as {@code burst}. */
+  private static double measureRampS(RecordedBurst burst, HeadstartConfig config) {
+    RampEstimator estimator = new RampEstimator(MAX_RAMP_MS);
+    estimator.recordRise(
+        burst.steepestRise() / config.admission().ceiling().perSecond(), RiseFinder.RISE_S * 1000L);
+    return estimator.getRampMs() / 1000.0;
+  }
+
+  private static HeadstartConfig applyTimes(HeadstartConfig config, List<WarnedBurst> bursts) {
+    AutoscalerConfig autoscaler = config.autoscaler();
+    double maxRampS = toSeconds(autoscaler.maxRamp());
+    double minRampS =
+        estimateLowerLimit(
+            bursts.stream().mapToDouble(warned -> measureRampS(warned.burst(), config)),
+            toSeconds(autoscaler.minRamp()),
+            RAMP_MARGIN,
+            NOISE_TOLERANCE);
+    double minLeadS =
+        estimateLowerLimit(
+            bursts.stream().mapToDouble(warned -> measurePeakLeadS(warned, maxRampS)),
+            toSeconds(autoscaler.minLead()),
+            LEAD_MARGIN,
+            NOISE_TOLERANCE);
+    // An alert need only last from a burst's latest warning to its onset.
+    double maxOnsetLeadS =
+        estimateUpperLimit(
+            bursts.stream().mapToDouble(warned -> warned.streamLeads().min().orElseThrow()),
+            toSeconds(autoscaler.maxLead().minus(autoscaler.getShortestRise())),
+            LEAD_MARGIN,
+            0.03);
+    double maxLeadS = Math.max(minLeadS, maxOnsetLeadS + Math.min(minRampS, maxRampS));
+    // One override, because each of the three is validated against the others.
+    return config.with(
+        "autoscaler",
+        "{min_ramp: %s, min_lead: %s, max_lead: %s}"
+            .formatted(formatSeconds(minRampS), formatSeconds(minLeadS), formatSeconds(maxLeadS)));
+  }
+
+  /** Caps the ramp, because the planner expects no onset before min_lead - max_ramp. */
+  private static double measurePeakLeadS(WarnedBurst warned, double maxRampS) {
+    WarnedBurst text = selectTextWarnings(warned);
+    double textLeadS = text.hasWarning() ? text.getLongestLeadS() + TEXT_DETECTION_S : 0;
+    return Math.max(warned.getLongestLeadS(), textLeadS)
+        + Math.min(maxRampS, warned.burst().peakS() - warned.burst().onsetS());
+  }
+
+  /** Raises both keyword thresholds in proportion where every real warning was far above them. */
+  private static HeadstartConfig applyShares(HeadstartConfig config, List<WarnedBurst> bursts) {
+    SignalsConfig signals = config.autoscaler().signals();
+    DoubleStream shares =
+        bursts.stream()
+            .flatMapToDouble(
+                warned ->
+                    selectTextWarnings(warned).warnings().stream()
+                        .mapToDouble(
+                            warning -> Math.max(signals.warningShare(), warning.keywordShare()))
+                        .max()
+                        .stream());
+    double share =
+        estimateLowerLimit(shares, signals.warningShare(), SHARE_MARGIN, NOISE_TOLERANCE);
+    long percent = (long) (100 * Math.min(0.5, share));
+    if (percent <= 100 * signals.warningShare()) {
+      return config;
+    }
+    long minPercent =
+        (long) Math.ceil(percent * signals.minKeywordShare() / signals.warningShare());
+    return config
+        .with("autoscaler.signals.warning_share", percent + "%")
+        .with("autoscaler.signals.min_keyword_share", Math.min(40, minPercent) + "%");
+  }
+
+  /** Ends a text alert soon after its signal where every real one lasted until near its onset. */
+  private static HeadstartConfig applySilence(HeadstartConfig config, List<WarnedBurst> bursts) {
+    DoubleStream silences =
+        bursts.stream()
+            .flatMapToDouble(
+                warned ->
+                    selectTextWarnings(warned).warnings().stream()
+                        .mapToDouble(warning -> warned.burst().onsetS() - warning.endS())
+                        .min()
+                        .stream());
+    AutoscalerConfig autoscaler = config.autoscaler();
+    Duration alertDuration = autoscaler.maxLead().minus(autoscaler.getShortestRise());
+    double silenceS =
+        estimateUpperLimit(
+            silences.map(seconds -> Math.max(MIN_SILENCE_S, seconds)),
+            toSeconds(autoscaler.signals().maxSilence().orElse(alertDuration)),
+            SILENCE_MARGIN,
+            0);
+    return config.with(
+        "autoscaler.signals.max_silence",
+        silenceS < toSeconds(alertDuration) ? formatSeconds(silenceS) : "");
+  }
+
+  private static WarnedBurst selectTextWarnings(WarnedBurst warned) {
+    return warned.filterWarnings(warning -> RecordedWarning.isTextSignal(warning.signal()));
+  }
+
+  private static double toSeconds(Duration duration) {
+    return duration.toMillis() / 1000.0;
+  }
+
+  private static String formatSeconds(double seconds) {
+    return Math.max(1, Math.round(10 * seconds)) * 100 + "ms";
+  }
+}

@@ -1,0 +1,80 @@
+package dev.headstart.simulator.calibration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.simulator.Outcome;
+import dev.headstart.simulator.Simulator;
+import dev.headstart.simulator.Trial;
+import dev.headstart.simulator.traffic.Workload;
+import dev.headstart.workload.generator.Scenario;
+import dev.headstart.workload.trace.GroundTruth;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CalibratorTest {
+  private static Workload createNight(Scenario scenario, long seed) {
+    return Workload.fromPlan(scenario.createPlan(seed), 1);
+  }
+
+  private static Calibration calibrateOnTwoNights(Scenario scenario) {
+    return Calibrator.calibrate(
+        List.of(createNight(scenario, 1), createNight(scenario, 2)), HeadstartConfig.DEFAULTS, 2);
+  }
+
+  private static Outcome runThirdNight(Scenario scenario, HeadstartConfig config) {
+    return Simulator.runTrial(createNight(scenario, 3), Trial.ofConfiguredPolicy(config));
+  }
+
+  @Test
+  void findsEachBurstInThePreviousOnesDecay() {
+    Workload night = createNight(Scenario.BACK_TO_BACK, 1);
+    List<GroundTruth.Burst> expectedBursts = night.getTruth().orElseThrow().bursts();
+    assertThat(NightScanner.scanNight(night.withoutTruth(), HeadstartConfig.DEFAULTS).bursts())
+        .zipSatisfy(
+            expectedBursts,
+            (found, expected) -> {
+              assertThat(found.match()).isEqualTo(expected.match());
+              assertThat(found.onsetS() * 1000L).isCloseTo(expected.onsetMs(), within(2000L));
+              assertThat(found.peakS() * 1000L).isCloseTo(expected.peakMs(), within(4000L));
+            });
+  }
+
+  @Test
+  void savesOnAnUnseenNightWhereEveryRampIsShallow() {
+    Calibration calibration = calibrateOnTwoNights(Scenario.REPEATED_BURSTS);
+    Outcome calibrated = runThirdNight(Scenario.REPEATED_BURSTS, calibration.getConfig());
+    Outcome defaults = runThirdNight(Scenario.REPEATED_BURSTS, HeadstartConfig.DEFAULTS);
+    assertThat(calibrated.contractHeld()).isTrue();
+    assertThat(calibrated.getCoreSeconds()).isLessThan(0.99 * defaults.getCoreSeconds());
+    assertThat(CalibrationReport.formatReport(calibration))
+        .contains("bursts: 8, of which 8 had a warning", "min_ramp: ", "% less");
+  }
+
+  @Test
+  void becomesAReactivePolicyWhereNoSignalLeads() {
+    HeadstartConfig config = calibrateOnTwoNights(Scenario.UNWARNED).getConfig();
+    assertThat(config.autoscaler().policy()).isEqualTo(AutoscalerConfig.Policy.FEEDBACK);
+    assertThat(runThirdNight(Scenario.UNWARNED, config).totals().late()).isZero();
+  }
+
+  @Test
+  void changesNothingAfterTooFewBursts() {
+    Calibration calibration = calibrateOnTwoNights(Scenario.DEMO);
+    assertThat(calibration.getConfig()).isEqualTo(HeadstartConfig.DEFAULTS);
+    assertThat(CalibrationReport.formatReport(calibration)).contains("at least 8 recorded bursts");
+  }
+
+  @Test
+  void namesANightThatNoSettingHolds() {
+    Calibration calibration =
+        Calibrator.calibrate(
+            List.of(createNight(Scenario.DEMO, 1)),
+            HeadstartConfig.DEFAULTS.with("autoscaler.max_workers", "100"),
+            1);
+    assertThat(calibration.holdsEveryNight()).isFalse();
+    assertThat(CalibrationReport.formatReport(calibration)).contains("on a night like demo");
+  }
+}

@@ -1,0 +1,87 @@
+package dev.headstart.simulator.calibration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.message.MatchEventType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class LimitEstimatorTest {
+  private final List<RecordedBurst> bursts = new ArrayList<>();
+  private final List<RecordedWarning> warnings = new ArrayList<>();
+  private int nowS;
+
+  @Test
+  void disablesASignalOnlyAfterManyFalseAlarmsAndEnablesAUsefulEvent() {
+    for (int index = 0; index < 8; index++) {
+      addWarning("var_review", 0, 0);
+      addWarning(index < 3 ? "full_time" : "goal", 0, 0);
+      addBurst(20, 600_000);
+    }
+    addWarning("red_card", 0, 0);
+    assertThat(estimateLimits().signals().warningEvents())
+        .contains(MatchEventType.GOAL, MatchEventType.RED_CARD, MatchEventType.FULL_TIME)
+        .doesNotContain(MatchEventType.VAR_REVIEW);
+  }
+
+  @Test
+  void extendsALimitAfterOneBurstButShortensItOnlyAfterMany() {
+    for (int index = 0; index < 8; index++) {
+      assertThat(estimateLimits()).isEqualTo(AutoscalerConfig.DEFAULTS);
+      addWarning("goal", 0, 0);
+      addBurst(25, 200_000);
+    }
+    assertThat(estimateLimits().maxLead().toSeconds()).isBetween(41L, 60L);
+    addWarning("goal", 0, 0);
+    addBurst(120, 200_000);
+    assertThat(estimateLimits().maxLead()).isGreaterThan(Duration.ofSeconds(145));
+  }
+
+  @Test
+  void widensThePeakMarginWithTheSpreadOfTheLargestPeaks() {
+    for (int index = 0; index < 8; index++) {
+      addBurst(200, 100_000);
+    }
+    assertThat(estimateLimits().maxPeak().orElseThrow().perSecond()).isEqualTo(130_000);
+    addBurst(200, 200_000);
+    addBurst(200, 300_000);
+    assertThat(estimateLimits().maxPeak().orElseThrow().perSecond()).isEqualTo(450_000);
+  }
+
+  @Test
+  void learnsThatRealTextWarningsAreStrongAndLastUntilTheOnset() {
+    for (int index = 0; index < 8; index++) {
+      addWarning(RecordedWarning.KEYWORD, 40, 0.45);
+      addBurst(35, 600_000);
+    }
+    assertThat(estimateLimits().signals().warningShare()).isBetween(0.2, 0.3);
+    assertThat(estimateLimits().signals().maxSilence()).isPresent();
+
+    addWarning(RecordedWarning.KEYWORD, 8, 0.12);
+    addBurst(70, 600_000);
+    assertThat(estimateLimits().signals()).isEqualTo(AutoscalerConfig.DEFAULTS.signals());
+  }
+
+  private void addWarning(String signal, int durationS, double share) {
+    nowS += 300;
+    warnings.add(new RecordedWarning("m1", signal, nowS, nowS + durationS, true, share));
+  }
+
+  private void addBurst(int leadS, double peakRate) {
+    nowS += leadS;
+    bursts.add(new RecordedBurst("m1", 0, nowS, nowS + 15, peakRate, peakRate / 3));
+  }
+
+  private AutoscalerConfig estimateLimits() {
+    List<RecordedNight> nights = List.of(new RecordedNight(bursts, warnings, 0));
+    SignalEvidence evidence = new SignalEvidence(nights, AutoscalerConfig.DEFAULTS, false);
+    Set<String> signals = evidence.selectSignals();
+    HeadstartConfig config = LimitEstimator.applyPeak(HeadstartConfig.DEFAULTS, nights);
+    return LimitEstimator.applySignals(config, signals, evidence.listBursts(signals)).autoscaler();
+  }
+}
