@@ -58,3 +58,29 @@ Two sensitivity rows had been measured before `hedge_after_burst` became the def
 |---|---|---|
 | Rates spread over 1.7x | 35.9% to 40.9% | 71.8% to 81.8% |
 | 20 s ramps only | 38.0% to 43.2% | 100.8% to 114.5% |
+
+## Equal information
+
+The above is superseded as the headline. A rival that is tuned on the night that it is scored on knows that night's hardest
+burst, and `signal` did not. `backtest` fits both to the same earlier nights and scores them on others. Hindsight remains as
+its third comparison.
+
+A rival tuned on three nights has no margin, and misses 3 to 13 of 20 later ones. That would be an easy win, so `backtest`
+also finds the cheapest one setting that holds the scored nights. The margin turns out to be cheap (trained on seeds 1021 to
+1023, scored on 1001 to 1020, % of `static`):
+
+| | `hedged` | `keda` | `hpa` | `knative` | `flink` | `schedule` | `static` |
+|---|---|---|---|---|---|---|---|
+| Trained; nights held of 20 | 65.5; 17 | 70.3; 16 | 71.3; 15 | 71.2; 15 | 72.0; 7 | 78.2; 7 | 80.5; 7 |
+| Holding all 20 | 65.8 | 71.1 | 72.1 | 72.1 | 72.4 | 85.7 | 88.2 |
+
+Running every setting on every night would take 23 times as long as one night. Instead a setting stops at its first miss,
+the night that it missed moves to the front, and the descent uses the first three nights only. Each parameter's result is then
+bisected on all nights. The table took 17 core-minutes.
+
+## A fixed rival
+
+`feedback` shares the production controller, so it changes whenever that does. `hedged` re-implements release 0.1's `feedback`
+as a baseline. With `standing_hedge` 0.25 it holds the same eight real traces, and costs 0.0% to 0.2% less on each. On
+reference night 1 it costs 0.5%, 0.1% and 0.03% more at hedges of 0, 0.25 and 1. The difference at the first two, which both
+miss that night, is that it queues where the original refused.

@@ -72,3 +72,37 @@ busier, and the live `feedback` runs had 1.5 to 2.1 times the simulated late mes
 | `demo` | `feedback` | 4,126 | 4,128 | +0.1% | missed |
 | `hot-key` | `feedback` | 3,876 | 3,876 | 0.0% | missed |
 | `full-scale` | `feedback` | 6,930 | 6,997 | +1.0% | missed |
+
+## Tiers, machines and providers' limits
+
+The fleet was rewritten to index workers by state and tier, and to bill at each state change. As a check, `signal`, `hpa`
+(with and without the pool) and `knative` (pool of 200) gave the same core-seconds and late counts as release 0.1, to
+the unit, on reference night 1.
+
+| EC2's documented behaviour | Model |
+|---|---|
+| Each start is billed for at least a minute | `min_billing: 60s` |
+| An instance can hibernate about two minutes after its launch | `min_age: 2m` |
+| The `stopping` state is billed while an instance hibernates | `suspend`, at the starting price. No duration is documented; 30 s is an assumption. |
+| `StartInstances` has a bucket of 1,000 instances that refills at 2/s | `simulation.start_rate=2/s` |
+
+The sources are the EC2 user guide's pages on the instance life cycle and on hibernation, and its API throttling page. Two
+simplifications overstate the cost: EC2 does not bill the `pending` state, nor the wait for a throttled start, and the
+model bills both. Request limits are not modelled, because one request can start many instances.
+
+A baseline may still cancel a resume, but only back into the same tier. Otherwise a stopped machine could become a frozen
+process at no cost.
+
+## Memory
+
+`simulate` ran out of 2 GiB on 300 matches over 47 hours. The simulation itself was small; the report was not.
+
+| Part | Before | Now |
+|---|---|---|
+| Counters | Three arrays of the trace's length per match: 1.2 GB by calculation | Pages of 256 s, allocated on first use |
+| Timeline | Every match in every row: 51 million objects | Rows built on access, with only the matches that have messages |
+| Latencies | A histogram per second | The values that occur |
+| Files | The JSON and several copies of the page in memory | Streamed |
+
+Such a trace, with 13 matches live at a time, now completes with a 512 MiB heap, report included. The changes were measured
+together only. Rows of traces with up to 16 matches still list every match, so that readers of 0.1's reports keep working.

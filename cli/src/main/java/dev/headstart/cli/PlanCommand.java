@@ -9,10 +9,12 @@ import dev.headstart.core.config.ByteSize;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.config.ReplicationConfig;
+import dev.headstart.core.config.WarmTier;
 import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -42,6 +44,8 @@ final class PlanCommand implements Callable<Integer> {
   @Spec @Nullable CommandSpec spec;
 
   @Mixin ConfigOptions configOptions = new ConfigOptions();
+
+  @Mixin NightCostEstimate night = new NightCostEstimate();
 
   @Option(
       names = "--baseline",
@@ -94,7 +98,9 @@ final class PlanCommand implements Callable<Integer> {
     checkPrice("--core-hour-price", coreHourPrice);
     checkPrice("--disk-month-price", diskMonthPrice);
     FleetSizing fleet = FleetSizing.compute(config, baseline.perSecond());
+    String nightCost = night.describeCost(config, baseline, coreHourPrice);
     printFleet(config, fleet, baseline);
+    getOutput().printf("%n%s%n", nightCost);
     printDisks(config, meanRateOption == null ? baseline : meanRateOption);
     printNetwork(ceiling);
     if (fleet.reachesCeiling()) {
@@ -123,7 +129,8 @@ final class PlanCommand implements Callable<Integer> {
             Locale.ROOT,
             """
         Ceiling %s, baseline %s, %s per worker.
-        Cold start %d s, resume %d s, a warm worker costs %.0f%% of a hot one.
+        Cold start %d s. Warm tiers:
+          %s
 
         Worker slots: %d, of which %d are in use between bursts.
 
@@ -133,8 +140,9 @@ final class PlanCommand implements Callable<Integer> {
             baseline,
             autoscaler.workerRate(),
             autoscaler.coldStart().toSeconds(),
-            autoscaler.resume().toSeconds(),
-            100 * config.prices().warm() / config.prices().hot(),
+            config.listWarmTiers().stream()
+                .map(WarmTier::describeTier)
+                .collect(Collectors.joining("\n  ")),
             fleet.peakWorkers(),
             reservedCount);
     printState("quiet", fleet.hotWorkers(), fleet.warmWorkers(), fleet.quietCores());

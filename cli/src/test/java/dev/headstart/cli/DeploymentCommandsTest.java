@@ -25,6 +25,15 @@ class DeploymentCommandsTest {
   }
 
   @Test
+  void pricesANightWithTheConfiguredTier() {
+    String line =
+        "plan --night 1h --bursts 0 --decoys 0 --set warm_pool.tiers=[{\"name\":disk,\"kind\":stopped,\"resume\":10s,\"price\":0}]";
+    assertThat(runCommand(line)).isZero();
+    assertThat(output.toString())
+        .contains("disk (resume 10.0 s", "night of 60 min", " 0.0 warm, 24.0 brokers");
+  }
+
+  @Test
   void sizesTheLogThatIsKeptForAReplicaThatCatchesUp() {
     assertThat(
             runCommand(
@@ -69,6 +78,7 @@ class DeploymentCommandsTest {
   @CsvSource({
     "plan --baseline 700k/s, exceeds admission.ceiling",
     "plan --core-hour-price -1, --core-hour-price must not be negative",
+    "plan --night 10s, --night must be between",
     "plan --config missing.yaml, cannot read missing.yaml: no such file",
     "plan --set admission.celing=1/s, unknown key",
     "plan --message-size 80, headstart plan --help",
