@@ -31,7 +31,7 @@ final class LoadRecorder implements AutoCloseable {
   private final List<History.Warning> warnings = new ArrayList<>();
   private final BrokerPool brokers;
   private final BatchSchedule schedule;
-  private final BatchSender sender;
+  private final RecordingBatchSender sender;
   private final StatusSampler sampler;
   private volatile boolean producing = true;
 
@@ -42,7 +42,7 @@ final class LoadRecorder implements AutoCloseable {
   LoadRecorder(List<URI> urls, int shardCount, int producerCount, double baselineRate) {
     brokers = new BrokerPool(urls, clock);
     schedule = new BatchSchedule(clock, baselineRate);
-    sender = new BatchSender(brokers, clock);
+    sender = new RecordingBatchSender(brokers, clock);
     sampler = new StatusSampler(brokers, clock);
     IntStream.range(0, urls.size())
         .forEach(broker -> startTask(() -> sampler.sampleBroker(broker)));
@@ -70,7 +70,7 @@ final class LoadRecorder implements AutoCloseable {
     return schedule;
   }
 
-  BatchSender getSender() {
+  RecordingBatchSender getSender() {
     return sender;
   }
 

@@ -24,7 +24,7 @@ class RetentionTest {
     RunClock clock = new RunClock();
     try (TestCluster cluster = TestCluster.start("retention", config);
         BrokerPool brokers = new BrokerPool(cluster.getNodes().getUrls(), clock)) {
-      BatchSender sender = new BatchSender(brokers, clock);
+      RecordingBatchSender sender = new RecordingBatchSender(brokers, clock);
       long endMs = clock.getNowMs() + 10 * RETENTION_MS;
       long sentBytes = 0;
       for (int sequence = 1; sentBytes < MIN_SENT_BYTES || clock.getNowMs() < endMs; sequence++) {

@@ -6,7 +6,7 @@ import java.util.Set;
  * Sends batches by the retry rules of docs/http-api.md, and records every attempt. It also repeats
  * some acknowledged batches, as a producer does whose answer was lost. Thread-safe.
  */
-final class BatchSender {
+final class RecordingBatchSender {
   private static final int REPEAT_INTERVAL = 100;
   private static final long RETRY_DELAY_MS = 25;
 
@@ -14,7 +14,7 @@ final class BatchSender {
   private final RunClock clock;
   private volatile int pinnedBroker = BrokerPool.NO_BROKER;
 
-  BatchSender(BrokerPool brokers, RunClock clock) {
+  RecordingBatchSender(BrokerPool brokers, RunClock clock) {
     this.brokers = brokers;
     this.clock = clock;
   }
