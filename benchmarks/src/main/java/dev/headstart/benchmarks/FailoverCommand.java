@@ -1,6 +1,6 @@
 package dev.headstart.benchmarks;
 
-import dev.headstart.cli.ConfigOptions;
+import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.LocalProfile;

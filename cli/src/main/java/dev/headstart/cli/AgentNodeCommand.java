@@ -1,5 +1,7 @@
 package dev.headstart.cli;
 
+import dev.headstart.cli.common.NodeLifecycle;
+import dev.headstart.cli.common.NodeOptions;
 import dev.headstart.worker.agent.Agent;
 import java.io.IOException;
 import java.util.concurrent.Callable;

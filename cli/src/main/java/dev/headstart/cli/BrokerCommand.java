@@ -1,6 +1,8 @@
 package dev.headstart.cli;
 
 import dev.headstart.broker.server.Broker;
+import dev.headstart.cli.common.NodeLifecycle;
+import dev.headstart.cli.common.NodeOptions;
 import dev.headstart.core.config.HeadstartConfig;
 import java.io.IOException;
 import java.util.concurrent.Callable;

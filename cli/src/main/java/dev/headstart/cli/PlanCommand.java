@@ -3,6 +3,7 @@ package dev.headstart.cli;
 import static dev.headstart.cli.local.LocalProfile.REFERENCE_BURST_FACTOR;
 
 import dev.headstart.autoscaler.FleetSizing;
+import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.ByteSize;

@@ -1,5 +1,6 @@
 package dev.headstart.cli;
 
+import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.worker.process.InstanceId;
 import dev.headstart.worker.process.RemoteWorker;

@@ -3,7 +3,7 @@ package dev.headstart.benchmarks.cluster;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.headstart.benchmarks.ScratchDirectory;
-import dev.headstart.cli.NodeLifecycle;
+import dev.headstart.cli.common.NodeLifecycle;
 import dev.headstart.cli.credentials.CredentialsGenerator;
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;

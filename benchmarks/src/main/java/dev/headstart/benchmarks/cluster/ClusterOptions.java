@@ -1,7 +1,7 @@
 package dev.headstart.benchmarks.cluster;
 
 import dev.headstart.benchmarks.TextsOption;
-import dev.headstart.cli.ConfigOptions;
+import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.workload.replay.ReplaySettings;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;

@@ -2,8 +2,8 @@ package dev.headstart.benchmarks.cluster;
 
 import dev.headstart.autoscaler.FleetSizing;
 import dev.headstart.benchmarks.ScratchDirectory;
-import dev.headstart.cli.ConfigOptions;
-import dev.headstart.cli.NodeLifecycle;
+import dev.headstart.cli.common.ConfigOptions;
+import dev.headstart.cli.common.NodeLifecycle;
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.LocalProfile;

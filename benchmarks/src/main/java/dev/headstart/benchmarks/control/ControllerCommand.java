@@ -1,7 +1,7 @@
 package dev.headstart.benchmarks.control;
 
 import dev.headstart.benchmarks.ScratchDirectory;
-import dev.headstart.cli.NodeLifecycle;
+import dev.headstart.cli.common.NodeLifecycle;
 import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.NodeProcess;
 import dev.headstart.cli.local.ProcessSignals;

@@ -2,7 +2,7 @@ package dev.headstart.benchmarks.dispatch;
 
 import dev.headstart.benchmarks.ScratchDirectory;
 import dev.headstart.benchmarks.TextsOption;
-import dev.headstart.cli.ConfigOptions;
+import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.control.WorkerState;

@@ -1,6 +1,6 @@
 package dev.headstart.cli.client;
 
-import dev.headstart.cli.NodeLifecycle;
+import dev.headstart.cli.common.NodeLifecycle;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an action once: when it is closed, or earlier on SIGINT or SIGTERM. Thread-safe. */

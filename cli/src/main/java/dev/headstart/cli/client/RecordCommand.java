@@ -2,7 +2,7 @@ package dev.headstart.cli.client;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.headstart.cli.NodeLifecycle;
+import dev.headstart.cli.common.NodeLifecycle;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.RequestRejectedException;
 import dev.headstart.core.InvalidInputException;

@@ -1,6 +1,6 @@
 package dev.headstart.cli.credentials;
 
-import dev.headstart.cli.ConfigOptions;
+import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.headstart.cli.local;
 
-import dev.headstart.cli.ConfigOptions;
-import dev.headstart.cli.NodeLifecycle;
+import dev.headstart.cli.common.ConfigOptions;
+import dev.headstart.cli.common.NodeLifecycle;
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;

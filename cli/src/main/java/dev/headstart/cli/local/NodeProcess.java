@@ -2,8 +2,7 @@ package dev.headstart.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.headstart.cli.Main;
-import dev.headstart.cli.NodeLifecycle;
+import dev.headstart.cli.common.NodeLifecycle;
 import dev.headstart.core.io.JdkExecutables;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * when its standard input closes, so it does not outlive this process. Thread-safe.
  */
 public final class NodeProcess {
+  /** A name rather than a class literal, because that class depends on this package. */
+  private static final String MAIN_CLASS = "dev.headstart.cli.Main";
+
   private final String name;
   private final Path dataDirectory;
   private final Path logFile;
@@ -42,7 +44,7 @@ public final class NodeProcess {
     command.addAll(SmallMachine.listJvmOptions(Runtime.getRuntime().availableProcessors()));
     command.addAll(readJvmOptions(arguments.get(0)));
     command.add("-D" + NodeLifecycle.SUPERVISED_PROPERTY + "=true");
-    command.add(Main.class.getName());
+    command.add(MAIN_CLASS);
     command.addAll(arguments);
     command.add("--data-dir=" + dataDirectory);
   }
@@ -107,7 +109,8 @@ public final class NodeProcess {
   /** Returns the options that bin/headstart gives the same kind of node. */
   private static List<String> readJvmOptions(String role) throws IOException {
     try (InputStream resource =
-        Objects.requireNonNull(Main.class.getResourceAsStream("/jvm/" + role + ".options"))) {
+        Objects.requireNonNull(
+            NodeProcess.class.getResourceAsStream("/jvm/" + role + ".options"))) {
       String options = new String(resource.readAllBytes(), UTF_8).replaceAll("#.*", "");
       String extraOptions = System.getenv().getOrDefault("HEADSTART_JAVA_OPTS", "");
       return Pattern.compile("\\s+").splitAsStream((options + " " + extraOptions).strip()).toList();

@@ -1,6 +1,6 @@
 package dev.headstart.cli.simulation;
 
-import dev.headstart.cli.ConfigOptions;
+import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ConfigWriter;
 import dev.headstart.core.config.HeadstartConfig;

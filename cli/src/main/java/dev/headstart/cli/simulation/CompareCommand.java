@@ -1,6 +1,6 @@
 package dev.headstart.cli.simulation;
 
-import dev.headstart.cli.ConfigOptions;
+import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.Resources;
 import dev.headstart.simulator.Comparison;

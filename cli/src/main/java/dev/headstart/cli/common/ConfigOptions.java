@@ -1,4 +1,4 @@
-package dev.headstart.cli;
+package dev.headstart.cli.common;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ConfigLoader;
