@@ -7,6 +7,7 @@ import dev.headstart.simulator.Simulator;
 import dev.headstart.simulator.Trial;
 import dev.headstart.simulator.Tuner;
 import dev.headstart.simulator.backtest.BacktestRow.Information;
+import dev.headstart.simulator.calibration.Calibrator;
 import dev.headstart.simulator.policy.PolicyKind;
 import dev.headstart.simulator.traffic.Workload;
 import java.util.ArrayList;
@@ -95,28 +96,35 @@ public final class Backtest {
     }
     List<Run> runs = new ArrayList<>();
     ParallelRuns.runInOrder(fits, threadCount, Supplier::get, runs::addAll);
-    return policies.stream()
-        .map(policy -> runs.stream().filter(run -> run.trial.policy() == policy).toList())
-        .map(policyRuns -> scoreRuns(information, policyRuns))
+    int nightCount = scoredNights.size();
+    return IntStream.range(0, policies.size())
+        .mapToObj(
+            index ->
+                scoreRuns(
+                    policies.get(index),
+                    information,
+                    runs.subList(index * nightCount, (index + 1) * nightCount)))
         .toList();
   }
 
   private Trial fitPolicy(PolicyKind policy, List<Workload> nights) {
-    return Tuner.findCheapestSetting(nights, new Trial(policy, config, true, Map.of()));
+    return policy == PolicyKind.SIGNAL
+        ? Trial.ofConfiguredPolicy(Calibrator.calibrate(nights, config, 1).getConfig())
+        : Tuner.findCheapestSetting(nights, new Trial(policy, config, true, Map.of()));
   }
 
   private BacktestRow scoreSetting(Information information, Trial trial) {
-    return scoreRuns(information, listRuns(scoredNights, trial));
+    return scoreRuns(trial.policy(), information, listRuns(scoredNights, trial));
   }
 
   private static List<Run> listRuns(List<Workload> nights, Trial trial) {
     return nights.stream().map(night -> new Run(night, trial)).toList();
   }
 
-  private BacktestRow scoreRuns(Information information, List<Run> runs) {
+  private BacktestRow scoreRuns(PolicyKind policy, Information information, List<Run> runs) {
     List<BacktestRow.Night> nights = new ArrayList<>();
     ParallelRuns.runInOrder(runs, threadCount, this::scoreRun, nights::add);
-    return new BacktestRow(information, nights);
+    return new BacktestRow(policy, information, nights);
   }
 
   private BacktestRow.Night scoreRun(Run run) {

@@ -2,6 +2,7 @@ package dev.headstart.simulator.backtest;
 
 import dev.headstart.simulator.Outcome;
 import dev.headstart.simulator.Trial;
+import dev.headstart.simulator.policy.PolicyKind;
 import dev.headstart.workload.Names;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** One policy's results on the scored nights, with one kind of information. */
-public record BacktestRow(Information information, List<Night> nights) {
+public record BacktestRow(PolicyKind policy, Information information, List<Night> nights) {
   private static final String FORMAT = "%-9s %-10s %9s %9s %7s  %s";
   public static final String HEADER =
       FORMAT.formatted("policy", "setup", "held", "of static", "worst", "notes");
@@ -54,7 +55,7 @@ public record BacktestRow(Information information, List<Night> nights) {
       notes.add(trial.formatValues());
     }
     return FORMAT.formatted(
-        Names.formatName(trial.policy()),
+        Names.formatName(policy),
         Names.formatName(information),
         countHeldNights() + " of " + nights.size(),
         String.format(Locale.ROOT, "%.1f%%", 100 * computeMeanShare()),

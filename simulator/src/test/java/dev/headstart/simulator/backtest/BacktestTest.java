@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.backtest.BacktestRow.Information;
+import dev.headstart.simulator.calibration.Calibrator;
 import dev.headstart.simulator.policy.PolicyKind;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.generator.Scenario;
@@ -36,6 +37,22 @@ class BacktestTest {
     assertThat(rows.get(0).nights().get(4).outcome().contractHeld()).isFalse();
     assertThat(rows.get(2).computeMeanShare())
         .isStrictlyBetween(rows.get(0).computeMeanShare(), rows.get(1).computeMeanShare());
+  }
+
+  @Test
+  void signalIsScoredAtItsDefaultsAndCalibrated() {
+    Workload training = createNight(Scenario.HOT_KEY, 1);
+    Fold fold = new Fold(List.of(training), List.of(createNight(Scenario.HOT_KEY, 2)));
+    List<BacktestRow> rows = new ArrayList<>();
+
+    new Backtest(List.of(fold), HeadstartConfig.DEFAULTS, 2)
+        .comparePolicies(List.of(PolicyKind.SIGNAL), false, rows::add);
+
+    assertThat(rows)
+        .extracting(row -> row.nights().get(0).outcome().trial().config())
+        .containsExactly(
+            HeadstartConfig.DEFAULTS,
+            Calibrator.calibrate(List.of(training), HeadstartConfig.DEFAULTS, 2).getConfig());
   }
 
   @Test
