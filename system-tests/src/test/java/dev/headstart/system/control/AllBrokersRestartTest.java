@@ -3,9 +3,17 @@ package dev.headstart.system.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.cli.local.NodeProcess;
+import dev.headstart.client.HeadstartClient;
+import dev.headstart.client.Role;
+import dev.headstart.core.Json;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.DecisionList;
+import dev.headstart.core.control.ScalingDecision;
 import dev.headstart.core.io.FileTrees;
 import dev.headstart.system.TestCluster;
+import java.io.IOException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Every broker is killed and started again, while the agent keeps running. */
@@ -17,15 +25,55 @@ class AllBrokersRestartTest {
       cluster.getBroker(first.brokerId()).kill();
       waitForWorkers(cluster, first.epoch() + 1);
 
-      for (NodeProcess broker : cluster.getNodes().getBrokers()) {
-        broker.kill();
-      }
+      cluster.getNodes().getBrokers().forEach(NodeProcess::kill);
       for (NodeProcess broker : cluster.getNodes().getBrokers()) {
         FileTrees.deleteRecursively(broker.getDataDirectory());
       }
       cluster.startStoppedNodes();
 
       assertThat(waitForWorkers(cluster, 1).fleet().agents()).isOne();
+    }
+  }
+
+  @Test
+  void learnedColdStartAndTheFleetSurvive() throws Exception {
+    HeadstartConfig config =
+        TestCluster.createPacedConfig()
+            .with("autoscaler.cold_start", "115s")
+            .with("autoscaler.min_workers", "2");
+    try (TestCluster cluster = TestCluster.start("restarted", config)) {
+      // A suspension is committed with a checkpoint, which follows the measured cold starts.
+      ClusterStatus before =
+          cluster.waitForStatus("a worker is suspended", status -> status.workers().warm() > 0);
+      ScalingDecision expected = fetchLastDecision(cluster);
+
+      cluster.getNodes().getBrokers().forEach(NodeProcess::kill);
+      cluster.startStoppedNodes();
+      assertThat(waitForWorkers(cluster, 1).fleet().coldStarts())
+          .isEqualTo(before.fleet().coldStarts());
+      try (HeadstartClient client = cluster.connectClient()) {
+        client.requestJson(
+            Role.ADMIN,
+            "PUT",
+            "/v1/settings/pin",
+            Json.encode(Map.of("workers", 4, "duration", "5m")),
+            TestCluster.TIMEOUT);
+      }
+      TestCluster.waitUntil(
+          "the new controller decides",
+          () -> fetchLastDecision(cluster).epoch() > expected.epoch());
+
+      assertThat(fetchLastDecision(cluster).inputs().get("cold_start_ms"))
+          .isLessThanOrEqualTo(expected.inputs().get("cold_start_ms"))
+          .isLessThan(115_000);
+    }
+  }
+
+  private static ScalingDecision fetchLastDecision(TestCluster cluster) throws IOException {
+    try (HeadstartClient client = cluster.connectClient()) {
+      return Json.decode(client.getJson("/v1/decisions?limit=1"), DecisionList.class)
+          .decisions()
+          .get(0);
     }
   }
 

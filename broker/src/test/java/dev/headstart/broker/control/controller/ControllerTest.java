@@ -3,20 +3,26 @@ package dev.headstart.broker.control.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.headstart.autoscaler.AutoscalerState;
 import dev.headstart.autoscaler.RuntimeSettings;
 import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.autoscaler.forecast.Phase;
+import dev.headstart.broker.control.state.ControlCodec;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.FleetIntent;
 import dev.headstart.broker.control.state.RecordedEvent;
+import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.LaunchFailures;
+import dev.headstart.core.control.TierStatus;
 import dev.headstart.core.control.WorkerTarget;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -312,6 +318,57 @@ class ControllerTest {
             List.of());
     harness.advanceTime(2000);
     assertThat(harness.update.fleet().agents()).isEqualTo(2);
+  }
+
+  @Test
+  void commandsAndCountsSeveralTiers() {
+    harness =
+        new ControllerHarness(
+            ControllerHarness.CONFIG.with(
+                "warm_pool.tiers",
+                "[{name: off, kind: stopped, resume: 20s, price: 1%, max_workers: 3}, {name: fast, kind: frozen, resume: 1s, price: 35%}]"));
+    buildReserve();
+
+    Map<String, Integer> commandedCounts = new HashMap<>();
+    for (AgentCommand command : harness.commands.values()) {
+      command.workers().stream()
+          .filter(intent -> intent.target() == WorkerTarget.WARM)
+          .forEach(
+              intent ->
+                  commandedCounts.merge(
+                      command.resolveTier(intent.tier()).name(), 1, Integer::sum));
+    }
+    assertThat(commandedCounts).containsOnlyKeys("fast", "off");
+    assertThat(harness.update.fleet().tiers())
+        .containsExactly(
+            new TierStatus("fast", 0.35, commandedCounts.get("fast"), 0, 0),
+            new TierStatus("off", 0.01, commandedCounts.get("off"), 0, 0));
+  }
+
+  @Test
+  void learnedValuesSurviveIdleHoursAndARestartFromStorage() {
+    buildReserve();
+    harness.commitEntry(GOAL);
+    harness.advanceTime(20_000);
+    harness.offeredPerInterval = 2000;
+    harness.advanceTime(30_000);
+    harness.offeredPerInterval = 0;
+    harness.advanceTime(300_000);
+    AutoscalerState expected = harness.state.checkpoint().autoscaler();
+
+    harness.advanceTime(6 * 3_600_000);
+    harness.state =
+        ControlCodec.decodeValue(ControlCodec.encodeValue(harness.state), ControlState.class);
+    harness.replaceWithStandby();
+    harness.advanceTime(1000);
+    harness.electController();
+    harness.advanceTime(60_000);
+
+    AutoscalerState actual = harness.state.checkpoint().autoscaler();
+    assertThat(expected.learned().traffic()).isNotNull();
+    assertThat(expected.signalOutcomes()).isNotEmpty();
+    assertThat(actual.learned()).isEqualTo(expected.learned());
+    assertThat(actual.signalOutcomes()).isEqualTo(expected.signalOutcomes());
   }
 
   @Test
