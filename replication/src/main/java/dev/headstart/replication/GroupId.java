@@ -19,6 +19,13 @@ public record GroupId(Kind kind, int index) {
     return new GroupId(Kind.SHARD, shard);
   }
 
+  /** The inverse of {@link #toString}. */
+  public static GroupId parseName(String name) {
+    return name.equals(CONTROL.toString())
+        ? CONTROL
+        : ofShard(Integer.parseInt(name.substring("shard-".length())));
+  }
+
   /** Returns {@code control} or {@code shard-N}, which is also the group's directory name. */
   @Override
   public String toString() {

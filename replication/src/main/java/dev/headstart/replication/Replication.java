@@ -8,10 +8,7 @@ import java.util.function.LongSupplier;
 
 /** A broker's view of every replicated group, local or not. Thread-safe; no method blocks. */
 public interface Replication {
-  /**
-   * Starts this broker's replicas of {@code kind} in the background. {@code factory} is called
-   * whenever a replica starts here, which can be at any later time.
-   */
+  /** {@code factory} is called whenever a replica of {@code kind} starts on this broker. */
   void register(GroupId.Kind kind, StateMachineFactory factory);
 
   /** Returns the id of the broker that was last seen leading. A hint: it can be 100 ms stale. */

@@ -1,6 +1,9 @@
 package dev.headstart.broker.server;
 
 import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.cluster.BrokerSampler;
+import dev.headstart.broker.cluster.ClusterRoutes;
+import dev.headstart.broker.cluster.ClusterService;
 import dev.headstart.broker.control.ControlService;
 import dev.headstart.broker.dashboard.DashboardRoutes;
 import dev.headstart.broker.dispatch.DispatchService;
@@ -9,8 +12,6 @@ import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.http.HttpServer;
 import dev.headstart.broker.http.Route;
 import dev.headstart.broker.ingress.IngressRoutes;
-import dev.headstart.broker.membership.ClusterReplication;
-import dev.headstart.broker.membership.MembershipRoutes;
 import dev.headstart.broker.metrics.MetricsRoute;
 import dev.headstart.broker.output.OutputRoutes;
 import dev.headstart.broker.rpc.PeerRpc;
@@ -20,6 +21,7 @@ import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.DirectoryLock;
 import dev.headstart.core.io.ResourceStack;
+import dev.headstart.replication.GroupId;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -64,21 +66,28 @@ public final class Broker implements AutoCloseable {
     Map<String, BooleanSupplier> readinessChecks = new HashMap<>();
 
     BrokerContext context = new BrokerContext(config, rpc, meters);
-    ClusterReplication replication = resources.add(ClusterReplication.start(config, rpc, meters));
+    ClusterService replication = resources.add(new ClusterService(config, rpc, meters));
     DispatchService dispatcher =
         resources.add(DispatchService.start(context, replication::getBrokers));
-    ShardRouter shards = resources.add(ShardRouter.start(context, replication, dispatcher));
+    ShardRouter shards =
+        resources.add(ShardRouter.start(context, replication, replication, dispatcher));
     ControlService control =
         resources.add(ControlService.start(context, replication, shards, dispatcher, router));
     resources.add(replication); // State machines close before the services that they call.
     IngressRoutes.registerRoutes(router, config.limits(), shards, control.getIngressGate(), meters);
     OutputRoutes.registerRoutes(router, config.limits(), shards, meters);
-    MembershipRoutes.registerRoutes(router, replication.getAdmin());
+    ClusterRoutes.registerRoutes(router, replication.getAdmin());
     resources.add(MetricsRoute.start(router, meters, control::getStatus));
     readinessChecks.put("replicas", replication::isReady);
     readinessChecks.put("workers", control::canScore);
 
+    BrokerSampler sampler = replication.getSampler();
+    sampler.setShardStatisticsSource(() -> shards.measureLedShards(address.id()));
+    sampler.setReachableCountSource(
+        GroupId.Kind.SHARD, () -> dispatcher.getStatistics().countResponsiveWorkers());
+    sampler.setReachableCountSource(GroupId.Kind.CONTROL, control::countReachableAgents);
     rpc.listen();
+    replication.start();
     HealthRoutes.registerRoutes(router, readinessChecks);
     DashboardRoutes.registerRoutes(router);
     resources.add(HttpServer.start(config, address.port(), router, meters));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.cluster.ClusterService;
 import dev.headstart.broker.dispatch.DispatchService;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.http.HttpRouter;
@@ -17,7 +18,7 @@ import dev.headstart.broker.rpc.RpcFixtures;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardService;
-import dev.headstart.broker.shard.routing.ShardRouter;
+import dev.headstart.broker.shard.routing.DirectShardReports;
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.Json;
@@ -85,11 +86,13 @@ class ControlServiceTest {
     replication =
         resources.add(new InMemoryReplication(address, config.cluster().shards(), directory));
     Dispatcher dispatcher = resources.add(DispatchService.start(context, replication::getBrokers));
-    shards = resources.add(ShardRouter.start(context, replication, dispatcher));
+    shards = resources.add(DirectShardReports.startRouter(context, replication, dispatcher));
     server = resources.add(HttpServer.start(config, 0, router, meters));
     control = resources.add(ControlService.start(context, replication, shards, dispatcher, router));
     IngressRoutes.registerRoutes(router, config.limits(), shards, control.getIngressGate(), meters);
     resources.add(MetricsRoute.start(router, meters, control::getStatus));
+    // Not started: it only adds its gauges.
+    resources.add(new ClusterService(config, resources.add(new PeerRpc(config, address)), meters));
     waitUntil(() -> control.getStatus().controller() != null);
   }
 
@@ -279,7 +282,8 @@ class ControlServiceTest {
             config, foreignRpc, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     InMemoryReplication replication = resources.add(new InMemoryReplication(address, 1, directory));
     Dispatcher dispatcher = resources.add(DispatchService.start(context, replication::getBrokers));
-    ShardService shards = resources.add(ShardRouter.start(context, replication, dispatcher));
+    ShardService shards =
+        resources.add(DirectShardReports.startRouter(context, replication, dispatcher));
     HttpRouter routes = new HttpRouter();
     resources.add(ControlService.start(context, replication, shards, dispatcher, routes));
     return resources.add(HttpServer.start(config, 0, routes, context.meters()));

@@ -52,6 +52,12 @@ public final class DurableFiles {
    * @throws IOException if the file is intact but not of {@code formatVersion}
    */
   public static Optional<byte[]> read(Path file, int formatVersion) throws IOException {
+    return read(file, formatVersion, formatVersion);
+  }
+
+  /** Like {@link #read(Path, int)}, for a decoder that also reads back to {@code oldestVersion}. */
+  public static Optional<byte[]> read(Path file, int oldestVersion, int formatVersion)
+      throws IOException {
     byte[] bytes;
     try {
       bytes = Files.readAllBytes(file);
@@ -66,7 +72,7 @@ public final class DurableFiles {
       throw new CorruptDataException(file + " fails its checksum");
     }
     int storedVersion = content.getInt();
-    if (storedVersion != formatVersion) {
+    if (storedVersion < oldestVersion || storedVersion > formatVersion) {
       throw new IOException(
           file
               + " has format version "

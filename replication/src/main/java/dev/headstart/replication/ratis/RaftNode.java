@@ -8,12 +8,12 @@ import dev.headstart.core.io.ResourceStack;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.GroupMembers;
+import dev.headstart.replication.LogState;
 import dev.headstart.replication.NotLeaderException;
 import dev.headstart.replication.ReplicatedGroup;
 import dev.headstart.replication.StateFiles;
 import dev.headstart.replication.StateMachineFactory;
 import dev.headstart.replication.StateSnapshot;
-import dev.headstart.replication.guard.LogState;
 import dev.headstart.replication.snapshot.CapturedState;
 import dev.headstart.replication.snapshot.SnapshotManifest;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -224,7 +224,7 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
   }
 
   /** Describes the log. Can wait for the log's lock. */
-  public LogState readLogState(boolean blank) {
+  public LogState readLogState(boolean initialized) {
     EntryPosition lastEntry =
         Collections.max(
             List.of(
@@ -234,7 +234,7 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
         Math.max(getTerm(), lastEntry.term()),
         lastEntry,
         RatisTypes.toBrokerIds(division.getRaftConf().getAllPeers()),
-        blank);
+        initialized);
   }
 
   /** Also works after {@link #close}, when the result is final. */

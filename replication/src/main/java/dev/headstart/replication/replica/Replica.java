@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.replication.GroupId;
+import dev.headstart.replication.LogState;
+import dev.headstart.replication.RaftGuard;
 import dev.headstart.replication.StateMachineFactory;
-import dev.headstart.replication.guard.LogState;
-import dev.headstart.replication.guard.RejoinGuard;
 import dev.headstart.replication.ratis.DurableState;
 import dev.headstart.replication.ratis.RaftNode;
 import dev.headstart.replication.ratis.RaftNodeContext;
@@ -20,17 +20,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one local replica running. Its thread does all blocking work: it starts the node, passes
- * the rejoin guard, saves and installs snapshots, repairs files, and restarts the node after a
- * failure such as a full disk. Public methods are thread-safe.
+ * One run of a local replica. Its thread does all blocking work: it starts the node, carries out
+ * commands, saves and installs snapshots, repairs files, and restarts the node after a failure such
+ * as a full disk. The run ends if the disk may have lost data, because its guard then no longer
+ * holds. Public methods are thread-safe.
  */
 public final class Replica implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -41,33 +42,53 @@ public final class Replica implements AutoCloseable {
   private final GroupId group;
   private final StateMachineFactory factory;
   private final ReplicaStorage storage;
-  private final LogCopySchedule logCopies;
+  private final long runId;
+  private final RaftGuard guard;
   private final FileRepairs repairs;
   private final Thread thread;
   private final CountDownLatch closing = new CountDownLatch(1);
   private final AtomicLong requiredSnapshotIndex = new AtomicLong(-1);
-  private final AtomicReference<Recovery> requestedRecovery = new AtomicReference<>();
-  private volatile RejoinGuard guard;
+
+  /** The latest command of each type. */
+  private final Map<Class<?>, ReplicaCommand> commands = new ConcurrentHashMap<>();
+
+  private volatile boolean failed;
   private volatile @Nullable RaftNode node;
   private volatile String stoppedReason = "starting";
   private @Nullable SnapshotSchedule schedule;
   private @Nullable DurableState stateAtFailure;
-  private long guardedSinceNs = System.nanoTime();
+  private boolean abandonsLog;
+  private boolean hasReportedLog;
   private boolean verifyFilesAtStart;
 
-  private Replica(ReplicaContext context, GroupId group, StateMachineFactory factory) {
+  private Replica(
+      ReplicaContext context,
+      GroupId group,
+      StateMachineFactory factory,
+      long runId,
+      RaftGuard guard) {
     this.context = context;
     this.group = group;
     this.factory = factory;
     this.storage = new ReplicaStorage(context, group, () -> closing.getCount() == 0);
-    this.logCopies = new LogCopySchedule(context, group);
+    this.runId = runId;
     this.repairs = new FileRepairs(storage);
-    this.guard = new RejoinGuard(context.brokerId());
+    this.guard = guard;
     this.thread = new DefaultThreadFactory(group + "-replica", true).newThread(this::runSteps);
   }
 
-  public static Replica start(ReplicaContext context, GroupId group, StateMachineFactory factory) {
-    Replica replica = new Replica(context, group, factory);
+  /**
+   * If {@code abandonsLog}, the run renames the replica's directory and starts with an empty one.
+   */
+  public static Replica start(
+      ReplicaContext context,
+      GroupId group,
+      StateMachineFactory factory,
+      long runId,
+      RaftGuard guard,
+      boolean abandonsLog) {
+    Replica replica = new Replica(context, group, factory, runId, guard);
+    replica.abandonsLog = abandonsLog;
     replica.thread.start();
     return replica;
   }
@@ -89,33 +110,36 @@ public final class Replica implements AutoCloseable {
     requiredSnapshotIndex.set(minIndex);
   }
 
-  /** Makes the replica stop waiting for lost members, and continue at the recovery's term. */
-  public void requestRecovery(Recovery recovery) {
-    requestedRecovery.set(recovery);
+  public void submitCommand(ReplicaCommand command) {
+    commands.put(command.getClass(), command);
   }
 
   /** Describes the replica as it is now. Can wait for the log's lock. */
-  public ReplicaReport createReport(@Nullable Integer incomingId) {
+  public ReplicaReport createReport() {
     RaftNode running = node;
     long snapshotIndex = getSnapshots().getPosition().index();
-    if (running == null || running.getFailure().isPresent()) {
-      return new ReplicaReport(group, null, -1, snapshotIndex, false, 0, null, stoppedReason);
+    String problem = stoppedReason;
+    try {
+      if (running != null && running.getFailure().isEmpty()) {
+        boolean wasLeader = running.isLeader();
+        LogState log = running.readLogState(storage.isInitialized());
+        return new ReplicaReport(
+            group,
+            runId,
+            log,
+            running.getAppliedPosition(),
+            snapshotIndex,
+            running.getCommittedMembers().orElse(null),
+            wasLeader && running.isLeaderOfTerm(log.term()),
+            running.getLeaderAge().toMillis(),
+            false,
+            running.isCaughtUp() ? null : "lagging or without a leader");
+      }
+    } catch (RuntimeException e) {
+      // Ratis throws if the replica's thread closes the log meanwhile.
+      problem = "restarting";
     }
-    boolean wasLeader = running.isLeader();
-    LogState log = running.readLogState(storage.isBlank());
-    String problem =
-        !guard.hasRejoined()
-            ? guard.getWaitReason()
-            : running.isCaughtUp() ? null : "lagging or without a leader";
-    return new ReplicaReport(
-        group,
-        log,
-        running.getAppliedPosition().index(),
-        snapshotIndex,
-        wasLeader && running.isLeaderOfTerm(log.term()),
-        running.getLeaderAge().toMillis(),
-        incomingId,
-        problem);
+    return ReplicaReport.ofClosedLog(group, runId, snapshotIndex, failed, problem);
   }
 
   @Override
@@ -131,7 +155,7 @@ public final class Replica implements AutoCloseable {
   private void runSteps() {
     try {
       long delayMs = 0;
-      while (!closing.await(delayMs, MILLISECONDS)) {
+      while (!failed && !closing.await(delayMs, MILLISECONDS)) {
         try {
           delayMs = runStep() ? STEP_INTERVAL_MS : RETRY_DELAY_MS;
         } catch (IOException | RuntimeException | Error e) {
@@ -142,15 +166,18 @@ public final class Replica implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
-      stopNode("stopped");
+      stopNode(failed ? stoppedReason : "stopped");
     }
   }
 
   /** Returns false if a needed snapshot could not be fetched. */
   private boolean runStep() throws IOException {
-    Recovery recovery = requestedRecovery.get();
-    if (recovery != null) {
-      applyRecovery(recovery);
+    if (abandonsLog) {
+      LOG.warn(
+          "{} was recovered without this replica, whose data is now in {}",
+          group,
+          storage.renameDirectory("abandoned-" + UUID.randomUUID()));
+      abandonsLog = false;
     }
     RaftNode current = node;
     RaftNode running = current != null ? current : startNode();
@@ -158,7 +185,11 @@ public final class Replica implements AutoCloseable {
     if (failure.isPresent()) {
       throw new IOException(failure.get().toString(), failure.get());
     }
-    if (!checkHistory(running)) {
+    Optional<ReplicaCommand> command = commands.values().stream().findAny();
+    if (command.isPresent()) {
+      // A command that fails is repeated when the node has restarted.
+      runCommand(running, command.get());
+      commands.values().remove(command.get());
       return true;
     }
     long minIndex = requiredSnapshotIndex.getAndSet(-1);
@@ -168,11 +199,21 @@ public final class Replica implements AutoCloseable {
       return installSnapshot(minIndex, damagedNames);
     }
     Objects.requireNonNull(schedule).saveSnapshotIfDue();
-    Optional<LogCopySchedule.Source> source = logCopies.pollSource(running);
-    if (source.isPresent() && guard.hasFloor()) {
-      copyLog(source.get());
-    }
     return true;
+  }
+
+  private void runCommand(RaftNode running, ReplicaCommand command) throws IOException {
+    if (command instanceof ReplicaCommand.MarkInitialized) {
+      storage.markInitialized();
+    } else if (command instanceof ReplicaCommand.RaiseTerm raise) {
+      LOG.warn("Raising the term of {} to {} for a recovery", group, raise.term());
+      stopNode("recovering");
+      storage.getLogFiles().raiseTerm(raise.term());
+    } else if (command instanceof ReplicaCommand.CopyLog copy) {
+      copyLog(copy);
+    } else if (command instanceof ReplicaCommand.Resign && running.isLeader()) {
+      var unused = running.getLeaderOperations().resign();
+    }
   }
 
   private RaftNode startNode() throws IOException {
@@ -195,6 +236,7 @@ public final class Replica implements AutoCloseable {
     }
     schedule = new SnapshotSchedule(context.config(), context.groups(), opened, getSnapshots());
     stateAtFailure = null;
+    hasReportedLog = true;
     node = opened;
     return opened;
   }
@@ -206,8 +248,8 @@ public final class Replica implements AutoCloseable {
       opened = RaftNode.openLog(createNodeContext(), placedIds);
     } catch (CorruptDataException e) {
       LOG.warn("Verifying the log of {}: {}", group, e.getMessage());
-      if (stateAtFailure == null) {
-        resetGuard();
+      if (hasReportedLog && stateAtFailure == null) {
+        throw e;
       }
       storage.getLogFiles().truncateAtDamage(getSnapshots().getPosition());
       opened = RaftNode.openLog(createNodeContext(), placedIds);
@@ -216,8 +258,8 @@ public final class Replica implements AutoCloseable {
       return opened;
     }
     opened.close();
-    resetGuard();
-    return openLog();
+    stateAtFailure = null;
+    throw new IOException("the disk has lost synced entries");
   }
 
   private RaftNodeContext createNodeContext() {
@@ -234,35 +276,6 @@ public final class Replica implements AutoCloseable {
         context.leadershipListener());
   }
 
-  /** Advances the rejoin guard. Returns false if a recovery has abandoned this replica's log. */
-  private boolean checkHistory(RaftNode running) throws IOException {
-    Map<Integer, ReplicaReport> reports =
-        guard.hasRejoined() ? Map.of() : context.groups().getPeerReports(group, guardedSinceNs);
-    Recovery recovery = context.groups().getRecovery(group);
-    LogState own = running.readLogState(storage.isBlank());
-    if (recovery.abandons(context.brokerId(), own.lastEntry())) {
-      stopNode("discarding entries that a recovery gave up");
-      resetGuard();
-      LOG.warn(
-          "{} was recovered without this replica, whose data is now in {}",
-          group,
-          storage.moveAside("abandoned-" + UUID.randomUUID()));
-      return false;
-    }
-    if (!guard.hasRejoined()) {
-      context.groups().updateGuardReports(group, guardedSinceNs, guard);
-      List<Integer> placedIds = context.groups().getReplicaIds(group);
-      guard.discardStoppedReports(reports.keySet(), placedIds);
-      if (guard.updateFloor(own, placedIds, running.getAppliedPosition())) {
-        storage.markCaughtUp();
-        guard.markRejoined();
-      } else if (guard.isOutsideGroup()) {
-        storage.markCaughtUp();
-      }
-    }
-    return true;
-  }
-
   /** The node keeps voting during the transfer. The next start installs the staged files. */
   private boolean installSnapshot(long minIndex, Set<String> damagedNames) throws IOException {
     Optional<SnapshotManifest> staged = storage.stageSnapshot(minIndex, damagedNames);
@@ -275,15 +288,15 @@ public final class Replica implements AutoCloseable {
   }
 
   /** A failure leaves either the old log or the complete copy. */
-  private void copyLog(LogCopySchedule.Source source) throws IOException {
+  private void copyLog(ReplicaCommand.CopyLog source) throws IOException {
     if (source.snapshotIndex() > getSnapshots().getPosition().index()) {
       // The source may have purged the entries between the two snapshots.
       installSnapshot(source.snapshotIndex(), Set.of());
       return;
     }
     try {
-      getLogTransfer().downloadLog(source.brokerId());
-      stopNode("copying the log of broker " + source.brokerId());
+      getLogTransfer().downloadLog(source.sourceId());
+      stopNode("copying the log of broker " + source.sourceId());
       // A leader may have sent entries during the download. This node receives no message.
       try (RaftNode reopened = openLog()) {
         if (reopened.readLogState(false).lastEntry().isAtLeast(source.lastEntry())) {
@@ -291,26 +304,16 @@ public final class Replica implements AutoCloseable {
         }
       }
       getLogTransfer().commitDownload(getSnapshots().getPosition(), source.lastEntry());
-      LOG.warn("Copied the log of {} from broker {} to complete a move", group, source.brokerId());
+      LOG.warn(
+          "Copied the log of {} from broker {} so that a leader can be elected",
+          group,
+          source.sourceId());
     } catch (IOException e) {
       LOG.warn(
-          "Cannot copy the log of {} from broker {}: {}", group, source.brokerId(), e.getMessage());
+          "Cannot copy the log of {} from broker {}: {}", group, source.sourceId(), e.getMessage());
     } finally {
       getLogTransfer().deleteDownload();
     }
-  }
-
-  private void applyRecovery(Recovery recovery) throws IOException {
-    LOG.warn(
-        "Recovering {} at term {} from log index {}",
-        group,
-        recovery.term(),
-        recovery.lastEntry().index());
-    stopNode("recovering");
-    storage.getLogFiles().raiseTerm(recovery.term());
-    storage.markCaughtUp();
-    guard.acceptFloor(recovery.term(), recovery.lastEntry());
-    requestedRecovery.compareAndSet(recovery, null);
   }
 
   private void handleFailure(Throwable failure) {
@@ -320,20 +323,13 @@ public final class Replica implements AutoCloseable {
       LOG.error("The replica of {} failed and will restart", group, failure);
     }
     context.getCounter("failures", group).increment();
-    RaftNode failed = node;
+    RaftNode stopped = node;
     stopNode(reason);
     // A new guard waits for every other member, so it is used only if the disk may have lost data.
-    if (failed != null) {
-      stateAtFailure = failed.getDurableState();
-    } else if (stateAtFailure == null) {
-      resetGuard();
+    if (stopped != null) {
+      stateAtFailure = stopped.getDurableState();
     }
-  }
-
-  private void resetGuard() {
-    stateAtFailure = null;
-    guard = new RejoinGuard(context.brokerId());
-    guardedSinceNs = System.nanoTime();
+    failed = hasReportedLog && stateAtFailure == null;
   }
 
   private void stopNode(String reason) {

@@ -2,46 +2,55 @@ package dev.headstart.replication.replica;
 
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
-import dev.headstart.replication.guard.LogState;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
+import dev.headstart.replication.GroupMembers;
+import dev.headstart.replication.LogState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one replica, as its broker tells the others.
+ * The state of one run of a replica.
  *
- * @param log null while the replica is not running
+ * @param log null while the log is closed
  * @param leaderAgeMs how long it has led, if {@code leader}
- * @param incomingId the broker that this leader is adding to the group
+ * @param failed whether the run has ended, because its disk may have lost data
  * @param problem why the replica is not caught up; null if it is
  */
 public record ReplicaReport(
     GroupId group,
+    long runId,
     @Nullable LogState log,
-    long appliedIndex,
+    EntryPosition applied,
     long snapshotIndex,
+    @Nullable GroupMembers committedMembers,
     boolean leader,
     long leaderAgeMs,
-    @Nullable Integer incomingId,
+    boolean failed,
     @Nullable String problem) {
-  /** Returns the broker id and report of the replica that claims to lead in the highest term. */
-  public static Optional<Map.Entry<Integer, ReplicaReport>> findLeader(
-      Map<Integer, ReplicaReport> reportsByBrokerId) {
-    return reportsByBrokerId.entrySet().stream()
-        .filter(entry -> entry.getValue().leader())
-        .max(Comparator.comparingLong(entry -> entry.getValue().getTerm()));
+  public static ReplicaReport ofClosedLog(
+      GroupId group, long runId, long snapshotIndex, boolean failed, String problem) {
+    return new ReplicaReport(
+        group, runId, null, EntryPosition.NONE, snapshotIndex, null, false, 0, failed, problem);
+  }
+
+  public ReplicaReport withProblem(String newProblem) {
+    return new ReplicaReport(
+        group,
+        runId,
+        log,
+        applied,
+        snapshotIndex,
+        committedMembers,
+        leader,
+        leaderAgeMs,
+        failed,
+        newProblem);
   }
 
   public boolean isCaughtUp() {
     return problem == null;
   }
 
-  /** True if the replica's log names {@code brokerId} as a voter, or it is adding that broker. */
-  public boolean includesBroker(int brokerId) {
-    return Objects.equals(incomingId, brokerId)
-        || (log != null && log.memberIds().contains(brokerId));
+  public boolean isInitialized() {
+    return log != null && log.initialized();
   }
 
   public EntryPosition getLastEntry() {

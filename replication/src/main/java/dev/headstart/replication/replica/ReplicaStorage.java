@@ -1,7 +1,5 @@
 package dev.headstart.replication.replica;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.replication.GroupId;
@@ -37,7 +35,6 @@ import org.slf4j.LoggerFactory;
 final class ReplicaStorage {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
   private static final int MARKER_FORMAT_VERSION = 1;
-  private static final long MAX_REPORT_AGE_NS = SECONDS.toNanos(2);
 
   private final ReplicaContext context;
   private final GroupId group;
@@ -47,7 +44,7 @@ final class ReplicaStorage {
   private final SnapshotStore snapshots;
   private final SnapshotFetcher fetcher;
   private final LogTransfer logTransfer;
-  private volatile boolean blank = true;
+  private volatile boolean initialized;
 
   ReplicaStorage(ReplicaContext context, GroupId group, BooleanSupplier cancelled) {
     this.context = context;
@@ -75,15 +72,15 @@ final class ReplicaStorage {
     return snapshots;
   }
 
-  /** True from the creation or the loss of this storage until {@link #markCaughtUp}. */
-  boolean isBlank() {
-    return blank;
+  /** False from the creation or the loss of this storage until {@link #markInitialized}. */
+  boolean isInitialized() {
+    return initialized;
   }
 
-  void markCaughtUp() throws IOException {
-    if (blank) {
+  void markInitialized() throws IOException {
+    if (!initialized) {
       DurableFiles.write(caughtUpMarker, MARKER_FORMAT_VERSION, new byte[0]);
-      blank = false;
+      initialized = true;
     }
   }
 
@@ -105,7 +102,7 @@ final class ReplicaStorage {
       DurableFiles.syncDirectory(directory);
       snapshots.deleteManifests();
     }
-    blank = !Files.exists(caughtUpMarker);
+    initialized = Files.exists(caughtUpMarker);
   }
 
   /**
@@ -168,8 +165,8 @@ final class ReplicaStorage {
     return Optional.empty();
   }
 
-  /** Renames the directory, which leaves this replica blank. */
-  Path moveAside(String suffix) throws IOException {
+  /** Renames the directory, which leaves this replica uninitialized. */
+  Path renameDirectory(String suffix) throws IOException {
     Path target = Files.move(directory, directory.resolveSibling(group + "." + suffix));
     DurableFiles.syncDirectory(context.directory());
     return target;
@@ -186,11 +183,7 @@ final class ReplicaStorage {
 
   /** Caught-up followers come first, because the leader has the busiest disk and link. */
   private List<? extends SnapshotSource> listSources(long minIndex) {
-    return context
-        .groups()
-        .getPeerReports(group, System.nanoTime() - MAX_REPORT_AGE_NS)
-        .entrySet()
-        .stream()
+    return context.groups().getPeerReports(group).entrySet().stream()
         .filter(peer -> peer.getValue().snapshotIndex() >= minIndex)
         .sorted(
             Map.Entry.comparingByValue(

@@ -79,10 +79,7 @@ final class SnapshotSchedule {
   private boolean isNeededByPeer(SavedSnapshot snapshot) {
     long nowNs = System.nanoTime();
     return nowNs - snapshot.savedAtNs() < ReplicationConfig.MAX_CATCH_UP_RETENTION.toNanos()
-        && groups
-            .getPeerReports(node.getId(), nowNs - GroupDirectory.MAX_REPORT_AGE_NS)
-            .values()
-            .stream()
+        && groups.getPeerReports(node.getId()).values().stream()
             .anyMatch(peer -> !peer.isCaughtUp() && peer.snapshotIndex() < snapshot.index());
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.shard.OffsetExpiredException;
 import dev.headstart.broker.shard.ScoredRecords;
+import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ReadRequest;
 import dev.headstart.broker.shard.replica.ShardReplica;
@@ -22,9 +23,9 @@ final class ReadRouter {
 
   private final LocalReplicas replicas;
   private final ShardClient leaders;
-  private final ReportExchange reports;
+  private final ShardReports reports;
 
-  ReadRouter(LocalReplicas replicas, ShardClient leaders, ReportExchange reports) {
+  ReadRouter(LocalReplicas replicas, ShardClient leaders, ShardReports reports) {
     this.replicas = replicas;
     this.leaders = leaders;
     this.reports = reports;

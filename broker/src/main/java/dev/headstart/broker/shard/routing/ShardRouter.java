@@ -11,6 +11,7 @@ import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ScoredRecords;
 import dev.headstart.broker.shard.ShardBlock;
+import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.ShardUnavailableException;
@@ -24,7 +25,6 @@ import dev.headstart.core.message.ShardHash;
 import dev.headstart.core.message.ZstdBlocks;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
-import io.micrometer.core.instrument.Gauge;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.Comparator;
@@ -36,56 +36,51 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The {@link ShardService} of one broker, and the owner of its shard replicas' resources. */
 public final class ShardRouter implements ShardService, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ShardRouter.class);
-
-  /** One thread may block in the file system while the other polls. */
-  private static final int TIMER_THREAD_COUNT = 2;
 
   private final ResourceStack resources = new ResourceStack();
   private final ScheduledExecutorService timer =
-      Executors.newScheduledThreadPool(
-          TIMER_THREAD_COUNT, new DefaultThreadFactory("shard-router", true));
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("shard-router", true));
   private final ReservedKeyCache reservedKeys = new ReservedKeyCache();
   private final int shardCount;
   private final LocalReplicas replicas;
   private final ShardClient leaders;
-  private final ReportExchange reports;
+  private final ShardReports reports;
   private final ReadRouter reads;
 
-  private ShardRouter(BrokerContext context, Replication replication, Dispatcher dispatcher) {
+  private ShardRouter(
+      BrokerContext context, Replication replication, ShardReports reports, Dispatcher dispatcher) {
     HeadstartConfig config = context.config();
     shardCount = config.cluster().shards();
     replicas = resources.add(new LocalReplicas(context, dispatcher, this::getOldestCommitAgeMs));
     leaders = resources.add(new ShardClient(context, replication));
-    DiskWatermark disk =
-        new DiskWatermark(
-            config.node().dataDirectory().toFile()::getUsableSpace, config.storage().minFreeDisk());
-    reports = new ReportExchange(context, replicas, disk);
+    this.reports = reports;
     reads = new ReadRouter(replicas, leaders, reports);
-    Gauge.builder("headstart.disk.free.bytes", disk::getFreeBytes)
-        .description("Free space in the data directory")
-        .register(context.meters());
-
-    schedulePeriodically(ReservedKeyCache.CLEAR_INTERVAL_MS, reservedKeys::clear);
-    schedulePeriodically(ReportExchange.POLL_INTERVAL_MS, disk::measureFreeSpace);
-    schedulePeriodically(
-        ReportExchange.POLL_INTERVAL_MS, () -> reports.pollBrokers(replication.getBrokers()));
+    var unused =
+        timer.scheduleWithFixedDelay(
+            reservedKeys::clear, 0, ReservedKeyCache.CLEAR_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
   /** Starts this broker's shard replicas in the background. */
   public static ShardRouter start(
-      BrokerContext context, Replication replication, Dispatcher dispatcher) {
+      BrokerContext context, Replication replication, ShardReports reports, Dispatcher dispatcher) {
     ZstdBlocks.loadLibrary();
-    ShardRouter router = new ShardRouter(context, replication, dispatcher);
+    ShardRouter router = new ShardRouter(context, replication, reports, dispatcher);
     LeaderOperation.ALL.forEach(
         operation -> operation.registerHandler(context.rpc(), router.replicas));
     replication.register(GroupId.Kind.SHARD, router.replicas);
     return router;
+  }
+
+  /** Returns the statistics of the shards that broker {@code brokerId}, this one, leads. */
+  public List<ShardStatistics> measureLedShards(int brokerId) {
+    return IntStream.range(0, shardCount)
+        .mapToObj(replicas::findLeader)
+        .flatMap(Optional::stream)
+        .map(leader -> leader.getStatistics(brokerId))
+        .toList();
   }
 
   @Override
@@ -217,20 +212,5 @@ public final class ShardRouter implements ShardService, AutoCloseable {
             .toList();
     return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
         .thenApply(ignored -> calls.stream().map(CompletableFuture::join).toList());
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
-  private void schedulePeriodically(long intervalMs, Runnable task) {
-    timer.scheduleWithFixedDelay(
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException e) {
-            LOG.error("A periodic task of the shard router failed", e);
-          }
-        },
-        0,
-        intervalMs,
-        TimeUnit.MILLISECONDS);
   }
 }

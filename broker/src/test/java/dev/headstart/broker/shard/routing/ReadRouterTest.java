@@ -8,6 +8,8 @@ import dev.headstart.broker.replication.InMemoryReplication;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.ShardReports;
+import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ReadRequest;
 import dev.headstart.broker.shard.state.ShardCommand;
@@ -17,6 +19,7 @@ import dev.headstart.core.io.ResourceStack;
 import dev.headstart.replication.GroupId;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -40,15 +43,14 @@ class ReadRouterTest {
     try (resources) {
       Shard local = createShard("local", LOCAL_RECORD_COUNT);
       Shard leader = createShard("leader", LEADER_RECORD_COUNT);
-      DiskWatermark disk = new DiskWatermark(() -> Long.MAX_VALUE, config.storage().minFreeDisk());
-      ReportExchange reports = new ReportExchange(createContext(), leader.replicas(), disk);
+      List<ShardStatistics> reported = new ArrayList<>();
+      ShardReports reports = new DirectShardReports(() -> reported);
       ReadRouter router = new ReadRouter(local.replicas(), leader.client(), reports);
 
-      reports.pollBrokers(List.of());
-      assertThat(readRecords(router)).as("behind for one poll").hasSize(LOCAL_RECORD_COUNT);
+      assertThat(readRecords(router)).as("not known to be behind").hasSize(LOCAL_RECORD_COUNT);
 
-      reports.pollBrokers(List.of());
-      assertThat(readRecords(router)).as("behind for two polls").hasSize(LEADER_RECORD_COUNT);
+      reported.add(leader.replicas().findLeader(0).orElseThrow().getStatistics(0));
+      assertThat(readRecords(router)).as("known to be behind").hasSize(LEADER_RECORD_COUNT);
     }
   }
 

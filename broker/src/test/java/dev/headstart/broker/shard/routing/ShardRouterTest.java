@@ -223,15 +223,6 @@ class ShardRouterTest {
     assertThat(cluster.remote.getMatchSummary("m2").get()).isEmpty();
   }
 
-  @Test
-  void diskWatermarkOfOneBrokerReachesTheOthers() throws Exception {
-    assertThat(cluster.remote.isDiskFull()).isFalse();
-    cluster.close();
-    cluster = new TwoBrokerCluster(directory, CONFIG.with("storage.min_free_disk", "100000TiB"));
-    assertThat(cluster.leader.isDiskFull()).isTrue();
-    waitUntil(cluster.remote::isDiskFull);
-  }
-
   private void saveMessages(int sequence, int count) throws Exception {
     saveBatch(
             cluster.remote,

@@ -33,12 +33,16 @@ final class TwoBrokerCluster implements AutoCloseable {
         resources.add(
             new InMemoryReplication(
                 leaderContext.address(), leaderConfig.cluster().shards(), directory));
-    leader = resources.add(ShardRouter.start(leaderContext, replication, dispatcher));
-    BrokerContext remoteContext =
-        createContext(1, directory, leaderConfig.with("storage.min_free_disk", "0B"));
+    leader = resources.add(DirectShardReports.startRouter(leaderContext, replication, dispatcher));
+    BrokerContext remoteContext = createContext(1, directory, leaderConfig);
     RpcFixtures.joinCluster(remoteContext.rpc(), CLUSTER_ID, leaderRpc);
     remote =
-        resources.add(ShardRouter.start(remoteContext, createViewWithoutReplicas(), dispatcher));
+        resources.add(
+            ShardRouter.start(
+                remoteContext,
+                createViewWithoutReplicas(),
+                new DirectShardReports(leader::getStatistics),
+                dispatcher));
   }
 
   InMemoryGroup getGroup(int shard) {

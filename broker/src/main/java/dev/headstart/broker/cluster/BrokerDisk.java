@@ -1,0 +1,119 @@
+package dev.headstart.broker.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.headstart.broker.cluster.core.BrokerHealth.DiskState;
+import dev.headstart.broker.cluster.core.ClusterCore;
+import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.broker.cluster.topology.TopologyFile;
+import dev.headstart.core.config.ByteSize;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Saves the topology and probes the data directory, on one thread that may block. Thread-safe. */
+final class BrokerDisk implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerDisk.class);
+  private static final long WRITE_PROBE_INTERVAL_NS = SECONDS.toNanos(1);
+
+  /** {@code sinceNs} is when {@code state} last changed. */
+  record Measurement(DiskState state, long sinceNs, long freeBytes) {}
+
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("cluster-disk", true));
+  private final Path dataDirectory;
+  private final Path topologyFile;
+  private final ByteSize minFreeDisk;
+  private volatile Measurement measurement =
+      new Measurement(DiskState.WRITABLE, System.nanoTime(), 0);
+  private long nextWriteProbeNs = System.nanoTime();
+  private String lastSaveFailure = "";
+
+  BrokerDisk(Path dataDirectory, Path topologyFile, ByteSize minFreeDisk) {
+    this.dataDirectory = dataDirectory;
+    this.topologyFile = topologyFile;
+    this.minFreeDisk = minFreeDisk;
+    measureDisk();
+    var unused =
+        executor.scheduleWithFixedDelay(
+            this::measureDisk, 0, ClusterCore.TICK_INTERVAL_MS, MILLISECONDS);
+  }
+
+  Measurement getMeasurement() {
+    return measurement;
+  }
+
+  CompletableFuture<Topology> saveTopology(Topology topology) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            TopologyFile.writeTopology(topologyFile, topology);
+            lastSaveFailure = "";
+            return topology;
+          } catch (IOException e) {
+            if (!lastSaveFailure.equals(e.toString())) {
+              lastSaveFailure = e.toString();
+              LOG.error("Cannot save {}: {}", topologyFile, lastSaveFailure);
+            }
+            throw new UncheckedIOException(e);
+          }
+        },
+        executor);
+  }
+
+  /** Waits for a write in progress, because the next process may open the directory at once. */
+  @Override
+  public void close() {
+    executor.shutdown();
+    try {
+      executor.awaitTermination(30, SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void measureDisk() {
+    long freeBytes = dataDirectory.toFile().getUsableSpace();
+    boolean isFull = freeBytes < minFreeDisk.bytes();
+    try {
+      // A missing file system also reports 0 bytes, and only a write tells the two apart.
+      if ((isFull && measurement.state() != DiskState.FULL)
+          || System.nanoTime() - nextWriteProbeNs >= 0) {
+        Files.write(
+            dataDirectory.resolve("disk-probe"),
+            new byte[1],
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DSYNC);
+        nextWriteProbeNs = System.nanoTime() + WRITE_PROBE_INTERVAL_NS;
+      }
+      recordState(
+          isFull ? DiskState.FULL : DiskState.WRITABLE,
+          freeBytes,
+          "%s new batches: %s of disk space is free, and storage.min_free_disk is %s"
+              .formatted(isFull ? "Refusing" : "Accepting", new ByteSize(freeBytes), minFreeDisk));
+    } catch (IOException | RuntimeException e) {
+      recordState(
+          DiskState.FAILED, freeBytes, "The disk has failed, and the other brokers continue: " + e);
+    }
+  }
+
+  private void recordState(DiskState state, long freeBytes, String description) {
+    Measurement previous = measurement;
+    if (state != previous.state()) {
+      LOG.warn(description);
+    }
+    measurement =
+        new Measurement(
+            state, state == previous.state() ? previous.sinceNs() : System.nanoTime(), freeBytes);
+  }
+}

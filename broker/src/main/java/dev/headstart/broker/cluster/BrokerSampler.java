@@ -1,0 +1,78 @@
+package dev.headstart.broker.cluster;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.headstart.broker.cluster.core.BrokerHealth;
+import dev.headstart.broker.cluster.core.BrokerSample;
+import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.replication.GroupId;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** Reads this broker's state for the core. No source may block. Thread-safe. */
+public final class BrokerSampler {
+  private static final Duration SLOW_BROKER_PERIOD = Duration.ofMinutes(5);
+
+  private final String machineId;
+  private final ReplicaHost replicas;
+  private final BrokerDisk disk;
+  private final Map<GroupId.Kind, IntSupplier> reachableCounts = new ConcurrentHashMap<>();
+  private volatile Supplier<List<ShardStatistics>> shardStatistics = List::of;
+  private volatile Supplier<Optional<String>> leadershipVeto = Optional::empty;
+  private volatile BooleanSupplier burstExpected = () -> false;
+  private volatile LongSupplier highestEpoch = () -> 0;
+
+  BrokerSampler(String machineId, ReplicaHost replicas, BrokerDisk disk) {
+    this.machineId = machineId;
+    this.replicas = replicas;
+    this.disk = disk;
+  }
+
+  /** Supplies the entry for {@code kind} in {@link BrokerHealth#reachableCounts}. */
+  public void setReachableCountSource(GroupId.Kind kind, IntSupplier count) {
+    reachableCounts.put(kind, count);
+  }
+
+  /** Supplies the statistics of the shards that this broker leads. */
+  public void setShardStatisticsSource(Supplier<List<ShardStatistics>> shardStatistics) {
+    this.shardStatistics = shardStatistics;
+  }
+
+  /** While there is a reason, the broker hands every leadership to a broker that has none. */
+  public void setLeadershipVeto(Supplier<Optional<String>> leadershipVeto) {
+    this.leadershipVeto = leadershipVeto;
+  }
+
+  void setBurstSignal(BooleanSupplier burstExpected) {
+    this.burstExpected = burstExpected;
+  }
+
+  void setHighestEpochSource(LongSupplier highestEpoch) {
+    this.highestEpoch = highestEpoch;
+  }
+
+  /** Can wait for a log's lock. */
+  BrokerSample takeSample() {
+    Map<GroupId.Kind, Integer> counts = new EnumMap<>(GroupId.Kind.class);
+    reachableCounts.forEach((kind, count) -> counts.put(kind, count.getAsInt()));
+    BrokerDisk.Measurement measurement = disk.getMeasurement();
+    BrokerHealth health =
+        new BrokerHealth(
+            measurement.state(),
+            NANOSECONDS.toMillis(System.nanoTime() - measurement.sinceNs()),
+            leadershipVeto.get().orElse(null),
+            replicas.getNodes().stream().anyMatch(node -> node.wasSlowWithin(SLOW_BROKER_PERIOD)),
+            counts,
+            highestEpoch.getAsLong(),
+            burstExpected.getAsBoolean());
+    return new BrokerSample(machineId, health, replicas.createReports(), shardStatistics.get());
+  }
+}

@@ -1,0 +1,93 @@
+package dev.headstart.broker.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.headstart.broker.cluster.core.ClusterEvent;
+import dev.headstart.broker.cluster.core.ClusterView;
+import dev.headstart.broker.cluster.core.Move;
+import dev.headstart.broker.cluster.core.MovePlanner;
+import dev.headstart.broker.cluster.topology.Topology.MemberState;
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.ReplicationConfig;
+import dev.headstart.core.membership.ClusterLayout;
+import dev.headstart.core.membership.RecoveryResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's commands, which any broker accepts. A command that cannot be carried out fails
+ * with {@link InvalidInputException} and changes nothing. After an {@link IOException} its outcome
+ * is unknown, and it may be repeated. Thread-safe; no method blocks.
+ */
+public final class ClusterAdmin {
+  private static final Duration MOVE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ReplicationConfig config;
+  private final Supplier<ClusterView> view;
+  private final ClusterLoop loop;
+  private final PeerRpc rpc;
+
+  ClusterAdmin(
+      ReplicationConfig config, Supplier<ClusterView> view, ClusterLoop loop, PeerRpc rpc) {
+    this.config = config;
+    this.view = view;
+    this.loop = loop;
+    this.rpc = rpc;
+  }
+
+  public CompletableFuture<ClusterLayout> describeLayout() {
+    return completedFuture(view.get().describeLayout());
+  }
+
+  /** Adds a broker, or ends its drain. */
+  public CompletableFuture<ClusterLayout> addBroker(BrokerAddress address) {
+    return changeMember(address.id(), address, MemberState.ACTIVE);
+  }
+
+  /** Makes the broker give up its leaderships, and the replicas that other brokers can take. */
+  public CompletableFuture<ClusterLayout> drainBroker(int brokerId) {
+    return changeMember(brokerId, null, MemberState.DRAINING);
+  }
+
+  /** Removes a broker that holds no replica. */
+  public CompletableFuture<ClusterLayout> removeBroker(int brokerId) {
+    return changeMember(brokerId, null, MemberState.REMOVED);
+  }
+
+  /**
+   * Starts making {@code toId} the leader of a shard, even during a burst. If it has no replica, it
+   * first takes over a follower's.
+   */
+  public CompletableFuture<ClusterLayout> moveShard(int shard, int toId) {
+    ClusterView current = view.get();
+    try {
+      Optional<Move> move = new MovePlanner(current, config).planForcedMove(shard, toId);
+      if (move.isEmpty()) {
+        return describeLayout();
+      }
+      int leaderId = current.findLeaderId(move.get().group()).orElse(current.getSelfId());
+      return rpc.call(leaderId, ClusterMethods.MOVE_GROUP, move.get(), MOVE_TIMEOUT)
+          .thenCompose(started -> describeLayout());
+    } catch (IOException | InvalidInputException e) {
+      return failedFuture(e);
+    }
+  }
+
+  /** Restarts every group that waits for lost replicas, from its most recent surviving log. */
+  public CompletableFuture<RecoveryResult> recoverGroups() {
+    return loop.submitRequest(ClusterEvent.RecoveryRequested::new);
+  }
+
+  private CompletableFuture<ClusterLayout> changeMember(
+      int brokerId, @Nullable BrokerAddress address, MemberState state) {
+    return loop.submitRequest(
+        reply -> new ClusterEvent.MemberChangeRequested(brokerId, address, state, reply));
+  }
+}

@@ -1,0 +1,146 @@
+package dev.headstart.broker.cluster;
+
+import dev.headstart.broker.cluster.core.ClusterAction;
+import dev.headstart.broker.cluster.core.ClusterCore;
+import dev.headstart.broker.cluster.core.ClusterEvent;
+import dev.headstart.broker.cluster.core.ClusterView;
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.core.Failures;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.task.EventThread;
+import dev.headstart.replication.ratis.SerialExecutor;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the {@link ClusterCore} on its thread, publishes its view, and hands each action to a thread
+ * that may block. Thread-safe.
+ */
+final class ClusterLoop implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterLoop.class);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ResourceStack resources = new ResourceStack();
+  private final EventThread thread = new EventThread();
+  private final SerialExecutor sampleExecutor = resources.add(new SerialExecutor("cluster-sample"));
+  private final ClusterCore core;
+  private final AtomicReference<ClusterView> view;
+  private final PeerRpc rpc;
+  private final ReplicaHost replicas;
+  private final BrokerSampler sampler;
+  private final BrokerDisk disk;
+  private long nextTickMs;
+  private boolean failed;
+
+  ClusterLoop(
+      ClusterCore core,
+      AtomicReference<ClusterView> view,
+      PeerRpc rpc,
+      ReplicaHost replicas,
+      BrokerSampler sampler,
+      BrokerDisk disk) {
+    this.core = core;
+    this.view = view;
+    this.rpc = rpc;
+    this.replicas = replicas;
+    this.sampler = sampler;
+    this.disk = disk;
+  }
+
+  void start() {
+    rpc.registerHandler(
+        ClusterMethods.POLL,
+        (sender, poll) -> submitRequest(reply -> new ClusterEvent.PollReceived(poll, reply)));
+    rpc.registerHandler(
+        ClusterMethods.MOVE_GROUP,
+        (sender, move) -> submitRequest(reply -> new ClusterEvent.MoveRequested(move, reply)));
+    rpc.registerReceiver(
+        ClusterMethods.ANNOUNCE_LEADERSHIP,
+        brokerId -> submitEvent(new ClusterEvent.LeadershipChanged(brokerId)));
+    rpc.updateMembership(core.getView().getMembership());
+    resources.add(thread).start("cluster", ClusterCore.TICK_INTERVAL_MS / 5, this::tickIfDue);
+  }
+
+  <T> CompletableFuture<T> submitRequest(Function<CompletableFuture<T>, ClusterEvent> request) {
+    CompletableFuture<T> reply = new CompletableFuture<>();
+    submitEvent(request.apply(reply));
+    return reply;
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private void submitEvent(ClusterEvent event) {
+    thread.submit(nowMs -> handleEvent(() -> event));
+  }
+
+  /** A failure of {@code event} is one that the core has no answer to. */
+  private void submitOnCompletion(CompletableFuture<ClusterEvent> event) {
+    var unused =
+        event.whenComplete((result, failure) -> thread.submit(nowMs -> handleEvent(event::join)));
+  }
+
+  private void tickIfDue(long nowMs) {
+    if (nowMs >= nextTickMs) {
+      nextTickMs = (nowMs / ClusterCore.TICK_INTERVAL_MS + 1) * ClusterCore.TICK_INTERVAL_MS;
+      handleEvent(ClusterEvent.Tick::new);
+    }
+  }
+
+  /** After an exception the core's state is unknown, so the broker leaves every group. */
+  private void handleEvent(Supplier<ClusterEvent> event) {
+    if (failed) {
+      return;
+    }
+    try {
+      List<ClusterAction> actions = core.handleEvent(event.get(), System.nanoTime());
+      rpc.updateMembership(core.getView().getMembership());
+      view.set(core.getView());
+      actions.forEach(this::startAction);
+    } catch (RuntimeException | Error e) {
+      failed = true;
+      view.set(core.getView().toFailedView());
+      LOG.error("This broker stops its replicas after an internal error; restart it");
+      replicas.close();
+      throw e;
+    }
+  }
+
+  private void startAction(ClusterAction action) {
+    if (action instanceof ClusterAction.SendPoll request) {
+      submitOnCompletion(
+          rpc.call(request.brokerId(), ClusterMethods.POLL, request.poll(), POLL_TIMEOUT)
+              .handle((response, failure) -> new ClusterEvent.PollCompleted(request, response)));
+    } else if (action instanceof ClusterAction.TakeSample) {
+      submitOnCompletion(
+          sampleExecutor.submit(() -> new ClusterEvent.SampleTaken(sampler.takeSample())));
+    } else if (action instanceof ClusterAction.SaveTopology save) {
+      submitOnCompletion(
+          disk.saveTopology(save.topology())
+              .handle((saved, failure) -> new ClusterEvent.SaveCompleted(saved)));
+    } else if (action instanceof ClusterAction.StartMove start) {
+      submitOnCompletion(
+          replicas
+              .startMove(start.move())
+              .handle(
+                  (result, failure) ->
+                      new ClusterEvent.MoveCompleted(
+                          start.move(),
+                          failure == null ? null : Failures.describeFailure(failure))));
+    } else if (action instanceof ClusterAction.ReplicaAction change) {
+      submitOnCompletion(replicas.applyAction(change).thenApply(ClusterEvent.ReplicaChanged::new));
+    } else if (action instanceof ClusterAction.Reply<?> reply) {
+      reply.completeReply();
+    } else if (action instanceof ClusterAction.Reject reject) {
+      reject.reply().completeExceptionally(reject.failure());
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package dev.headstart.broker.cluster;
+
+import dev.headstart.broker.cluster.core.Move;
+import dev.headstart.broker.cluster.core.Poll;
+import dev.headstart.broker.cluster.core.PollResponse;
+import dev.headstart.broker.rpc.PeerScope;
+import dev.headstart.broker.rpc.RpcMethod;
+import dev.headstart.core.net.TrafficClass;
+
+/** The calls between the brokers' {@link ClusterLoop}s. */
+final class ClusterMethods {
+  static final RpcMethod<Poll, PollResponse> POLL =
+      RpcMethod.ofJson(120, "poll", TrafficClass.HEARTBEAT, Poll.class, PollResponse.class)
+          .withScope(PeerScope.ANY_BROKER);
+
+  /** Makes the receiver poll the named broker at once. */
+  static final RpcMethod<Integer, Boolean> ANNOUNCE_LEADERSHIP =
+      RpcMethod.ofJson(
+          121, "announce leadership", TrafficClass.HEARTBEAT, Integer.class, Boolean.class);
+
+  static final RpcMethod<Move, Boolean> MOVE_GROUP =
+      RpcMethod.ofJson(122, "move group", TrafficClass.HEARTBEAT, Move.class, Boolean.class);
+
+  private ClusterMethods() {}
+}

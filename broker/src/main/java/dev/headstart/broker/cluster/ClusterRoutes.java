@@ -1,0 +1,94 @@
+package dev.headstart.broker.cluster;
+
+import dev.headstart.broker.http.AccessRole;
+import dev.headstart.broker.http.ApiException;
+import dev.headstart.broker.http.ApiRequest;
+import dev.headstart.broker.http.ApiResponse;
+import dev.headstart.broker.http.HttpRouter;
+import dev.headstart.core.config.BrokerAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP routes of {@link ClusterAdmin}. */
+public final class ClusterRoutes {
+  private record NewBroker(@Nullable String host, @Nullable Integer port) {}
+
+  private record MoveTarget(@Nullable Integer to) {}
+
+  private record RecoveryRequest(boolean acceptDataLoss) {}
+
+  private ClusterRoutes() {}
+
+  public static void registerRoutes(HttpRouter router, ClusterAdmin admin) {
+    addRoute(router, "GET", "/v1/admin/cluster", request -> admin.describeLayout());
+    addRoute(
+        router,
+        "PUT",
+        "/v1/admin/brokers/{id}",
+        request -> {
+          NewBroker body = request.parseJsonBody(NewBroker.class);
+          return admin.addBroker(
+              new BrokerAddress(
+                  parseId(request, "id"),
+                  requireField(body.host(), "host"),
+                  requireField(body.port(), "port")));
+        });
+    addRoute(
+        router,
+        "POST",
+        "/v1/admin/brokers/{id}/drain",
+        request -> admin.drainBroker(parseId(request, "id")));
+    addRoute(
+        router,
+        "DELETE",
+        "/v1/admin/brokers/{id}",
+        request -> admin.removeBroker(parseId(request, "id")));
+    addRoute(
+        router,
+        "POST",
+        "/v1/admin/shards/{shard}/move",
+        request ->
+            admin.moveShard(
+                parseId(request, "shard"),
+                requireField(request.parseJsonBody(MoveTarget.class).to(), "to")));
+    addRoute(
+        router,
+        "POST",
+        "/v1/admin/recover",
+        request -> {
+          if (!request.parseJsonBody(RecoveryRequest.class).acceptDataLoss()) {
+            throw new ApiException(400, "field \"accept_data_loss\" must be true");
+          }
+          return admin.recoverGroups();
+        });
+  }
+
+  private static void addRoute(
+      HttpRouter router,
+      String method,
+      String path,
+      Function<ApiRequest, CompletableFuture<?>> command) {
+    router.addRoute(
+        method,
+        path,
+        AccessRole.ADMIN,
+        request -> command.apply(request).thenApply(ApiResponse::ofJson));
+  }
+
+  private static int parseId(ApiRequest request, String name) {
+    String text = request.getPathParameter(name);
+    if (!text.matches("[0-9]{1,9}")) {
+      throw new ApiException(
+          400, "path parameter \"" + name + "\" must be a number from 0 to 999999999");
+    }
+    return Integer.parseInt(text);
+  }
+
+  private static <T> T requireField(@Nullable T value, String name) {
+    if (value == null) {
+      throw new ApiException(400, "field \"" + name + "\" is required");
+    }
+    return value;
+  }
+}

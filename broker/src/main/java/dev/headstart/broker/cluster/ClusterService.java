@@ -1,0 +1,200 @@
+package dev.headstart.broker.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.headstart.broker.cluster.core.ClusterCore;
+import dev.headstart.broker.cluster.core.ClusterView;
+import dev.headstart.broker.cluster.topology.TopologyFile;
+import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.shard.ShardReports;
+import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.io.ResourceStack;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.Replication;
+import dev.headstart.replication.StateMachineFactory;
+import dev.headstart.replication.ratis.RaftNode;
+import dev.headstart.replication.replica.ReplicaReport;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One broker's part in the cluster. Every query reads the core's latest view. Thread-safe. */
+public final class ClusterService implements Replication, ShardReports, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterService.class);
+  private static final long HANDOVER_TIMEOUT_MS = 3000;
+
+  private final ResourceStack resources = new ResourceStack();
+  private final AtomicReference<ClusterView> view;
+  private final ReplicaHost replicas;
+  private final BrokerSampler sampler;
+  private final ClusterLoop loop;
+  private final ClusterAdmin admin;
+
+  /** Reads the topology. Nothing runs until {@link #start}. */
+  public ClusterService(HeadstartConfig config, PeerRpc rpc, MeterRegistry meters)
+      throws IOException {
+    Path dataDirectory = config.node().dataDirectory().toAbsolutePath();
+    Path directory = dataDirectory.resolve("replicas");
+    Path topologyFile = directory.resolve("topology");
+    DurableFiles.createDirectories(directory);
+    ClusterCore core =
+        new ClusterCore(
+            config.cluster(),
+            config.replication(),
+            rpc.getAddress(),
+            TopologyFile.readTopology(topologyFile).orElse(null),
+            new SecureRandom(),
+            System.nanoTime());
+    view = new AtomicReference<>(core.getView());
+    BrokerDisk disk =
+        resources.add(new BrokerDisk(dataDirectory, topologyFile, config.storage().minFreeDisk()));
+    replicas =
+        resources.add(new ReplicaHost(config.replication(), directory, rpc, this::getView, meters));
+    sampler = new BrokerSampler(rpc.getMachineId(), replicas, disk);
+    loop = resources.add(new ClusterLoop(core, view, rpc, replicas, sampler, disk));
+    admin = new ClusterAdmin(config.replication(), this::getView, loop, rpc);
+
+    Gauge.builder("headstart.disk.free.bytes", () -> disk.getMeasurement().freeBytes())
+        .description("Free space in the data directory")
+        .register(meters);
+    registerGauges(meters, GroupId.CONTROL);
+    for (int shard = 0; shard < config.cluster().shards(); shard++) {
+      registerGauges(meters, GroupId.ofShard(shard));
+    }
+  }
+
+  /** Joins the cluster. Every kind of group must have been {@linkplain #register registered}. */
+  public void start() {
+    loop.start();
+  }
+
+  public ClusterView getView() {
+    return requireNonNull(view.get());
+  }
+
+  public ClusterAdmin getAdmin() {
+    return admin;
+  }
+
+  public BrokerSampler getSampler() {
+    return sampler;
+  }
+
+  @Override
+  public void register(GroupId.Kind kind, StateMachineFactory factory) {
+    replicas.registerFactory(kind, factory);
+  }
+
+  @Override
+  public Optional<Integer> getLeaderId(GroupId group) {
+    return getView().findLeaderId(group);
+  }
+
+  @Override
+  public List<Integer> getReplicaIds(GroupId group) {
+    return getView().getReplicaIds(group);
+  }
+
+  @Override
+  public List<BrokerAddress> getBrokers() {
+    return getView().getMembership().brokers();
+  }
+
+  @Override
+  public boolean isReachable(int brokerId) {
+    return brokerId == getView().getSelfId() || getView().isReachable(brokerId);
+  }
+
+  @Override
+  public boolean isReady() {
+    return getView().findProblem().isEmpty();
+  }
+
+  @Override
+  public void setBurstSignal(BooleanSupplier burstExpected) {
+    sampler.setBurstSignal(burstExpected);
+  }
+
+  @Override
+  public void setHighestEpochSource(LongSupplier highestEpoch) {
+    sampler.setHighestEpochSource(highestEpoch);
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return getView().isDiskFull();
+  }
+
+  @Override
+  public List<ShardStatistics> getStatistics() {
+    return getView().getShards().getStatistics(System.nanoTime());
+  }
+
+  @Override
+  public long getPreviousScoredCount(int shard) {
+    return getView().getShards().getPreviousScoredCount(shard);
+  }
+
+  /**
+   * Hands every leadership to another broker, so that stopping costs no election timeout. Blocks.
+   */
+  public void handOverLeadership() {
+    sampler.setLeadershipVeto(() -> Optional.of("it is stopping"));
+    CompletableFuture<?>[] handovers =
+        replicas.getNodes().stream()
+            .filter(RaftNode::isLeader)
+            .map(node -> node.getLeaderOperations().resign())
+            .toArray(CompletableFuture<?>[]::new);
+    try {
+      CompletableFuture.allOf(handovers).orTimeout(HANDOVER_TIMEOUT_MS, MILLISECONDS).join();
+    } catch (CompletionException e) {
+      LOG.info("Stopping without a complete handover: {}", e.getMessage());
+    }
+  }
+
+  /** Stops without a handover, as a crash would. */
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private void registerGauges(MeterRegistry meters, GroupId group) {
+    Supplier<Optional<ReplicaReport>> own =
+        () -> getView().findReplica(getView().getSelfId(), group);
+    Map<String, Supplier<Number>> gauges =
+        Map.of(
+            "term", () -> own.get().map(ReplicaReport::getTerm).orElse(0L),
+            "leader", () -> own.get().filter(ReplicaReport::leader).isPresent() ? 1 : 0,
+            "applied.index", () -> own.get().map(report -> report.applied().index()).orElse(0L),
+            "replicas.caught.up", () -> countCaughtUpReplicas(group));
+    gauges.forEach(
+        (name, value) ->
+            Gauge.builder("headstart.replication." + name, value)
+                .tag("group", group.toString())
+                .register(meters));
+  }
+
+  private long countCaughtUpReplicas(GroupId group) {
+    return getView().describeLayout().findGroup(group.toString()).stream()
+        .flatMap(layout -> layout.replicas().stream())
+        .filter(replica -> replica.problem() == null)
+        .count();
+  }
+}

@@ -1,0 +1,58 @@
+package dev.headstart.broker.cluster.core;
+
+import dev.headstart.replication.GroupId;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a broker has measured about itself, apart from its replicas.
+ *
+ * @param diskStateAgeMs how long {@code disk} has had its present value
+ * @param leadershipVeto why the broker must lead nothing; null if it may lead
+ * @param slow whether it has recently resigned because it was slower than its followers
+ * @param reachableCounts for each kind of group, how many of the nodes that its leader works with
+ *     the broker reaches: workers for a shard, agents for the control group
+ * @param highestEpoch the highest controller epoch that the broker or its agents have seen
+ */
+public record BrokerHealth(
+    DiskState disk,
+    long diskStateAgeMs,
+    @Nullable String leadershipVeto,
+    boolean slow,
+    Map<GroupId.Kind, Integer> reachableCounts,
+    long highestEpoch,
+    boolean burstExpected) {
+  /** The state of the data directory's file system. */
+  public enum DiskState {
+    WRITABLE,
+    /** Writable, with less than {@code storage.min_free_disk} free. */
+    FULL,
+    FAILED
+  }
+
+  /** Returns why the broker is unfit to lead any group. */
+  Optional<String> findDisqualification() {
+    return disk == DiskState.FAILED
+        ? Optional.of("its disk has failed")
+        : Optional.ofNullable(leadershipVeto);
+  }
+
+  /**
+   * Returns why the broker is less fit than {@code other} to lead a group of {@code kind}. The
+   * relation is a strict partial order, so hand-overs that follow it end. The factor of two keeps
+   * ordinary differences from moving anything.
+   */
+  Optional<String> findDeficiency(GroupId.Kind kind, BrokerHealth other) {
+    if (other.findDisqualification().isPresent()) {
+      return Optional.empty();
+    }
+    int ownCount = reachableCounts.getOrDefault(kind, 0);
+    int otherCount = other.reachableCounts.getOrDefault(kind, 0);
+    return 2L * ownCount < otherCount
+        ? Optional.of(
+            "it reaches %d of %d %s"
+                .formatted(ownCount, otherCount, kind == GroupId.Kind.SHARD ? "workers" : "agents"))
+        : findDisqualification();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.headstart.broker.cluster.core;
+
+import dev.headstart.broker.cluster.topology.InitialPlacement;
+import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.ClusterConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a new cluster forms. A first boot differs from a wiped disk in that no broker knows
+ * a topology. So the broker with the lowest id forms it only when every configured broker says so.
+ */
+final class ClusterFormation {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterFormation.class);
+
+  private ClusterFormation() {}
+
+  /** Throws {@link InvalidInputException} if the brokers run on too few machines. */
+  static Optional<Topology> formCluster(
+      ClusterConfig config, ClusterView view, RandomGenerator random) {
+    Map<Integer, String> machineIds = new TreeMap<>();
+    for (BrokerAddress broker : config.brokers()) {
+      PeerState peer = view.peers.get(broker.id());
+      if (view.topology != null
+          || broker.id() < view.getSelfId()
+          || peer == null
+          || !peer.isReachable(view.nowNs)
+          || peer.response().topology() != null) {
+        return Optional.empty();
+      }
+      machineIds.put(broker.id(), peer.response().sample().machineId());
+    }
+    Topology topology =
+        new Topology(
+            new UUID(random.nextLong(), random.nextLong()).toString(),
+            config.brokers().stream()
+                .map(address -> new Topology.Member(address, Topology.MemberState.ACTIVE, 0))
+                .toList(),
+            InitialPlacement.placeGroups(machineIds, config.shards()),
+            List.of());
+    LOG.info("Formed a new cluster of brokers {}", machineIds.keySet());
+    return Optional.of(topology);
+  }
+}

@@ -1,0 +1,219 @@
+package dev.headstart.broker.cluster.core;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.headstart.broker.cluster.topology.Recovery;
+import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.broker.rpc.PeerMembership;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.membership.ClusterLayout;
+import dev.headstart.core.net.Incarnation;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.replica.ReplicaReport;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What one broker knew at {@code nowNs}. Immutable, so any thread reads a consistent state. */
+public final class ClusterView {
+  final Incarnation incarnation;
+  final @Nullable Topology topology;
+  final List<BrokerAddress> brokers;
+
+  /** By ascending broker id. This broker's own entry is its latest sample. */
+  final Map<Integer, PeerState> peers;
+
+  /** The address of another process that a peer accepts as this broker. */
+  final @Nullable BrokerAddress duplicateAddress;
+
+  final long nowNs;
+  private final long startedAtNs;
+  private final Map<GroupId, ReplicaRun> runs;
+  private final ShardTable shards;
+
+  ClusterView(
+      Incarnation incarnation,
+      @Nullable Topology topology,
+      List<BrokerAddress> brokers,
+      Map<Integer, PeerState> peers,
+      @Nullable BrokerAddress duplicateAddress,
+      Map<GroupId, ReplicaRun> runs,
+      ShardTable shards,
+      long startedAtNs,
+      long nowNs) {
+    this.incarnation = incarnation;
+    this.topology = topology;
+    this.brokers = brokers;
+    this.peers = peers;
+    this.duplicateAddress = duplicateAddress;
+    this.runs = runs;
+    this.shards = shards;
+    this.startedAtNs = startedAtNs;
+    this.nowNs = nowNs;
+  }
+
+  /** Returns the last view of a core that has failed: no replica may act, and none leads. */
+  public ClusterView toFailedView() {
+    return new ClusterView(
+        incarnation, topology, brokers, Map.of(), null, Map.of(), shards, startedAtNs, nowNs);
+  }
+
+  public int getSelfId() {
+    return incarnation.brokerId();
+  }
+
+  public Optional<Topology> findTopology() {
+    return Optional.ofNullable(topology);
+  }
+
+  public ShardTable getShards() {
+    return shards;
+  }
+
+  /** Returns whom this broker may exchange messages with. */
+  public PeerMembership getMembership() {
+    return topology == null
+        ? new PeerMembership("", incarnation, List.of(), brokers)
+        : new PeerMembership(topology.clusterId(), incarnation, topology.incarnations(), brokers);
+  }
+
+  /** Returns what the run may do. One that the core has ended may do nothing. */
+  public ReplicaRun getRun(GroupId group, long runId) {
+    ReplicaRun run = runs.get(group);
+    return run != null && run.runId() == runId ? run : ReplicaRun.NONE;
+  }
+
+  public List<Integer> getReplicaIds(GroupId group) {
+    return topology == null ? List.of() : topology.getPlacement(group).replicaIds();
+  }
+
+  public boolean isReachable(int brokerId) {
+    return findSample(brokerId).isPresent();
+  }
+
+  /** Returns the replicas of {@code group} on reachable brokers, by ascending broker id. */
+  public Map<Integer, ReplicaReport> collectReplicas(GroupId group) {
+    Map<Integer, ReplicaReport> replicas = new TreeMap<>();
+    for (int brokerId : peers.keySet()) {
+      findReplica(brokerId, group).ifPresent(replica -> replicas.put(brokerId, replica));
+    }
+    return replicas;
+  }
+
+  /** Returns the other replicas, except those whose entries a recovery may have given up. */
+  public Map<Integer, ReplicaReport> collectSources(GroupId group) {
+    Map<Integer, ReplicaReport> sources = collectReplicas(group);
+    sources.remove(getSelfId());
+    for (Recovery recovery : requireNonNull(topology).getPlacement(group).recoveries()) {
+      sources.values().removeIf(source -> source.log() == null || recovery.abandons(source.log()));
+    }
+    return sources;
+  }
+
+  /** Returns the broker that claims to lead in the highest term, unless this one knows a later. */
+  public Optional<Integer> findLeaderId(GroupId group) {
+    long term = findReplica(getSelfId(), group).map(ReplicaReport::getTerm).orElse(0L);
+    Integer leaderId = null;
+    for (int brokerId : peers.keySet()) {
+      ReplicaReport replica = findReplica(brokerId, group).orElse(null);
+      if (replica != null && replica.leader() && replica.getTerm() >= term) {
+        leaderId = brokerId;
+        term = replica.getTerm();
+      }
+    }
+    return Optional.ofNullable(leaderId);
+  }
+
+  /** True if the log on {@code reporterId} names {@code brokerId}, or its leader is adding it. */
+  boolean isNamedBy(int reporterId, GroupId group, int brokerId) {
+    PollResponse response = requireNonNull(peers.get(reporterId)).response();
+    return Objects.equals(response.findIncomingId(group), brokerId)
+        || findReplica(reporterId, group)
+            .map(ReplicaReport::log)
+            .filter(log -> log.memberIds().contains(brokerId))
+            .isPresent();
+  }
+
+  /** True if a poll after {@code sinceNs} found {@code expected} on the broker's disk. */
+  boolean hasSaved(int brokerId, Topology expected, long sinceNs) {
+    PeerState peer = peers.get(brokerId);
+    return peer != null
+        && peer.requestedAtNs() - sinceNs > 0
+        && peer.savedTopology() != null
+        && peer.savedTopology().contains(expected);
+  }
+
+  /** True if a disk that still receives a shard's entries is nearly full. */
+  public boolean isDiskFull() {
+    for (PeerState peer : peers.values()) {
+      BrokerSample sample = peer.response().sample();
+      if (sample.health().disk() == BrokerHealth.DiskState.FULL
+          && peer.isReachable(nowNs)
+          && !sample.replicas().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public ClusterLayout describeLayout() {
+    return new LayoutBuilder(this, startedAtNs).buildLayout();
+  }
+
+  /** Returns empty if this broker is a member, and every replica placed on it is caught up. */
+  public Optional<String> findProblem() {
+    if (topology == null) {
+      return Optional.of(
+          "a new cluster forms once all of cluster.brokers answer, and only %s do"
+              .formatted(peers.keySet().stream().filter(this::isReachable).toList()));
+    }
+    if (duplicateAddress != null) {
+      return Optional.of(
+          "the cluster knows broker %d at %s:%d; this process runs no replica until that one has stopped"
+              .formatted(getSelfId(), duplicateAddress.host(), duplicateAddress.port()));
+    }
+    if (brokers.stream().noneMatch(broker -> broker.id() == getSelfId())) {
+      return Optional.of("it is not a member of the cluster; run 'headstart brokers add'");
+    }
+    if (findSample(getSelfId())
+        .filter(own -> own.health().disk() != BrokerHealth.DiskState.FAILED)
+        .isEmpty()) {
+      return Optional.of("its disk has failed, or it cannot read its replicas' state");
+    }
+    List<String> problems = new ArrayList<>();
+    for (ClusterLayout.GroupView group : describeLayout().groups()) {
+      group.replicas().stream()
+          .filter(replica -> replica.brokerId() == getSelfId() && replica.problem() != null)
+          .forEach(replica -> problems.add(group.name() + ": " + replica.problem()));
+    }
+    return problems.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            String.join("; ", problems) + ". If brokers are lost for good, see docs/recovery.md");
+  }
+
+  /** Returns empty while the broker is unreachable. */
+  Optional<BrokerSample> findSample(int brokerId) {
+    PeerState peer = peers.get(brokerId);
+    return peer != null && peer.isReachable(nowNs)
+        ? Optional.of(peer.response().sample())
+        : Optional.empty();
+  }
+
+  public Optional<ReplicaReport> findReplica(int brokerId, GroupId group) {
+    return findSample(brokerId).flatMap(sample -> sample.findReplica(group));
+  }
+
+  long countMachines(Collection<Integer> brokerIds) {
+    return brokerIds.stream()
+        .flatMap(id -> findSample(id).stream())
+        .map(BrokerSample::machineId)
+        .distinct()
+        .count();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.headstart.broker.cluster.core;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.headstart.core.config.ReplicationConfig;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.replica.ReplicaCommand;
+import dev.headstart.replication.replica.ReplicaReport;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts the moves of the groups that this broker leads, one per group at a time. */
+final class MoveCoordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(MoveCoordinator.class);
+
+  /** Lets every broker's reports show the last move before the next is planned. */
+  private static final long DELAY_AFTER_SUCCESS_NS = MILLISECONDS.toNanos(300);
+
+  /** A failed transfer pauses the group, so it is not repeated at once. */
+  private static final long DELAY_AFTER_FAILURE_NS = SECONDS.toNanos(5);
+
+  /** Covers the age of the reports, in which a new worker reaches one broker before another. */
+  private static final long UNFIT_DELAY_NS = MILLISECONDS.toNanos(500);
+
+  /** Lets a new voter apply the log that it has, which would otherwise lengthen the pause. */
+  private static final long FOLLOW_UP_DELAY_NS = SECONDS.toNanos(1);
+
+  /** {@code reply} is null unless an operator asked for the move. */
+  private record RunningMove(Move move, @Nullable CompletableFuture<Boolean> reply) {}
+
+  private final ReplicationConfig config;
+  private final Consumer<ClusterAction> actions;
+  private final Map<GroupId, RunningMove> runningMoves = new LinkedHashMap<>();
+  private final Map<Move, Long> followUpTimesNs = new LinkedHashMap<>();
+  private Map<GroupId, Long> handoverTimesNs = Map.of();
+  private long idleAtNs;
+
+  MoveCoordinator(ReplicationConfig config, Consumer<ClusterAction> actions, long nowNs) {
+    this.config = config;
+    this.actions = actions;
+    idleAtNs = nowNs;
+  }
+
+  List<Move> listMoves() {
+    return runningMoves.values().stream().map(RunningMove::move).toList();
+  }
+
+  /** Runs at each tick. {@code own} is this broker's latest sample. */
+  void advanceMoves(ClusterView view, BrokerSample own) {
+    for (Move move : List.copyOf(followUpTimesNs.keySet())) {
+      if (view.nowNs - requireNonNull(followUpTimesNs.get(move)) >= 0) {
+        followUpTimesNs.remove(move);
+        startMove(view, move, null);
+      }
+    }
+    if (own.replicas().stream().noneMatch(ReplicaReport::leader)) {
+      handoverTimesNs = Map.of();
+      return;
+    }
+    MovePlanner planner = new MovePlanner(view, config);
+    startHandovers(view, planner.planUnfitHandovers());
+    boolean burstExpected = own.health().burstExpected();
+    if (runningMoves.isEmpty() && view.nowNs - idleAtNs >= 0) {
+      planner.planMove(burstExpected).ifPresent(move -> startMove(view, move, null));
+    }
+    // Ratis gives up on a silent incoming replica only while the group is idle, or with its
+    // leadership.
+    for (Move move : listMoves()) {
+      if (move.kind() == Move.Kind.REPLICA && !burstExpected && planner.isStuck(move)) {
+        actions.accept(new ClusterAction.CommandReplica(move.group(), new ReplicaCommand.Resign()));
+      }
+    }
+  }
+
+  void requestMove(ClusterView view, Move move, CompletableFuture<Boolean> reply) {
+    if (!startMove(view, move, reply)) {
+      rejectRequest(reply, move.group() + " is already moving or has changed its leader");
+    } else if (move.kind() == Move.Kind.REPLICA) {
+      actions.accept(new ClusterAction.Reply<>(reply, true));
+    }
+  }
+
+  void completeMove(Move move, @Nullable String failure, int selfId, long nowNs) {
+    CompletableFuture<Boolean> reply = requireNonNull(runningMoves.remove(move.group())).reply();
+    idleAtNs = nowNs + (failure == null ? DELAY_AFTER_SUCCESS_NS : DELAY_AFTER_FAILURE_NS);
+    if (failure != null) {
+      LOG.warn("Cannot move {}: {}", move, failure);
+    }
+    if (reply == null) {
+      return;
+    }
+    if (failure != null) {
+      rejectRequest(reply, failure);
+    } else if (move.kind() == Move.Kind.LEADERSHIP) {
+      actions.accept(new ClusterAction.Reply<>(reply, true));
+    } else {
+      followUpTimesNs.put(
+          new Move(
+              move.group(), move.term(), Move.Kind.LEADERSHIP, selfId, move.toId(), move.reason()),
+          nowNs + FOLLOW_UP_DELAY_NS);
+    }
+  }
+
+  /** An unfit leader stalls its group, so these wait neither for a burst nor for other moves. */
+  private void startHandovers(ClusterView view, List<Move> handovers) {
+    Map<GroupId, Long> previousTimesNs = handoverTimesNs;
+    handoverTimesNs = new HashMap<>();
+    for (Move move : handovers) {
+      long dueAtNs = previousTimesNs.getOrDefault(move.group(), view.nowNs + UNFIT_DELAY_NS);
+      RunningMove running = runningMoves.get(move.group());
+      if (view.nowNs - dueAtNs < 0) {
+        handoverTimesNs.put(move.group(), dueAtNs);
+      } else if (running != null && running.move().kind() == Move.Kind.REPLICA) {
+        actions.accept(new ClusterAction.CommandReplica(move.group(), new ReplicaCommand.Resign()));
+      } else {
+        startMove(view, move, null);
+      }
+    }
+  }
+
+  /** Returns false if this broker does not lead the group in the move's term, or is moving it. */
+  private boolean startMove(
+      ClusterView view, Move move, @Nullable CompletableFuture<Boolean> reply) {
+    if (view.findReplica(view.getSelfId(), move.group())
+            .filter(replica -> replica.leader() && replica.getTerm() == move.term())
+            .isEmpty()
+        || runningMoves.putIfAbsent(move.group(), new RunningMove(move, reply)) != null) {
+      return false;
+    }
+    LOG.info("Moving {}: {}", move, move.reason());
+    actions.accept(new ClusterAction.StartMove(move));
+    return true;
+  }
+
+  private void rejectRequest(CompletableFuture<Boolean> reply, String reason) {
+    actions.accept(new ClusterAction.Reject(reply, new IOException(reason)));
+  }
+}

@@ -1,0 +1,307 @@
+package dev.headstart.broker.cluster.core;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.ReplicationConfig;
+import dev.headstart.core.membership.ClusterLayout;
+import dev.headstart.core.membership.ClusterLayout.BrokerView;
+import dev.headstart.core.membership.ClusterLayout.GroupView;
+import dev.headstart.replication.GroupId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the cluster's next move. Every broker runs this pure function on nearly the same layout,
+ * and only the leader of the chosen group acts, so moves happen one at a time without a
+ * coordinator. If two brokers disagree, two groups move at once, which is safe.
+ */
+public final class MovePlanner {
+  private final ClusterView view;
+  private final ClusterLayout layout;
+  private final ReplicationConfig config;
+
+  public MovePlanner(ClusterView view, ReplicationConfig config) {
+    this.view = view;
+    this.layout = view.describeLayout();
+    this.config = config;
+  }
+
+  /** Returns a hand-over for each group that this broker leads although a follower is fitter. */
+  List<Move> planUnfitHandovers() {
+    int selfId = view.getSelfId();
+    List<Move> handovers = new ArrayList<>();
+    for (GroupView group : getLedGroups().filter(led -> led.isLedBy(selfId)).toList()) {
+      getHosts(group)
+          .filter(host -> isCaughtUp(group, host) && isFittest(group, host))
+          .sorted(
+              Comparator.comparing(
+                      (BrokerView host) -> host.draining() || !host.acceptsLeadership())
+                  .thenComparingLong(host -> countShardLeaders(host.id())))
+          .flatMap(
+              to ->
+                  findDeficiency(group, selfId, to.id())
+                      .map(
+                          reason ->
+                              createMove(group, Move.Kind.LEADERSHIP, selfId, to.id(), reason))
+                      .stream())
+          .findFirst()
+          .ifPresent(handovers::add);
+    }
+    return handovers;
+  }
+
+  /** True if the broker that {@code move} copies a replica to cannot receive it. */
+  boolean isStuck(Move move) {
+    return layout
+        .findBroker(move.toId())
+        .map(target -> isUnavailableFor(target, config.rebalanceAfter()))
+        .orElse(true);
+  }
+
+  /** Only the replacement of a lost or colocated replica goes ahead while {@code burstExpected}. */
+  Optional<Move> planMove(boolean burstExpected) {
+    if (layout.groups().stream().anyMatch(group -> group.incomingId() != null)) {
+      return Optional.empty();
+    }
+    Optional<Move> repair =
+        planEvacuation((group, host) -> isLost(host), "its broker or disk is lost")
+            .or(
+                () ->
+                    planEvacuation(this::isColocated, "it shares a machine with another replica"));
+    if (repair.isPresent() || burstExpected) {
+      return repair;
+    }
+    return planLeaderDrain()
+        .or(() -> planEvacuation((group, host) -> host.draining(), "its broker is draining"))
+        .or(this::planReplicaBalance)
+        .or(this::planLeaderBalance);
+  }
+
+  /**
+   * Plans the first step of making broker {@code toId} the leader of {@code shard}. Returns empty
+   * if it leads already, or is receiving a replica.
+   *
+   * @throws InvalidInputException if the broker cannot take the shard
+   * @throws IOException if the shard has no leader
+   */
+  public Optional<Move> planForcedMove(int shard, int toId) throws IOException {
+    GroupView group =
+        layout
+            .findGroup(GroupId.ofShard(shard).toString())
+            .orElseThrow(() -> new InvalidInputException("the cluster has no shard " + shard));
+    BrokerView target =
+        layout
+            .findBroker(toId)
+            .orElseThrow(() -> new InvalidInputException("the cluster has no broker " + toId));
+    Integer leaderId = group.leaderId();
+    if (leaderId == null) {
+      throw new IOException(group.name() + " has no leader");
+    }
+    return leaderId == toId || Objects.equals(group.incomingId(), toId)
+        ? Optional.empty()
+        : Optional.of(planForcedStep(group, leaderId, target));
+  }
+
+  private Move planForcedStep(GroupView group, int leaderId, BrokerView target) {
+    String reason = "an operator asked for it";
+    if (canLead(group, target)) {
+      return createMove(group, Move.Kind.LEADERSHIP, leaderId, target.id(), reason);
+    }
+    return getHosts(group)
+        .filter(from -> from.id() != leaderId && canHost(group, from.id(), target))
+        .max(Comparator.comparingInt(this::countReplicas))
+        .map(from -> createMove(group, Move.Kind.REPLICA, from.id(), target.id(), reason))
+        .orElseThrow(
+            () ->
+                new InvalidInputException(
+                    "cannot move "
+                        + group.name()
+                        + " to broker "
+                        + target.id()
+                        + ": the broker must be reachable, have free disk space and not be draining, and the resulting replicas must be caught up and on different machines"));
+  }
+
+  /**
+   * True if {@code target} can take over the replica on {@code fromId} without sharing a machine.
+   */
+  private boolean canHost(GroupView group, int fromId, BrokerView target) {
+    return findHealth(target.id())
+            .filter(health -> health.disk() == BrokerHealth.DiskState.WRITABLE)
+            .isPresent()
+        && !target.draining()
+        && !group.getReplicaIds().contains(target.id())
+        && getHosts(group)
+            .filter(host -> host.id() != fromId)
+            .allMatch(
+                host ->
+                    isCaughtUp(group, host)
+                        && !Objects.equals(host.machineId(), target.machineId()));
+  }
+
+  /** True if {@code target} has a caught-up replica and is not draining. */
+  private boolean canLead(GroupView group, BrokerView target) {
+    return !target.draining() && isCaughtUp(group, target);
+  }
+
+  private boolean isLost(BrokerView broker) {
+    return isUnavailableFor(broker, broker.draining() ? Duration.ZERO : config.replaceAfter());
+  }
+
+  private boolean isUnavailableFor(BrokerView broker, Duration duration) {
+    return findHealth(broker.id())
+        .map(
+            health ->
+                health.disk() == BrokerHealth.DiskState.FAILED
+                    && health.diskStateAgeMs() >= duration.toMillis())
+        .orElse(broker.stableMs() >= duration.toMillis());
+  }
+
+  private boolean isColocated(GroupView group, BrokerView host) {
+    return LayoutBuilder.findColocatedId(view, group.getReplicaIds(), group.leaderId(), host.id())
+        .isPresent();
+  }
+
+  /** True if {@code candidate} would keep the leadership, because no other replica is fitter. */
+  private boolean isFittest(GroupView group, BrokerView candidate) {
+    return getHosts(group)
+        .filter(host -> isCaughtUp(group, host))
+        .allMatch(host -> findDeficiency(group, candidate.id(), host.id()).isEmpty());
+  }
+
+  private Optional<String> findDeficiency(GroupView group, int brokerId, int otherId) {
+    GroupId.Kind kind = GroupId.parseName(group.name()).kind();
+    return findHealth(brokerId)
+        .flatMap(own -> findHealth(otherId).flatMap(other -> own.findDeficiency(kind, other)));
+  }
+
+  private Optional<BrokerHealth> findHealth(int brokerId) {
+    return view.findSample(brokerId).map(BrokerSample::health);
+  }
+
+  private Optional<Move> planEvacuation(
+      BiPredicate<GroupView, BrokerView> isLeaving, String reason) {
+    return getLedGroups()
+        .flatMap(
+            group ->
+                getHosts(group)
+                    .filter(host -> isLeaving.test(group, host))
+                    .flatMap(
+                        from ->
+                            findHost(group, from)
+                                .flatMap(to -> planReplicaMove(group, from, to, reason))
+                                .stream()))
+        .findFirst();
+  }
+
+  private Optional<Move> planLeaderDrain() {
+    return getLedGroups()
+        .flatMap(
+            group ->
+                getHosts(group)
+                    .filter(host -> host.draining() && group.isLedBy(host.id()))
+                    .flatMap(from -> planHandover(group, from, "its broker is draining").stream()))
+        .findFirst();
+  }
+
+  private Optional<Move> planReplicaBalance() {
+    return getLedGroups()
+        .flatMap(
+            group ->
+                getHosts(group)
+                    .filter(BrokerView::reachable)
+                    .sorted(
+                        Comparator.comparingInt(this::countReplicas)
+                            .reversed()
+                            .thenComparing(host -> group.isLedBy(host.id())))
+                    .flatMap(
+                        from ->
+                            findHost(group, from)
+                                .filter(
+                                    to ->
+                                        isSettled(to.stableMs())
+                                            && countReplicas(from) - countReplicas(to) > 1)
+                                .flatMap(
+                                    to ->
+                                        planReplicaMove(group, from, to, "replicas are unbalanced"))
+                                .stream()))
+        .findFirst();
+  }
+
+  /** The control group stays where it is: it costs little, and a move would start a new epoch. */
+  private Optional<Move> planLeaderBalance() {
+    return getLedGroups()
+        .filter(group -> isShard(group) && isSettled(group.leaderAgeMs()))
+        .flatMap(
+            group ->
+                getHosts(group)
+                    .filter(host -> group.isLedBy(host.id()))
+                    .flatMap(from -> planHandover(group, from, "leaders are unbalanced").stream()))
+        .filter(move -> countShardLeaders(move.fromId()) - countShardLeaders(move.toId()) > 1)
+        .filter(move -> isSettled(layout.findBroker(move.toId()).orElseThrow().stableMs()))
+        .findFirst();
+  }
+
+  /** A leader first hands over, because removing it would cost an election timeout. */
+  private Optional<Move> planReplicaMove(
+      GroupView group, BrokerView from, BrokerView to, String reason) {
+    return group.isLedBy(from.id())
+        ? planHandover(group, from, reason)
+        : Optional.of(createMove(group, Move.Kind.REPLICA, from.id(), to.id(), reason));
+  }
+
+  private Optional<Move> planHandover(GroupView group, BrokerView from, String reason) {
+    return getHosts(group)
+        .filter(host -> host.id() != from.id() && host.acceptsLeadership() && canLead(group, host))
+        .filter(host -> isFittest(group, host))
+        .min(Comparator.comparingLong(host -> countShardLeaders(host.id())))
+        .map(to -> createMove(group, Move.Kind.LEADERSHIP, from.id(), to.id(), reason));
+  }
+
+  private Optional<BrokerView> findHost(GroupView group, BrokerView from) {
+    return layout.brokers().stream()
+        .filter(broker -> canHost(group, from.id(), broker))
+        .min(Comparator.comparingInt(this::countReplicas));
+  }
+
+  private Stream<GroupView> getLedGroups() {
+    return layout.groups().stream().filter(group -> group.leaderId() != null);
+  }
+
+  private Stream<BrokerView> getHosts(GroupView group) {
+    return group.getReplicaIds().stream().flatMap(id -> layout.findBroker(id).stream());
+  }
+
+  private boolean isSettled(long ageMs) {
+    return ageMs >= config.rebalanceAfter().toMillis();
+  }
+
+  private int countReplicas(BrokerView broker) {
+    return layout.getGroupsOn(broker.id()).size();
+  }
+
+  private long countShardLeaders(int brokerId) {
+    return layout.groups().stream()
+        .filter(group -> isShard(group) && group.isLedBy(brokerId))
+        .count();
+  }
+
+  private static Move createMove(
+      GroupView group, Move.Kind kind, int fromId, int toId, String reason) {
+    return new Move(GroupId.parseName(group.name()), group.term(), kind, fromId, toId, reason);
+  }
+
+  private static boolean isCaughtUp(GroupView group, BrokerView broker) {
+    return group.replicas().stream()
+        .anyMatch(replica -> replica.brokerId() == broker.id() && replica.problem() == null);
+  }
+
+  private static boolean isShard(GroupView group) {
+    return !group.name().equals(GroupId.CONTROL.toString());
+  }
+}

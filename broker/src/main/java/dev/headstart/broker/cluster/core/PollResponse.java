@@ -1,0 +1,37 @@
+package dev.headstart.broker.cluster.core;
+
+import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.net.Incarnation;
+import dev.headstart.replication.GroupId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A broker's state, sampled after the {@link Poll} arrived.
+ *
+ * @param topology null until the broker has joined a cluster
+ * @param topologySaved whether the broker's disk held the poll's topology before the sample
+ * @param conflictingAddress the address of another process that the broker accepts for the id of
+ *     the poll's sender
+ * @param moves those that the broker is carrying out
+ * @param recoverySteps those that the broker asks the named replicas to carry out
+ */
+public record PollResponse(
+    Incarnation incarnation,
+    @Nullable Topology topology,
+    boolean topologySaved,
+    @Nullable BrokerAddress conflictingAddress,
+    BrokerSample sample,
+    List<Move> moves,
+    List<RecoveryStep> recoverySteps) {
+  /** Returns the broker that is being added to {@code group}. Reporting it starts its replica. */
+  @Nullable Integer findIncomingId(GroupId group) {
+    for (Move move : moves) {
+      if (move.group().equals(group) && move.kind() == Move.Kind.REPLICA) {
+        return move.toId();
+      }
+    }
+    return null;
+  }
+}

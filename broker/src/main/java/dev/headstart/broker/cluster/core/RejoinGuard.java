@@ -1,0 +1,147 @@
+package dev.headstart.broker.cluster.core;
+
+import dev.headstart.broker.cluster.topology.Recovery;
+import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.core.net.Incarnation;
+import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.LogState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a restarted replica from breaking promises that its disk may have forgotten.
+ *
+ * <p>Raft assumes that a replica remembers its term, its vote and the entries that it acknowledged.
+ * A replica cannot tell that its disk is an old copy, so every start is guarded. Each of those
+ * promises was made to another member, whose own term and log are at least as recent. The guard
+ * blocks all Raft messages until every other member has reported, and takes the highest term and
+ * last entry as its floor. From then on the replica behaves as if its own disk held that floor: it
+ * follows no leader of a lower term, votes only in higher terms, and supports no candidate, itself
+ * included, whose log ends before the floor. An uninitialized replica does not vote at all until
+ * its log has reached the floor.
+ *
+ * <p>This is safe while at most one member has lost data and not yet caught up. Two uninitialized
+ * members are detected, and block the group.
+ */
+public final class RejoinGuard {
+  /**
+   * The term and log that a replica must assume it once had.
+   *
+   * @param abstains whether it may not vote yet
+   * @param recovery the one that stands in for missing reports
+   */
+  public record Floor(
+      long term, EntryPosition entry, boolean abstains, @Nullable Recovery recovery) {
+    /** Returns the floor of a replica whose own log covers {@code entry}. */
+    Floor withOnlyTerm(long newTerm) {
+      return new Floor(newTerm, EntryPosition.NONE, false, recovery);
+    }
+  }
+
+  private record Report(
+      Incarnation sender, LogState latest, long lowestTerm, EntryPosition lowestEntry) {}
+
+  private final int selfId;
+  private final Map<Integer, Report> reports = new TreeMap<>();
+  private String waitReason = "waiting for the other replicas";
+  private boolean outsideGroup;
+  private long initialTerm = Long.MAX_VALUE;
+
+  RejoinGuard(int selfId) {
+    this.selfId = selfId;
+  }
+
+  /**
+   * Records a report that was requested after the replica started. Every such report covers the
+   * forgotten promises, so the lowest counts: a higher one can name unsynced entries that a power
+   * loss then removes from every log.
+   */
+  void recordReport(Incarnation sender, LogState log) {
+    reports.merge(
+        sender.brokerId(),
+        new Report(sender, log, log.term(), log.lastEntry()),
+        (previous, next) ->
+            previous.sender().equals(sender)
+                ? new Report(
+                    sender,
+                    log,
+                    Math.min(previous.lowestTerm(), log.term()),
+                    Collections.min(List.of(previous.lowestEntry(), log.lastEntry())))
+                : next);
+  }
+
+  void discardReports(Predicate<Incarnation> isObsolete) {
+    reports.values().removeIf(report -> isObsolete.test(report.sender()));
+  }
+
+  /**
+   * Returns the floor, or null if the reports do not suffice.
+   *
+   * @param placement the latest committed members that any broker knows
+   * @param recovery one that this run of the replica takes part in; it replaces missing reports
+   */
+  @Nullable Floor computeFloor(
+      LogState own, Topology.Placement placement, @Nullable Recovery recovery) {
+    LogState newest = own;
+    for (Report report : reports.values()) {
+      newest = newest.lastEntry().isAtLeast(report.latest().lastEntry()) ? newest : report.latest();
+    }
+    Set<Integer> otherIds = new TreeSet<>(placement.replicaIds());
+    otherIds.addAll(newest.memberIds());
+    outsideGroup = !otherIds.remove(selfId);
+
+    List<Integer> missingIds = new ArrayList<>();
+    int lostCount = outsideGroup || own.initialized() ? 0 : 1;
+    initialTerm = Math.min(initialTerm, own.term());
+    long term = recovery == null ? initialTerm : recovery.term();
+    EntryPosition entry = recovery == null ? EntryPosition.NONE : recovery.lastEntry();
+    for (int id : otherIds) {
+      Report report = reports.get(id);
+      if (report == null) {
+        missingIds.add(id);
+        continue;
+      }
+      lostCount += report.latest().initialized() ? 0 : 1;
+      term = Math.max(term, report.lowestTerm());
+      entry = Collections.max(List.of(entry, report.lowestEntry()));
+    }
+    // A replica outside the group may be a former member. Its removal has committed, so a majority
+    // with intact disks covers its promises, and a lost member does not block its own replacement.
+    boolean lacksReports =
+        outsideGroup
+            ? missingIds.size() + lostCount > (otherIds.size() - 1) / 2
+            : !missingIds.isEmpty();
+    if (recovery == null && lacksReports) {
+      waitReason = "waiting for the replicas on brokers " + missingIds;
+      return null;
+    }
+    boolean isNewGroup =
+        newest.lastEntry().equals(EntryPosition.NONE) && placement.getHighestTerm() == 0;
+    if (recovery == null && lostCount > 1 && !isNewGroup) {
+      waitReason = lostCount + " replicas have lost their disks";
+      return null;
+    }
+    waitReason = "catching up to log index " + entry.index();
+    return new Floor(
+        term,
+        entry,
+        recovery == null && !own.initialized() && !own.lastEntry().isAtLeast(entry),
+        recovery);
+  }
+
+  /** True if the latest floor was computed for a replica that is not a voter. */
+  boolean isOutsideGroup() {
+    return outsideGroup;
+  }
+
+  String getWaitReason() {
+    return waitReason;
+  }
+}

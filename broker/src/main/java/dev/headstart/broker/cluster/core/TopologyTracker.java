@@ -1,0 +1,94 @@
+package dev.headstart.broker.cluster.core;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.core.InvalidInputException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This broker's copy of the topology, and the part of it that is on disk. */
+final class TopologyTracker {
+  private static final Logger LOG = LoggerFactory.getLogger(TopologyTracker.class);
+
+  private final int shardCount;
+  private final Consumer<ClusterAction> actions;
+  private final Set<Integer> rejectedIds = new HashSet<>();
+  private @Nullable Topology current;
+  private @Nullable Topology saved;
+  private boolean saving;
+
+  TopologyTracker(int shardCount, @Nullable Topology saved, Consumer<ClusterAction> actions) {
+    this.shardCount = shardCount;
+    this.saved = saved;
+    this.actions = actions;
+    if (saved != null) {
+      mergeTopology(saved);
+    }
+  }
+
+  /** Returns null before the cluster has formed or this broker has heard of it. */
+  @Nullable Topology getCurrent() {
+    return current;
+  }
+
+  @Nullable Topology getSaved() {
+    return saved;
+  }
+
+  boolean hasSaved(@Nullable Topology other) {
+    return saved != null && other != null && saved.contains(other);
+  }
+
+  /** Throws {@link InvalidInputException} if {@code other} cannot be part of this cluster. */
+  void mergeTopology(Topology other) {
+    if (other.getShardCount() != shardCount) {
+      throw new InvalidInputException(
+          "cluster.shards is %d, but the cluster was created with %d"
+              .formatted(shardCount, other.getShardCount()));
+    }
+    if (current == null) {
+      current = other;
+    } else if (!current.equals(other)) {
+      current.checkCompatible(other);
+      current = current.merge(other);
+    }
+  }
+
+  /** Returns false if the broker must be ignored. */
+  boolean mergePeerTopology(int brokerId, @Nullable Topology other) {
+    try {
+      if (other != null) {
+        mergeTopology(other);
+      }
+      rejectedIds.remove(brokerId);
+      return true;
+    } catch (InvalidInputException e) {
+      if (rejectedIds.add(brokerId)) {
+        LOG.error("Ignoring broker {}: {}", brokerId, e.getMessage());
+      }
+      return false;
+    }
+  }
+
+  void updateTopology(UnaryOperator<Topology> change) {
+    current = change.apply(requireNonNull(current));
+  }
+
+  void saveIfChanged() {
+    if (!saving && current != null && !current.equals(saved)) {
+      saving = true;
+      actions.accept(new ClusterAction.SaveTopology(current));
+    }
+  }
+
+  void completeSave(@Nullable Topology written) {
+    saving = false;
+    saved = written == null ? saved : written;
+  }
+}

@@ -1,0 +1,40 @@
+package dev.headstart.broker.cluster.topology;
+
+import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.LogState;
+
+/**
+ * An operator's decision to continue a group without its lost replicas. It enters the topology only
+ * after a majority has stored {@code term}, so no entry of an earlier term commits afterwards.
+ *
+ * @param id random, so that recoveries from the same backup differ
+ * @param term the group's next leader has a higher term
+ * @param lastEntry the end of the most recent surviving log
+ */
+public record Recovery(long id, long term, EntryPosition lastEntry) {
+  /**
+   * Exceeds the terms that only lost brokers and unreachable agents have seen. A term passes only
+   * with a majority, so they would have needed this many elections without any survivor.
+   */
+  public static final long TERM_MARGIN = 1_000_000;
+
+  /** Two terms that differ by more than this have a recovery between them. */
+  public static final long MAX_ELECTION_GAP = TERM_MARGIN / 2;
+
+  /**
+   * True if the replica with {@code log} may have applied an entry that this recovery gave up. Only
+   * the content counts, because a broker can return with any of its earlier disks.
+   */
+  public boolean abandons(LogState log) {
+    EntryPosition logEnd = log.lastEntry();
+    // A leader after the surviving log's may have committed older entries that this log lacks.
+    boolean followedLaterLeader = log.term() > lastEntry.term() && log.term() < term;
+    return excludes(logEnd)
+        || (followedLaterLeader && logEnd.index() >= 0 && logEnd.term() < lastEntry.term());
+  }
+
+  /** True if {@code entry} precedes this recovery, and is more recent than the surviving log. */
+  public boolean excludes(EntryPosition entry) {
+    return entry.term() < term && !lastEntry.isAtLeast(entry);
+  }
+}

@@ -1,0 +1,206 @@
+package dev.headstart.broker.cluster.topology;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.net.Incarnation;
+import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.GroupMembers;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The cluster's brokers and the placement of its groups. Every broker stores a copy, and copies
+ * converge through {@link #merge}, which is commutative, associative and idempotent. It cannot live
+ * in a Raft group, because a broker needs it in order to find and rejoin its groups. It only
+ * describes them: each group's own log decides who votes.
+ *
+ * @param clusterId random, chosen when the cluster formed
+ * @param incarnations the latest claim to each broker id
+ */
+public record Topology(
+    String clusterId,
+    List<Member> members,
+    List<Placement> placements,
+    List<Incarnation> incarnations) {
+  /** What an operator wants of a broker. */
+  public enum MemberState {
+    ACTIVE,
+    DRAINING,
+    REMOVED
+  }
+
+  /** One broker. The higher {@code version} wins a merge. */
+  public record Member(BrokerAddress address, MemberState state, long version) {}
+
+  /**
+   * One group's committed voters, as of the configuration entry at {@code version}.
+   *
+   * @param recoveries all of them, because each still applies to a disk that has missed it
+   */
+  public record Placement(
+      GroupId group, List<Integer> replicaIds, EntryPosition version, List<Recovery> recoveries) {
+    public Placement {
+      recoveries =
+          recoveries.stream()
+              .distinct()
+              .sorted(Comparator.comparingLong(Recovery::term).thenComparing(Recovery::toString))
+              .toList();
+    }
+
+    /** Returns a term that a majority of the group has reached. */
+    public long getHighestTerm() {
+      return Math.max(
+          version.term(), recoveries.isEmpty() ? 0 : recoveries.get(recoveries.size() - 1).term());
+    }
+
+    private Placement merge(Placement other) {
+      Placement newer = version.isAtLeast(other.version) ? this : other;
+      return new Placement(
+          group,
+          newer.replicaIds,
+          newer.version,
+          Stream.concat(recoveries.stream(), other.recoveries.stream()).toList());
+    }
+
+    /**
+     * True if this group has continued after a recovery that {@code other} has missed, and {@code
+     * other} has a recovery of its own that the term does not mark as the earlier one.
+     */
+    private boolean hasForkedFrom(Placement other) {
+      return recoveries.stream()
+          .filter(own -> own.term() <= version.term() && !other.recoveries.contains(own))
+          .anyMatch(
+              own ->
+                  other.recoveries.stream()
+                      .filter(foreign -> !recoveries.contains(foreign))
+                      .anyMatch(
+                          foreign -> foreign.term() > own.term() - Recovery.MAX_ELECTION_GAP));
+    }
+  }
+
+  public Topology {
+    members =
+        members.stream().sorted(Comparator.comparingInt(member -> member.address().id())).toList();
+    placements =
+        placements.stream()
+            .sorted(
+                Comparator.comparing((Placement placement) -> placement.group().kind())
+                    .thenComparingInt(placement -> placement.group().index()))
+            .toList();
+    incarnations =
+        incarnations.stream().sorted(Comparator.comparingInt(Incarnation::brokerId)).toList();
+  }
+
+  /** Throws {@link InvalidInputException} if the two copies describe different histories. */
+  public void checkCompatible(Topology other) {
+    if (!clusterId.equals(other.clusterId)) {
+      throw new InvalidInputException(
+          "the data directories belong to different clusters, %s and %s"
+              .formatted(clusterId, other.clusterId));
+    }
+    for (Placement own : placements) {
+      Placement foreign = other.getPlacement(own.group());
+      if (own.hasForkedFrom(foreign) || foreign.hasForkedFrom(own)) {
+        throw new InvalidInputException(
+            "the data directories continue from different recoveries of %s; start the broker that returned with an empty one"
+                .formatted(own.group()));
+      }
+    }
+  }
+
+  /** True if merging {@code other} would change nothing. */
+  public boolean contains(Topology other) {
+    return equals(other) || equals(merge(other));
+  }
+
+  public Topology merge(Topology other) {
+    BinaryOperator<Member> pickMember =
+        BinaryOperator.maxBy(
+            Comparator.comparingLong(Member::version).thenComparing(Member::toString));
+    return new Topology(
+        clusterId,
+        mergeByKey(members, other.members, member -> member.address().id(), pickMember),
+        mergeByKey(placements, other.placements, Placement::group, Placement::merge),
+        mergeByKey(
+            incarnations,
+            other.incarnations,
+            Incarnation::brokerId,
+            BinaryOperator.maxBy(Incarnation.ORDER)));
+  }
+
+  public Topology withMember(BrokerAddress address, MemberState state) {
+    long version = findMember(address.id()).map(Member::version).orElse(0L) + 1;
+    return merge(
+        new Topology(
+            clusterId, List.of(new Member(address, state, version)), List.of(), List.of()));
+  }
+
+  /** Records the voters that a replica of {@code group} has committed. */
+  public Topology withVoters(GroupId group, GroupMembers voters) {
+    return getPlacement(group).version().isAtLeast(voters.position())
+        ? this
+        : withPlacement(new Placement(group, voters.brokerIds(), voters.position(), List.of()));
+  }
+
+  public Topology withIncarnation(Incarnation incarnation) {
+    return merge(new Topology(clusterId, List.of(), List.of(), List.of(incarnation)));
+  }
+
+  public Topology withRecovery(GroupId group, Recovery recovery) {
+    Placement placement = getPlacement(group);
+    return withPlacement(
+        new Placement(group, placement.replicaIds(), placement.version(), List.of(recovery)));
+  }
+
+  public Optional<Member> findMember(int brokerId) {
+    return members.stream().filter(member -> member.address().id() == brokerId).findFirst();
+  }
+
+  public Placement getPlacement(GroupId group) {
+    return placements.get(group.equals(GroupId.CONTROL) ? 0 : group.index() + 1);
+  }
+
+  /** Returns the latest claim to {@code brokerId}. */
+  public Incarnation getIncarnation(int brokerId) {
+    for (Incarnation incarnation : incarnations) {
+      if (incarnation.brokerId() == brokerId) {
+        return incarnation;
+      }
+    }
+    return Incarnation.createUnclaimed(brokerId);
+  }
+
+  /** Returns the members that are not removed, or that still hold a replica. */
+  public List<Member> getCurrentMembers() {
+    return members.stream()
+        .filter(
+            member -> member.state() != MemberState.REMOVED || holdsReplica(member.address().id()))
+        .toList();
+  }
+
+  public int getShardCount() {
+    return placements.size() - 1;
+  }
+
+  private boolean holdsReplica(int brokerId) {
+    return placements.stream().anyMatch(placement -> placement.replicaIds().contains(brokerId));
+  }
+
+  private Topology withPlacement(Placement placement) {
+    return merge(new Topology(clusterId, List.of(), List.of(placement), List.of()));
+  }
+
+  private static <T> List<T> mergeByKey(
+      List<T> first, List<T> second, Function<T, Object> key, BinaryOperator<T> merger) {
+    return List.copyOf(
+        Stream.concat(first.stream(), second.stream())
+            .collect(Collectors.toMap(key, Function.identity(), merger))
+            .values());
+  }
+}

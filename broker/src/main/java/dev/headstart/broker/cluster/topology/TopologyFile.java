@@ -1,0 +1,63 @@
+package dev.headstart.broker.cluster.topology;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.headstart.core.Json;
+import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A broker's copy of the {@link Topology} on disk. The methods block. */
+public final class TopologyFile {
+  private static final Logger LOG = LoggerFactory.getLogger(TopologyFile.class);
+  private static final int OLDEST_FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  private TopologyFile() {}
+
+  /** Returns empty if the file is missing or corrupt: the other brokers then supply it. */
+  public static Optional<Topology> readTopology(Path file) throws IOException {
+    try {
+      return DurableFiles.read(file, OLDEST_FORMAT_VERSION, FORMAT_VERSION)
+          .map(TopologyFile::decodeTopology);
+    } catch (CorruptDataException e) {
+      LOG.warn("Fetching the topology from the other brokers: {}", e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  public static void writeTopology(Path file, Topology topology) throws IOException {
+    DurableFiles.write(file, FORMAT_VERSION, Json.encode(topology));
+  }
+
+  private static Topology decodeTopology(byte[] json) {
+    JsonNode root = Json.decode(json, JsonNode.class);
+    for (JsonNode placement : root.path("placements")) {
+      if (placement.has("recovery")) {
+        migrateRecoveries((ObjectNode) placement);
+      }
+    }
+    return Json.MAPPER.convertValue(root, Topology.class);
+  }
+
+  /**
+   * Version 2 has a linked list of recoveries, and saved each before any replica had its term. Only
+   * those after which the group has committed an entry are known to have taken effect.
+   */
+  private static void migrateRecoveries(ObjectNode placement) {
+    long committedTerm = placement.path("version").path("term").asLong();
+    ArrayNode recoveries = placement.putArray("recoveries");
+    for (JsonNode recovery = placement.path("recovery");
+        recovery.path("term").asLong() > 0;
+        recovery = recovery.path("previous")) {
+      if (recovery.path("term").asLong() <= committedTerm) {
+        recoveries.add(recovery);
+      }
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package dev.headstart.broker.shard;
+
+import java.util.List;
+
+/** What the brokers have last reported about their shards. Thread-safe; no method blocks. */
+public interface ShardReports {
+  /** See {@link ShardService#isDiskFull}. */
+  boolean isDiskFull();
+
+  /** See {@link ShardService#getStatistics}. */
+  List<ShardStatistics> getStatistics();
+
+  /** Returns the leader's scored count of one report before the latest. A replica below it lags. */
+  long getPreviousScoredCount(int shard);
+}

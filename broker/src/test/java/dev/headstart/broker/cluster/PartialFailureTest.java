@@ -1,0 +1,115 @@
+package dev.headstart.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.replication.GroupId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Brokers that run and reach each other, but cannot do all of their work. */
+class PartialFailureTest extends ClusterTestBase {
+  @Test
+  void twoReplicasOnOneMachineCommitNothingAndOneMovesToASpare() throws Exception {
+    cluster.setOption("cluster.single_machine", "false");
+    IntStream.range(0, 3).forEach(cluster::getAddress);
+    for (int id = 0; id < 3; id++) {
+      startOnMachine(id, "machine-" + id);
+    }
+    cluster.awaitReady();
+    cluster.stopBroker(2);
+    startOnMachine(2, "machine-1");
+    cluster.waitUntil(
+        "the shared machine is reported",
+        () -> cluster.describeGroup(0, SHARD).toString().contains("on the same machine as broker"));
+    cluster.waitUntil(
+        "broker 2 has passed its guard",
+        () -> {
+          cluster.retryCommand(() -> cluster.getBroker(0).getAdmin().moveShard(0, 0));
+          return cluster.getShard(2) != null && cluster.getShard(2).getGroup().isCaughtUp();
+        });
+
+    cluster.stopBroker(0);
+    assertNoLeaderEmerges();
+
+    startOnMachine(0, "machine-0");
+    startOnMachine(3, "machine-3");
+    cluster.retryCommand(() -> cluster.getBroker(0).getAdmin().addBroker(cluster.getAddress(3)));
+    cluster.waitUntil(
+        "broker 3 has a replica", () -> cluster.getBroker(0).getReplicaIds(SHARD).contains(3));
+    cluster.assertConsistent(0, 3);
+  }
+
+  @Test
+  void spareTakesOverFromAFailedDiskWhichDoesNotCountAsFull() throws Exception {
+    Path disk = Files.createDirectory(directory.resolve("disk"));
+    Files.createSymbolicLink(cluster.getDataDirectory(2), disk);
+    cluster.setOption("replication.replace_after", "3s");
+    cluster.startAll(4);
+    cluster.appendValues(20);
+
+    Files.move(disk, directory.resolve("unplugged"));
+    cluster.awaitProblem(2, "its disk has failed");
+    cluster.waitUntil(
+        "broker 3 has taken the replica",
+        () -> {
+          assertThat(List.of(0, 1, 2, 3)).noneMatch(id -> cluster.getBroker(id).isDiskFull());
+          cluster.appendValues(1);
+          return cluster.getBroker(0).getReplicaIds(SHARD).equals(List.of(0, 1, 3));
+        });
+    cluster.assertConsistent(0, 1, 3);
+    assertThat(cluster.getBroker(2).isReady()).isFalse();
+  }
+
+  @Test
+  void fullDiskOfOneBrokerReachesTheOthers() throws Exception {
+    cluster.startAll(3);
+    assertThat(cluster.getBroker(0).isDiskFull()).isFalse();
+    cluster.stopBroker(2);
+    cluster.setOption("storage.min_free_disk", "100000TiB");
+    cluster.startBroker(2);
+    cluster.waitUntil("broker 0 knows of the full disk", cluster.getBroker(0)::isDiskFull);
+  }
+
+  @Test
+  void eachRoleMovesToTheOnlyBrokerThatIsFitForIt() throws Exception {
+    cluster.startAll(3);
+    for (GroupId group : List.of(SHARD, GroupId.CONTROL)) {
+      cluster.waitUntil(
+          group + " has a leader", () -> cluster.getBroker(0).getLeaderId(group).isPresent());
+      int fitId = (cluster.getBroker(0).getLeaderId(group).orElse(0) + 1) % 3;
+      IntStream.range(0, 3).forEach(id -> cluster.getBroker(id).setBurstSignal(() -> true));
+      cluster.getBroker(fitId).getSampler().setReachableCountSource(group.kind(), () -> 1);
+      cluster.waitUntil(
+          "broker " + fitId + " leads " + group,
+          () -> cluster.describeGroup(0, group).isLedBy(fitId));
+    }
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  @Test
+  void brokerWhoseLoopHasFailedLeadsNothingAndIsNotReady() throws Exception {
+    cluster.startAll(3);
+    int failedId = cluster.awaitLeader();
+    cluster
+        .getBroker(failedId)
+        .setHighestEpochSource(
+            () -> {
+              throw new IllegalStateException("injected by the test");
+            });
+
+    cluster.waitUntil("another broker leads", () -> cluster.awaitLeader() != failedId);
+    cluster.waitUntil(
+        "the others miss it", () -> !cluster.getBroker((failedId + 1) % 3).isReachable(failedId));
+    assertThat(cluster.getBroker(failedId).isReady()).isFalse();
+    cluster.assertConsistent((failedId + 1) % 3, (failedId + 2) % 3);
+  }
+
+  private void startOnMachine(int brokerId, String machineId) throws IOException {
+    cluster.setOption("node.machine_id", machineId);
+    cluster.startBroker(brokerId);
+  }
+}

@@ -1,0 +1,260 @@
+package dev.headstart.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.broker.cluster.topology.Recovery;
+import dev.headstart.core.io.FileTrees;
+import dev.headstart.core.membership.RecoveryResult;
+import dev.headstart.replication.GroupId;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RejoinTest extends ClusterTestBase {
+  /** Plain Ratis lets brokers 1 and 2 elect a leader here, which erases the last ten entries. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void forgetfulReplicaWaitsForTheOnlyOtherHolder(boolean restoresOldCopy) throws Exception {
+    cluster.startAll(3);
+    cluster.appendValues(10);
+    cluster.stopBroker(1);
+    Path oldCopy = copyDirectory(cluster.getDataDirectory(1), directory.resolve("copy"));
+    cluster.startBroker(1);
+    cluster.awaitReady();
+    cluster.stopBroker(2);
+    cluster.appendValues(10);
+
+    cluster.stopBroker(1);
+    cluster.stopBroker(0);
+    FileTrees.deleteRecursively(cluster.getDataDirectory(1));
+    if (restoresOldCopy) {
+      Files.move(oldCopy, cluster.getDataDirectory(1));
+    }
+    cluster.startBroker(1);
+    cluster.startBroker(2);
+    cluster.awaitProblem(1, "waiting for the replicas on brokers [0]");
+    assertNoLeaderEmerges();
+    assertThat(cluster.getBroker(1).isReady()).isFalse();
+
+    cluster.startBroker(0);
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  @Test
+  void twoWipedBrokersDoNotFormANewClusterUntilRecovered() throws Exception {
+    cluster.startAll(3);
+    cluster.appendValues(40);
+    cluster.assertConsistent(0, 1, 2);
+    cluster.stopBroker(0);
+    cluster.stopBroker(1);
+    cluster.waitUntil(
+        "broker 2 misses the others",
+        () -> !cluster.getBroker(2).isReachable(0) && !cluster.getBroker(2).isReachable(1));
+    assertThatThrownBy(() -> cluster.getBroker(2).getAdmin().recoverGroups().join())
+        .hasMessageContaining("only [2] run");
+    for (int id = 0; id < 2; id++) {
+      FileTrees.deleteRecursively(cluster.getDataDirectory(id));
+      cluster.startBroker(id);
+    }
+    cluster.awaitProblem(0, "2 replicas have lost their disks");
+    assertNoLeaderEmerges();
+
+    recoverThrough(2);
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  @Test
+  void recoveryAbandonsTheEntriesOfABrokerThatReturnsLater() throws Exception {
+    cluster.startAll(3);
+    cluster.appendValues(9);
+    cluster.assertConsistent(0, 1, 2);
+    cluster.stopBroker(2);
+    cluster.appendValues(10);
+    cluster.assertConsistent(0, 1);
+    cluster.close();
+    FileTrees.deleteRecursively(cluster.getDataDirectory(1));
+    cluster.startBroker(1).setHighestEpochSource(() -> 5_000_000);
+    cluster.startBroker(2);
+
+    recoverThrough(2);
+    cluster.awaitReady();
+    cluster.keepAcknowledged(10);
+    cluster.assertConsistent(1, 2);
+    assertThat(cluster.describeGroup(2, GroupId.CONTROL).term()).isGreaterThan(5_000_000);
+
+    cluster.startBroker(0);
+    cluster.awaitReady();
+    cluster.assertConsistent(0, 1, 2);
+    assertThat(cluster.getShardDirectory(0).getParent())
+        .isDirectoryContaining("glob:**/shard-0.abandoned-*");
+  }
+
+  @Test
+  void recoveryOfAWorkingClusterOnlyRaisesTheEpoch() throws Exception {
+    cluster.startAll(3);
+    cluster.appendValues(5);
+    cluster.getBroker(0).setHighestEpochSource(() -> 700);
+    assertThat(recoverThrough(0))
+        .singleElement()
+        .satisfies(
+            group -> {
+              assertThat(group.name()).isEqualTo("control");
+              assertThat(group.missingIds()).isEmpty();
+            });
+    cluster.waitUntil(
+        "the epoch rises", () -> cluster.describeGroup(0, GroupId.CONTROL).term() > 700);
+    cluster.awaitReady();
+    cluster.assertConsistent(0, 1, 2);
+    assertThat(cluster.getShardDirectory(0).getParent())
+        .isDirectoryNotContaining("glob:**.abandoned-*");
+  }
+
+  @Test
+  void secondRecoveryKeepsTheEffectOfTheFirst() throws Exception {
+    recoverWithoutLastEntries();
+    cluster.stopBroker(1);
+    cluster.startBroker(1);
+    cluster.awaitProblem(1, "waiting for the replicas on brokers [0]");
+    assertNoLeaderEmerges();
+    recoverThrough(2);
+    cluster.appendValues(20);
+
+    assertAbandonsOnStart(0);
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  @Test
+  void lostDiskIsAbandonedAlthoughAnEmptyOneTookPartInTheRecovery() throws Exception {
+    Path lostDirectory = recoverWithoutLastEntries();
+    assertAbandonsOnStart(0);
+    cluster.awaitReady();
+    cluster.stopBroker(1);
+    FileTrees.deleteRecursively(cluster.getDataDirectory(1));
+    Files.move(lostDirectory, cluster.getDataDirectory(1));
+
+    assertAbandonsOnStart(1);
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  @Test
+  void originalDiskIsAbandonedAlthoughItsBackupSuppliedTheRecoveredLog() throws Exception {
+    cluster.startAll(3);
+    cluster.assertConsistent(0, 1, 2);
+    cluster.stopBroker(0);
+    Path backup = copyDirectory(cluster.getDataDirectory(0), directory.resolve("backup"));
+    cluster.startBroker(0);
+    cluster.appendValues(60);
+    cluster.assertConsistent(0, 1, 2);
+    cluster.close();
+    for (int id = 0; id < 3; id++) {
+      Files.move(cluster.getDataDirectory(id), directory.resolve("original-" + id));
+    }
+    Files.move(backup, cluster.getDataDirectory(0));
+    cluster.startBroker(0);
+    cluster.startBroker(1);
+    recoverThrough(1);
+    cluster.keepAcknowledged(1);
+    cluster.startBroker(2);
+    cluster.awaitReady();
+
+    cluster.stopBroker(0);
+    FileTrees.deleteRecursively(cluster.getDataDirectory(0));
+    Files.move(directory.resolve("original-0"), cluster.getDataDirectory(0));
+    assertAbandonsOnStart(0);
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  /** Broker 2 is the only one that saves the recovery, and then the missing broker returns. */
+  @Test
+  void crashJustAfterARecoveryIsSavedDiscardsNoIntactReplica() throws Exception {
+    cluster.startAll(3);
+    cluster.assertConsistent(0, 1, 2);
+    cluster.stopBroker(0);
+    cluster.appendValues(3);
+    cluster.stopBroker(1);
+    cluster.startBroker(1);
+    cluster.awaitProblem(1, "waiting for the replicas on brokers [0]");
+    assertNoLeaderEmerges();
+    Path blocker = blockTopologyWrites(1);
+    cluster.waitUntil(
+        "broker 2 has saved the recovery",
+        () ->
+            !TestCluster.isSuccessful(cluster.getBroker(2).getAdmin().recoverGroups())
+                && !readSavedTopology(2).getPlacement(SHARD).recoveries().isEmpty());
+    assertThat(cluster.getShard(1).getGroup().getTerm()).isGreaterThan(Recovery.TERM_MARGIN);
+    cluster.close();
+    FileTrees.deleteRecursively(blocker);
+
+    cluster.startAll(3);
+    cluster.appendValues(20);
+    cluster.assertConsistent(0, 1, 2);
+    for (int id = 0; id < 3; id++) {
+      assertThat(cluster.getShardDirectory(id).getParent())
+          .isDirectoryNotContaining("glob:**/shard-0.abandoned-*");
+    }
+  }
+
+  /** Two voters with one id could form two disjoint majorities. */
+  @Test
+  void secondProcessWithABrokersIdWaitsUntilTheFirstStops() throws Exception {
+    cluster.startAll(3);
+    ClusterService duplicate = cluster.startDuplicate(7, 2);
+    for (int attempt = 0; attempt < 100; attempt++) {
+      assertThat(cluster.getShardDirectory(7).resolve("caught-up")).doesNotExist();
+      assertThat(duplicate.isReady()).isFalse();
+      Thread.sleep(50);
+    }
+    cluster.assertConsistent(0, 1, 2);
+
+    cluster.stopBroker(2);
+    cluster.awaitReady();
+    cluster.assertConsistent(0, 1, 7);
+  }
+
+  /** Loses ten entries with the disks of brokers 0 and 1, and returns the latter's directory. */
+  private Path recoverWithoutLastEntries() throws IOException {
+    cluster.startAll(3);
+    cluster.assertConsistent(0, 1, 2);
+    cluster.stopBroker(2);
+    cluster.appendValues(9);
+    cluster.assertConsistent(0, 1);
+    cluster.close();
+    Path lostDirectory = Files.move(cluster.getDataDirectory(1), directory.resolve("lost"));
+    cluster.startBroker(1);
+    cluster.startBroker(2);
+    recoverThrough(2);
+    cluster.awaitReady();
+    cluster.keepAcknowledged(1);
+    cluster.assertConsistent(1, 2);
+    return lostDirectory;
+  }
+
+  private void assertAbandonsOnStart(int brokerId) throws IOException {
+    cluster.startBroker(brokerId);
+    File replicas = cluster.getShardDirectory(brokerId).getParent().toFile();
+    cluster.waitUntil(
+        "broker " + brokerId + " abandons its replica",
+        () -> replicas.list((parent, name) -> name.startsWith("shard-0.abandoned-")).length > 0);
+  }
+
+  private List<RecoveryResult.RecoveredGroup> recoverThrough(int brokerId) {
+    List<RecoveryResult.RecoveredGroup> groups = new ArrayList<>();
+    cluster.waitUntil(
+        "a group is recovered",
+        () ->
+            cluster
+                .getBroker(brokerId)
+                .getAdmin()
+                .recoverGroups()
+                .handle((result, failure) -> failure == null && groups.addAll(result.groups()))
+                .join());
+    return groups;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.headstart.broker.cluster.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.core.net.Incarnation;
+import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.LogState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RejoinGuardTest {
+  private static final List<Integer> MEMBER_IDS = List.of(0, 1, 2);
+  private static final Topology.Placement PLACEMENT =
+      new Topology.Placement(GroupId.CONTROL, MEMBER_IDS, new EntryPosition(1, 0), List.of());
+  private static final LogState EMPTY_LOG = new LogState(0, EntryPosition.NONE, List.of(), false);
+  private static final LogState MEMBER_LOG =
+      new LogState(4, new EntryPosition(4, 90), MEMBER_IDS, true);
+
+  private RejoinGuard guard = new RejoinGuard(0);
+
+  @Test
+  void oldDiskWaitsForMembersThatItHasNeverHeardOf() {
+    LogState old = new LogState(1, new EntryPosition(1, 5), MEMBER_IDS, true);
+    recordReports(new LogState(3, new EntryPosition(3, 90), List.of(0, 1, 3), true), 1);
+    recordReports(old, 2);
+
+    assertThat(computeRun(old).acceptsLeader(3)).isFalse();
+    assertThat(guard.getWaitReason()).isEqualTo("waiting for the replicas on brokers [3]");
+  }
+
+  @Test
+  void replacementNeedsOnlyAMajorityOfTheMembers() {
+    guard = new RejoinGuard(3);
+    recordReports(MEMBER_LOG, 0);
+    assertThat(computeRun(EMPTY_LOG).floor()).isNull();
+    recordReports(EMPTY_LOG, 2);
+    assertThat(computeRun(EMPTY_LOG).floor()).isNull();
+
+    recordReports(MEMBER_LOG, 1);
+    assertThat(computeRun(EMPTY_LOG).acceptsLeader(4)).isTrue();
+    assertThat(guard.isOutsideGroup()).isTrue();
+  }
+
+  /** Broker 2 missed the move from broker 3 to broker 0, and still counts broker 3 as a voter. */
+  @Test
+  void wipedFormerMemberSupportsNoStaleLeaderOrCandidate() {
+    guard = new RejoinGuard(3);
+    recordReports(MEMBER_LOG, 0, 1);
+    ReplicaRun run = computeRun(new LogState(0, EntryPosition.NONE, List.of(), true));
+
+    assertThat(run.acceptsLeader(4)).isTrue();
+    assertThat(run.acceptsLeader(3)).isFalse();
+    assertThat(run.acceptsCandidate(5, MEMBER_LOG.lastEntry())).isTrue();
+    assertThat(run.acceptsCandidate(4, MEMBER_LOG.lastEntry())).isFalse();
+    assertThat(run.acceptsCandidate(5, new EntryPosition(3, 50))).isFalse();
+  }
+
+  @Test
+  void floorOmitsAnIncomingReplicaThatHasStopped() {
+    recordReports(MEMBER_LOG, 1, 2);
+    recordReports(new LogState(4, new EntryPosition(4, 91), List.of(0, 1, 2, 3), true), 3);
+    assertThat(computeRun(MEMBER_LOG).acceptsCandidate(5, MEMBER_LOG.lastEntry())).isFalse();
+
+    guard.discardReports(sender -> sender.brokerId() == 3);
+    assertThat(computeRun(MEMBER_LOG).acceptsCandidate(5, MEMBER_LOG.lastEntry())).isTrue();
+  }
+
+  /** The topology has survived on a broker without a replica. */
+  @Test
+  void threeEmptyDisksDoNotRestartAGroupThatHadEntries() {
+    recordReports(EMPTY_LOG, 1, 2);
+    assertThat(computeRun(EMPTY_LOG).floor()).isNull();
+    assertThat(guard.getWaitReason()).isEqualTo("3 replicas have lost their disks");
+  }
+
+  private void recordReports(LogState log, int... brokerIds) {
+    for (int brokerId : brokerIds) {
+      guard.recordReport(new Incarnation(brokerId, 1, 0), log);
+    }
+  }
+
+  private ReplicaRun computeRun(LogState own) {
+    return new ReplicaRun(
+        1, ReplicaState.CATCHING_UP, guard.computeFloor(own, PLACEMENT, null), Long.MAX_VALUE);
+  }
+}

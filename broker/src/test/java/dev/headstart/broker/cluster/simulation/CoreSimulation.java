@@ -1,0 +1,385 @@
+package dev.headstart.broker.cluster.simulation;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.headstart.broker.cluster.core.ClusterEvent;
+import dev.headstart.broker.cluster.core.Move;
+import dev.headstart.broker.cluster.simulation.SimulatedBroker.Storage;
+import dev.headstart.broker.cluster.topology.Recovery;
+import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.ReplicationConfig;
+import dev.headstart.replication.GroupId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Three to five brokers with two groups, under moves, partitions, power losses, old and empty
+ * disks, duplicate broker ids and {@code recover}. One broker at a time loses data, except in a
+ * disaster, after which the operator must recover. A violation names its invariant and the seed.
+ */
+final class CoreSimulation {
+  static final ReplicationConfig REPLICATION =
+      HeadstartConfig.DEFAULTS
+          .with("replication.election_timeout", "50ms")
+          .with("replication.replace_after", "4s")
+          .with("replication.rebalance_after", "3s")
+          .replication();
+
+  final PlantedBug bug;
+  final int meanLeaderStepCount;
+  final SimulatedNetwork network;
+  final Map<GroupId, GroupHistory> histories = new LinkedHashMap<>();
+
+  private final long seed;
+  private final Random random;
+
+  /** By broker id. A process that is not in the network is down. */
+  private final SimulatedBroker[] brokers;
+
+  private final List<BrokerAddress> addresses = new ArrayList<>();
+  private final List<List<Storage>> backups = new ArrayList<>();
+  private final boolean usesRecover;
+  private SimulatedBroker replacedProcess;
+  private int downId = -1;
+
+  /** The broker that has lost data and not yet caught up, or -1. */
+  private int dataLossId = -1;
+
+  private Topology forgottenTopology;
+  private int settledRecoveryCount;
+  private boolean inDisaster;
+
+  CoreSimulation(long seed, PlantedBug bug) {
+    this.seed = seed;
+    this.bug = bug;
+    random = new Random(seed);
+    network = new SimulatedNetwork(random);
+    brokers = new SimulatedBroker[3 + (int) (seed % 3)];
+    usesRecover = seed % 2 == 1;
+    meanLeaderStepCount = 2 << (2 * random.nextInt(4));
+    histories.put(GroupId.CONTROL, new GroupHistory(this::checkInvariant));
+    histories.put(GroupId.ofShard(0), new GroupHistory(this::checkInvariant));
+    for (int id = 0; id < brokers.length; id++) {
+      addresses.add(new BrokerAddress(id, "host-" + id, 1000));
+      backups.add(new ArrayList<>(List.of(Storage.EMPTY)));
+    }
+    for (int id = 0; id < brokers.length; id++) {
+      startBroker(id, id, Storage.EMPTY);
+    }
+  }
+
+  /**
+   * Runs the faults, ends them, and requires that exactly the voters run and commit a new entry.
+   */
+  CoreSimulation run() {
+    network.runFor(random.nextInt(3000));
+    int maxFaultGapMs = 200 << random.nextInt(4);
+    while (network.getNowNs() < SECONDS.toNanos(60)) {
+      injectFault(random.nextInt(brokers.length));
+      network.runFor(random.nextInt(maxFaultGapMs));
+    }
+    network.endFaults();
+    endDuplicate();
+    endOutage();
+    for (int second = 1; second < 4 || !isSettled(); second++) {
+      checkInvariant(
+          usesRecover ? "RecoverRestoresService" : "RecoversWithoutOperator", second < 120);
+      if (usesRecover && second % 10 == 0) {
+        requestRecovery(random.nextInt(brokers.length));
+      }
+      network.runFor(1000);
+    }
+    return this;
+  }
+
+  private void injectFault(int id) {
+    switch (random.nextInt(29)) {
+      case 0, 1 -> crashBroker(id);
+      case 2 ->
+          IntStream.range(0, brokers.length)
+              .filter(each -> random.nextInt(4) > 0)
+              .forEach(this::crashBroker);
+      case 3, 4, 5, 6 -> restoreBackup(id);
+      case 7, 8, 9, 10 -> backups.get(id).add(brokers[id].readStorage());
+      case 11, 12, 13 -> network.blockRandomLinks();
+      case 14 -> network.unblockLinks();
+      case 15, 16 -> {
+        network.unblockLinks();
+        network.runFor(1500);
+      }
+      case 17 -> toggleOutage(id);
+
+      case 18 -> toggleDuplicate(id);
+      case 19, 20, 21 -> histories.keySet().forEach(group -> requestMove(group, id));
+      case 22, 23 -> endOutage();
+      case 24 -> endDuplicate();
+      case 25, 26 -> loseOneOfTwoCopies();
+      default -> {
+        if (usesRecover && random.nextInt(8) == 0) {
+          startDisaster(id);
+        } else if (usesRecover) {
+          requestRecovery(id);
+        }
+      }
+    }
+  }
+
+  /**
+   * Independent faults rarely line up like this: only two replicas hold the latest entries, one of
+   * them loses its data, and the third cannot reach the other.
+   */
+  private void loseOneOfTwoCopies() {
+    network.unblockLinks();
+    endOutage();
+    endDuplicate();
+    network.runFor(1500);
+    List<Integer> ids =
+        new ArrayList<>(histories.get(GroupId.CONTROL).getLatestCommit().voters.newIds());
+    if (ids.isEmpty()) {
+      return;
+    }
+    Collections.shuffle(ids, random);
+    SimulatedBroker lagging = brokers[ids.get(0)];
+    SimulatedBroker intact = brokers[ids.get(1)];
+    SimulatedBroker losing = brokers[ids.get(2)];
+    backups.get(losing.id).add(losing.readStorage());
+    network.blockLinks(lagging, network.processes);
+    network.runFor(random.nextInt(1500));
+
+    network.unblockLinks();
+    if (random.nextInt(3) == 0) {
+      toggleDuplicate(losing.id);
+      network.blockLinks(losing, network.processes);
+      network.runFor(random.nextInt(5000));
+      network.unblockLinks();
+      network.blockLinks(lagging, List.of(brokers[losing.id]));
+      network.blockLinks(intact, List.of(losing));
+    } else {
+      restoreBackup(losing.id);
+    }
+    network.blockLinks(intact, List.of(lagging));
+    if (usesRecover && random.nextBoolean()) {
+      network.blockLinks(intact, network.processes);
+      network.runFor(1200);
+      requestRecovery(lagging.id);
+    }
+    network.runFor(random.nextInt(5000));
+    network.unblockLinks();
+  }
+
+  private void restoreBackup(int id) {
+    if (beginDataLoss(id)) {
+      restartBroker(id, chooseBackup(id));
+    }
+  }
+
+  /** Prefers a recent backup, which is the hardest to tell from the current disk. */
+  private Storage chooseBackup(int id) {
+    List<Storage> copies = backups.get(id);
+    return copies.get(random.nextBoolean() ? copies.size() - 1 : random.nextInt(copies.size()));
+  }
+
+  /** Starts a second process with an empty disk, at the same address or another. */
+  private void toggleDuplicate(int id) {
+    if (replacedProcess != null) {
+      endDuplicate();
+    } else if (id != downId && beginDataLoss(id)) {
+      replacedProcess = brokers[id];
+      addresses.set(id, new BrokerAddress(id, "host-" + id, 1000 + random.nextInt(2)));
+      Set<Integer> usedHosts =
+          Stream.of(brokers).map(broker -> broker.host).collect(Collectors.toSet());
+      startBroker(
+          id,
+          IntStream.iterate(0, host -> host + 1)
+              .filter(host -> !usedHosts.contains(host))
+              .findFirst()
+              .orElseThrow(),
+          Storage.EMPTY);
+    }
+  }
+
+  private void endDuplicate() {
+    if (replacedProcess != null) {
+      network.processes.remove(replacedProcess);
+      crashBroker(replacedProcess.id);
+      replacedProcess = null;
+    }
+  }
+
+  private void toggleOutage(int id) {
+    if (downId >= 0) {
+      endOutage();
+    } else {
+      downId = id;
+      crashBroker(id);
+    }
+  }
+
+  private void endOutage() {
+    int id = downId;
+    downId = -1;
+    if (id >= 0) {
+      crashBroker(id);
+    }
+  }
+
+  /** Only a backup of one broker is left. The lost disks can return later, like other backups. */
+  private void startDisaster(int restoredId) {
+    Storage backup = chooseBackup(restoredId);
+    if (countRecoveries() > 0
+        || inDisaster
+        || backup.topology() == null
+        || backup.topology().placements().stream()
+            .anyMatch(placement -> placement.getHighestTerm() == 0)
+        || histories.values().stream()
+            .anyMatch(
+                history -> history.getLatestCommit().position.term() > Recovery.TERM_MARGIN)) {
+      return;
+    }
+    inDisaster = true;
+    endDuplicate();
+    for (int id = 0; id < brokers.length; id++) {
+      backups.get(id).add(brokers[id].readStorage());
+      restartBroker(id, id == restoredId ? backup : Storage.EMPTY);
+    }
+  }
+
+  private void requestRecovery(int id) {
+    if (id != downId) {
+      brokers[id].handleEvent(new ClusterEvent.RecoveryRequested(new CompletableFuture<>()));
+    }
+  }
+
+  private void requestMove(GroupId group, int toId) {
+    for (SimulatedBroker process : network.processes) {
+      SimulatedReplica replica = process.replicas.get(group);
+      if (replica != null && replica.leader != null) {
+        List<Integer> voterIds = replica.getVoters().newIds();
+        Move.Kind kind = voterIds.contains(toId) ? Move.Kind.LEADERSHIP : Move.Kind.REPLICA;
+        Move move =
+            new Move(group, replica.term, kind, voterIds.get(random.nextInt(3)), toId, "test");
+        process.handleEvent(new ClusterEvent.MoveRequested(move, new CompletableFuture<>()));
+      }
+    }
+  }
+
+  /** Returns false if another broker has lost data and not caught up, which is the stated limit. */
+  private boolean beginDataLoss(int id) {
+    if (inDisaster || countRecoveries() > settledRecoveryCount) {
+      if (replacedProcess != null || !isSettled()) {
+        return false;
+      }
+      inDisaster = false;
+      settledRecoveryCount = countRecoveries();
+    }
+    for (GroupId group : histories.keySet()) {
+      if ((dataLossId >= 0 && dataLossId != id && !hasCaughtUp(brokers[dataLossId], group))
+          || Stream.of(brokers)
+              .anyMatch(other -> other.id != id && isUninitializedVoter(other, group))) {
+        return false;
+      }
+    }
+    brokers[id]
+        .getView()
+        .findTopology()
+        .ifPresent(
+            known ->
+                forgottenTopology =
+                    forgottenTopology == null ? known : known.merge(forgottenTopology));
+    dataLossId = forgottenTopology == null ? -1 : id;
+    return dataLossId == id;
+  }
+
+  /** A new voter, like a wiped one, counts as a lost disk until it has caught up. */
+  private boolean isUninitializedVoter(SimulatedBroker broker, GroupId group) {
+    return !broker.readStorage().getDisk(group).initialized() && isVoterAnywhere(broker.id, group);
+  }
+
+  /** A former member has caught up once it has saved the move again. */
+  private boolean hasCaughtUp(SimulatedBroker broker, GroupId group) {
+    SimulatedReplica replica = broker.replicas.get(group);
+    Topology saved = broker.readStorage().topology();
+    if (replacedProcess != null || saved == null) {
+      return false;
+    }
+    return replica != null
+        ? replica.hasRejoined()
+        : saved.contains(forgottenTopology) && !isVoterAnywhere(broker.id, group);
+  }
+
+  private boolean isVoterAnywhere(int id, GroupId group) {
+    for (SimulatedBroker broker : brokers) {
+      SimulatedReplica replica = broker.replicas.get(group);
+      SimulatedEntry log =
+          replica == null ? broker.readStorage().getDisk(group).log() : replica.log;
+      if (log.voters.getAllIds().contains(id)
+          || broker.getView().getReplicaIds(group).contains(id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isSettled() {
+    for (GroupId group : histories.keySet()) {
+      List<Integer> voterIds = histories.get(group).getLatestCommit().voters.getAllIds();
+      for (SimulatedBroker broker : brokers) {
+        SimulatedReplica replica = broker.replicas.get(group);
+        boolean isAsExpected =
+            voterIds.contains(broker.id)
+                ? replica != null && replica.createReport().isCaughtUp()
+                : !broker.readStorage().disks().containsKey(group);
+        if (!isAsExpected || broker.id == downId || broker.getView().findProblem().isPresent()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  int countRecoveries() {
+    return histories.values().stream().mapToInt(GroupHistory::getRecoveryCount).sum();
+  }
+
+  int countCompletedMoves() {
+    return histories.values().stream().mapToInt(GroupHistory::getCompletedMoveCount).sum();
+  }
+
+  private void crashBroker(int id) {
+    restartBroker(id, brokers[id].readStorage());
+  }
+
+  private void restartBroker(int id, Storage storage) {
+    network.processes.remove(brokers[id]);
+    startBroker(id, brokers[id].host, storage);
+  }
+
+  private void startBroker(int id, int host, Storage storage) {
+    ClusterConfig config = new ClusterConfig(List.copyOf(addresses), 1, false);
+    brokers[id] = new SimulatedBroker(this, config, addresses.get(id), host, storage);
+    if (id != downId) {
+      network.processes.add(brokers[id]);
+    }
+  }
+
+  private void checkInvariant(String name, boolean holds) {
+    if (!holds) {
+      throw new AssertionError(
+          "%s is violated with seed %d at %d ms: %s"
+              .formatted(name, seed, NANOSECONDS.toMillis(network.getNowNs()), network.processes));
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.headstart.broker.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import dev.headstart.broker.cluster.core.ClusterCore;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.slf4j.LoggerFactory;
+
+@Isolated("It switches the core's log off")
+class CoreSimulationTest {
+  private static final int SEED_COUNT = Integer.getInteger("cluster.seeds", 120);
+  private static final Logger CORE_LOG =
+      (Logger) LoggerFactory.getLogger(ClusterCore.class.getPackageName());
+
+  @BeforeAll
+  static void disableLog() {
+    CORE_LOG.setLevel(Level.OFF);
+  }
+
+  @AfterAll
+  static void restoreLog() {
+    CORE_LOG.setLevel(null);
+  }
+
+  @Test
+  void keepsEveryInvariantAndRecovers() {
+    int moveCount = 0;
+    int recoveryCount = 0;
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
+      CoreSimulation simulation = new CoreSimulation(seed, PlantedBug.NONE).run();
+      moveCount += simulation.countCompletedMoves();
+      recoveryCount += simulation.countRecoveries();
+    }
+    assertThat(moveCount).as("completed moves").isGreaterThan(SEED_COUNT);
+    assertThat(recoveryCount).as("recoveries").isGreaterThan(SEED_COUNT / 4);
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = PlantedBug.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void findsPlantedBug(PlantedBug bug) {
+    assertThatThrownBy(
+            () -> LongStream.range(0, 2000).forEach(seed -> new CoreSimulation(seed, bug).run()))
+        .hasMessageContaining("is violated with seed");
+  }
+}

@@ -1,0 +1,46 @@
+package dev.headstart.broker.shard.routing;
+
+import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.shard.ShardReports;
+import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.replication.Replication;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+
+/** Reports {@code statistics} without any delay. */
+public record DirectShardReports(Supplier<List<ShardStatistics>> statistics)
+    implements ShardReports {
+  /** Starts a router that knows only the shards that it leads itself. */
+  public static ShardRouter startRouter(
+      BrokerContext context, Replication replication, Dispatcher dispatcher) {
+    AtomicReference<ShardRouter> router = new AtomicReference<>();
+    ShardReports reports =
+        new DirectShardReports(
+            () ->
+                router.get() == null
+                    ? List.of()
+                    : router.get().measureLedShards(context.address().id()));
+    router.set(ShardRouter.start(context, replication, reports, dispatcher));
+    return router.get();
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return false;
+  }
+
+  @Override
+  public List<ShardStatistics> getStatistics() {
+    return statistics.get();
+  }
+
+  @Override
+  public long getPreviousScoredCount(int shard) {
+    return getStatistics().stream()
+        .filter(row -> row.shard() == shard)
+        .mapToLong(ShardStatistics::scoredCount)
+        .sum();
+  }
+}
