@@ -15,7 +15,8 @@ import java.util.Optional;
  *     cloud machine's boot time, so set it only in tests and demonstrations
  *     (journal/process-supervision.md).
  * @param resumeDelay the least time from a resume until the worker takes tasks; like {@code
- *     coldStartDelay}, it is for tests and demonstrations
+ *     coldStartDelay}, it is for tests and demonstrations. If it is not 0 and the brokers have
+ *     {@code warm_pool.tiers}, each tier's own delay replaces it.
  * @param assignmentTimeout a worker that takes no tasks this long after its launch or resume is
  *     terminated; the default and maximum leave 5 s of the two minutes for the termination
  */

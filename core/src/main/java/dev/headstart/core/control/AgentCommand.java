@@ -6,8 +6,8 @@ import java.util.List;
  * The complete committed intent for one agent. Because a command is complete, any later command
  * replaces a lost one, and a duplicate changes nothing.
  *
- * <p>The agent keeps a durable fence of (highest epoch, applied position), and handles a command
- * from any of its broker connections in these steps:
+ * <p>The agent keeps a durable fence of (highest epoch, applied position) for the cluster that it
+ * follows, and handles a command from any of its broker connections in these steps:
  *
  * <ol>
  *   <li>Reject it if {@code epoch} is below the fence's epoch, or if {@code position} is before the

@@ -211,7 +211,8 @@ public final class AgentCore {
     if (!listedIds.isEmpty()
         && workers.values().stream()
             .noneMatch(worker -> worker.contradictsList(listedIds, nowMs))) {
-      workers.forEach((workerId, worker) -> worker.recordListing(listedIds.contains(workerId)));
+      workers.forEach(
+          (workerId, worker) -> worker.listings.recordListing(listedIds.contains(workerId)));
     }
     result.orphanIds().forEach(workerId -> addWorker(workerId).terminate("orphan", nowMs));
   }

@@ -37,8 +37,8 @@ final class ManagedWorker {
   static final long LAUNCH_RETRY_TIMEOUT_MS = 10_000;
 
   private static final long TERMINATE_RETRY_MS = 1_000;
-  private static final int MISSING_AFTER_LIST_COUNT = 2;
 
+  final ListingHistory listings = new ListingHistory();
   private final String workerId;
   private final AgentSettings settings;
   private final WorkerDriver driver;
@@ -76,14 +76,6 @@ final class ManagedWorker {
 
   /** Set from a successful suspend call until the worker falls silent or a resume call succeeds. */
   private boolean mayBeStopping;
-
-  private boolean everListed;
-  private int omittingListCount;
-
-  /**
-   * Set once the worker has responded although it was missing, as lists may omit stopped machines.
-   */
-  private boolean listDisproved;
 
   ManagedWorker(
       String workerId,
@@ -133,14 +125,8 @@ final class ManagedWorker {
     return status == null || nowMs - lastStatusMs >= UNAVAILABLE_AFTER_MS;
   }
 
-  /** A cloud's list can lag behind a launch, so it need not contain a worker that is new to it. */
   boolean contradictsList(Set<String> listedIds, long nowMs) {
-    return everListed && isHot() && !isSilent(nowMs) && !listedIds.contains(workerId);
-  }
-
-  void recordListing(boolean listed) {
-    everListed |= listed;
-    omittingListCount = listed ? 0 : omittingListCount + 1;
+    return listings.wasListed() && isHot() && !isSilent(nowMs) && !listedIds.contains(workerId);
   }
 
   void recordExit(String reason, long nowMs) {
@@ -156,7 +142,7 @@ final class ManagedWorker {
 
   void recordStatus(WorkerStatus reported, long nowMs) {
     lastStatusMs = nowMs;
-    listDisproved |= isMissing();
+    listings.recordResponse();
     if (reported.sequence() == directive.sequence()) {
       status = reported;
       if (reported.assigned()) {
@@ -241,7 +227,7 @@ final class ManagedWorker {
               ? "assignment_timeout"
               : "provisioner_failure: " + callFailure.message(),
           nowMs);
-    } else if (unavailable && isMissing()) {
+    } else if (unavailable && listings.isMissing()) {
       terminate("missing", nowMs);
     } else if (target == null) {
       terminate("command", nowMs);
@@ -253,14 +239,9 @@ final class ManagedWorker {
   private void advanceHot(long nowMs) {
     scored |=
         (status != null && status.scoredLiveTask()) || nowMs - stateSinceMs >= LIVE_TASK_TIMEOUT_MS;
-    // The silence of most remote workers may be the agent's own network failure.
-    long silentSinceMs =
-        settings.machineId() == null
-            ? Math.max(lastStatusMs, health.getLastMajoritySilenceMs())
-            : lastStatusMs;
-    if (nowMs - silentSinceMs >= STATUS_TIMEOUT_MS) {
+    if (measureUnansweredMs(lastStatusMs, nowMs) >= STATUS_TIMEOUT_MS) {
       terminate("status_timeout", nowMs);
-    } else if (unavailable && isMissing()) {
+    } else if (unavailable && listings.isMissing()) {
       terminate("missing", nowMs);
     } else if (isAssignmentOverdue(nowMs)) {
       terminate("assignment_timeout", nowMs);
@@ -283,9 +264,9 @@ final class ManagedWorker {
       } else if (target == WorkerTarget.HOT && driver.cancelQueuedCall(workerId)) {
         // A failed attempt may have suspended the machine nevertheless.
         resume(Duration.ZERO, "command", nowMs);
-      } else if (!unavailable) {
+      } else if (!unavailable || !isSilent(nowMs)) {
         unassignedSinceMs = nowMs;
-      } else if (isMissing() || isAssignmentOverdue(nowMs)) {
+      } else if (listings.isMissing() || isAssignmentOverdue(nowMs)) {
         terminate("suspend_timeout", nowMs);
       }
     } else if (target == WorkerTarget.HOT) {
@@ -293,7 +274,7 @@ final class ManagedWorker {
       beginActivation(Duration.ZERO, nowMs);
     } else if (isDirectiveApplied()) {
       suspend(nowMs);
-    } else if (nowMs - stateSinceMs >= DRAIN_TIMEOUT_MS) {
+    } else if (measureUnansweredMs(stateSinceMs, nowMs) >= DRAIN_TIMEOUT_MS) {
       terminate("drain_timeout", nowMs);
     }
   }
@@ -303,7 +284,7 @@ final class ManagedWorker {
       terminate("command", nowMs);
     } else if (target == WorkerTarget.HOT || !tier.name().equals(targetTier.name())) {
       resume(getEmulatedResumeDelay(), "command", nowMs);
-    } else if (isMissing()) {
+    } else if (listings.isMissing()) {
       // Only a resume shows whether a suspended machine still exists.
       resume(getEmulatedResumeDelay(), "unlisted", nowMs);
     } else if (lastStatusMs - stateSinceMs >= UNAVAILABLE_AFTER_MS) {
@@ -361,17 +342,19 @@ final class ManagedWorker {
     driver.sendDirective(workerId, directive);
   }
 
+  /** Excludes the silence of most remote workers, which may be the agent's own network failure. */
+  private long measureUnansweredMs(long sinceMs, long nowMs) {
+    boolean remote = settings.machineId() == null;
+    return nowMs - (remote ? Math.max(sinceMs, health.getLastMajoritySilenceMs()) : sinceMs);
+  }
+
   private boolean isActivating() {
     return state == WorkerState.STARTING || state == WorkerState.RESUMING;
   }
 
-  private boolean isMissing() {
-    return everListed && !listDisproved && omittingListCount >= MISSING_AFTER_LIST_COUNT;
-  }
-
   private boolean hasLaunchFailed(long nowMs) {
     return status == null
-        && !everListed
+        && !listings.wasListed()
         && callFailure != null
         && !callFailure.throttled()
         && hasCallFailedFor(LAUNCH_RETRY_TIMEOUT_MS, nowMs);
