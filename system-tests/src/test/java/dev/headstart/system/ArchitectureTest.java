@@ -1,5 +1,8 @@
 package dev.headstart.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.domain.JavaClass;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -48,11 +51,23 @@ class ArchitectureTest {
   void onlyReplicationDependsOnRatis() {
     noClasses()
         .that()
-        .resideOutsideOfPackage("dev.headstart.replication..")
+        .resideOutsideOfPackage("dev.headstart.replication.ratis")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.apache.ratis..")
         .check(CLASSES);
+  }
+
+  @Test
+  void noPublicSignatureNamesRatis() {
+    assertThat(CLASSES)
+        .filteredOn(type -> type.getModifiers().contains(JavaModifier.PUBLIC))
+        // ServiceLoader instantiates only public classes.
+        .filteredOn(type -> !type.getSimpleName().equals("DisabledMetricRegistries"))
+        .flatMap(JavaClass::getMembers)
+        .filteredOn(member -> member.getModifiers().contains(JavaModifier.PUBLIC))
+        .filteredOn(member -> member.getAllInvolvedRawTypes().stream().anyMatch(type -> type.getName().startsWith("org.apache.ratis")))
+        .isEmpty();
   }
 
   @Test

@@ -23,6 +23,7 @@ final class RecordingStateMachine implements ReplicatedStateMachine {
   private final Path directory;
   private final List<Long> values = new ArrayList<>();
   private volatile boolean leader;
+  private int snapshotCount;
 
   RecordingStateMachine(ReplicatedGroup group, Path directory, Optional<StateSnapshot> snapshot)
       throws IOException {
@@ -45,6 +46,10 @@ final class RecordingStateMachine implements ReplicatedStateMachine {
     return group;
   }
 
+  synchronized int getSnapshotCount() {
+    return snapshotCount;
+  }
+
   synchronized List<Long> getValues() {
     return List.copyOf(values);
   }
@@ -64,6 +69,7 @@ final class RecordingStateMachine implements ReplicatedStateMachine {
 
   @Override
   public synchronized CompletableFuture<StateSnapshot> takeSnapshot() {
+    snapshotCount++;
     List<StateSnapshot.FilePrefix> files = new ArrayList<>();
     for (int first = 0; first < values.size(); first += VALUES_PER_FILE) {
       long count = Math.min(VALUES_PER_FILE, values.size() - first);

@@ -16,20 +16,6 @@ import java.util.List;
 public final class LogEditor {
   private LogEditor() {}
 
-  /** Creates a log of {@code entryCount} entries of term 0, and returns its only segment. */
-  public static Path createLog(Path replicaDirectory, GroupId group, int entryCount)
-      throws IOException {
-    RaftLogFiles files = new RaftLogFiles(replicaDirectory, group);
-    files.raiseTerm(0);
-    Path logDirectory =
-        files.getStorageDirectory().resolve(RatisTypes.toRaftGroupId(group).getUuid() + "/current");
-    Path segment = Files.writeString(logDirectory.resolve("log_inprogress_0"), "RaftLog1");
-    for (int index = 0; index < entryCount; index++) {
-      appendJointConfiguration(logDirectory, List.of(0, 1, 2), List.of(0, 1, 3));
-    }
-    return segment;
-  }
-
   /** Appends the joint configuration entry with which the last leader would have begun a move. */
   public static void appendJointConfiguration(
       Path logDirectory, List<Integer> oldIds, List<Integer> newIds) throws IOException {

@@ -1,5 +1,6 @@
 package dev.headstart.replication.ratis;
 
+import java.nio.file.Files;
 import static dev.headstart.replication.ratis.RaftRequests.createAppend;
 import static dev.headstart.replication.ratis.RaftRequests.createConfiguration;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -39,8 +40,8 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.slf4j.LoggerFactory;
 
 /** The nodes of one group, on real files and an {@link InMemoryNetwork}, without a rejoin guard. */
-final class RaftTestGroup implements AutoCloseable {
-  static final GroupId GROUP = GroupId.ofShard(0);
+public final class RaftTestGroup implements AutoCloseable {
+  public static final GroupId GROUP = GroupId.ofShard(0);
   static final List<Integer> VOTER_IDS = List.of(0, 1, 2);
   static final Duration ELECTION_TIMEOUT = Duration.ofMillis(100);
 
@@ -90,6 +91,20 @@ final class RaftTestGroup implements AutoCloseable {
 
   RaftTestGroup(Path directory) {
     this.directory = directory;
+  }
+
+  /** Creates a log of {@code entryCount} entries of term 1, and returns its only segment. */
+  public static Path createLog(Path replicaDirectory, int entryCount) throws Exception {
+    try (RaftTestGroup group = new RaftTestGroup(replicaDirectory)) {
+      RaftNode node = group.startNode(1, MAX_ELECTION_TIMEOUT);
+      for (int index = 0; index < entryCount; index++) {
+        group.sendAppend(1, RaftRequests.createAppend(0, 1, -1, RaftRequests.createEntry(1, index))).exceptionally(failure -> null).join();
+      }
+      node.close();
+      RaftLogFiles files = new RaftLogFiles(replicaDirectory, GROUP);
+      Files.move(group.getLogFiles(1).getStorageDirectory(), files.getStorageDirectory());
+      return files.resolveSegment("log_inprogress_0");
+    }
   }
 
   static void waitUntil(String description, BooleanSupplier condition) {

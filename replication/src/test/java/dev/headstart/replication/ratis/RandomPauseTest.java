@@ -1,5 +1,6 @@
 package dev.headstart.replication.ratis;
 
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import static dev.headstart.replication.ratis.RaftTestGroup.VOTER_IDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,7 +43,7 @@ class RandomPauseTest extends RaftTestBase {
   private record Pause(String threadName, String location, AtomicLong pointCount, int durationMs) {
     static Pause createRandom(String threadName, Random random) {
       String location = LOCATIONS.get(random.nextInt(LOCATIONS.size()));
-      int pointCount = 1 + random.nextInt(location.equals("write lock") ? 2 : 16);
+      int pointCount = location.equals("write lock") ? 1 : 1 + random.nextInt(16);
       return new Pause(
           threadName,
           location,
@@ -105,7 +106,7 @@ class RandomPauseTest extends RaftTestBase {
             .map(name -> Pause.createRandom(name, random))
             .toList();
     int lastReachableId = (leaderId + 1 + random.nextInt(2)) % 3;
-    AtomicLong remainingRequestCount = new AtomicLong(2 + random.nextInt(8));
+    AtomicLong remainingAppendCount = new AtomicLong(random.nextInt(4) > 0 ? 1 : random.nextInt(8));
     boolean delaysSuccessor = random.nextInt(4) > 0;
     CompletableFuture<?> healed =
         new CompletableFuture<>().completeOnTimeout(true, 6L * TIMEOUT_MS, MILLISECONDS);
@@ -116,11 +117,16 @@ class RandomPauseTest extends RaftTestBase {
           }
           boolean isDelayed =
               packet.fromId() == leaderId
-                  ? packet.toId() != lastReachableId || remainingRequestCount.getAndDecrement() <= 0
+                  ? packet.toId() != lastReachableId || remainingAppendCount.getAndAdd(hasEntries(packet) ? -1 : 0) <= 0
                   : packet.toId() == leaderId
                       || (delaysSuccessor && packet.type() == ReplicaMessage.APPEND_SHARD);
           return isDelayed ? healed : CompletableFuture.allOf();
         });
+  }
+
+  private static boolean hasEntries(InMemoryNetwork.Packet packet) {
+    return packet.type() == ReplicaMessage.APPEND_SHARD
+        && RatisTypes.parseMessage(AppendEntriesRequestProto.parser(), packet.payload()).getEntriesCount() > 0;
   }
 
   private void pauseIfDue(String point) {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.ReplicaMessage.ChunkRequest;
-import dev.headstart.replication.ratis.LogEditor;
+import dev.headstart.replication.ratis.RaftTestGroup;
 import dev.headstart.replication.ratis.RaftLogFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LogTransferTest {
-  private static final GroupId GROUP = GroupId.CONTROL;
-  private static final EntryPosition DOWNLOAD_END = new EntryPosition(0, 4);
+  private static final GroupId GROUP = RaftTestGroup.GROUP;
+  private static final EntryPosition DOWNLOAD_END = new EntryPosition(1, 4);
 
   private LogTransfer transfer;
   private Path replica;
@@ -25,12 +25,12 @@ class LogTransferTest {
   private Path downloadedSegment;
 
   @BeforeEach
-  void createLogs(@TempDir Path directory) throws IOException {
+  void createLogs(@TempDir Path directory) throws Exception {
     var context = new ReplicaContext(0, null, directory, null, null, null, null, null);
     transfer = new LogTransfer(context, GROUP, () -> false);
     replica = context.getDirectory(GROUP);
-    segment = LogEditor.createLog(replica, GROUP, 2);
-    downloadedSegment = LogEditor.createLog(replica.resolve("raft.download"), GROUP, 5);
+    segment = RaftTestGroup.createLog(replica, 2);
+    downloadedSegment = RaftTestGroup.createLog(replica.resolve("raft.download"), 5);
   }
 
   @Test

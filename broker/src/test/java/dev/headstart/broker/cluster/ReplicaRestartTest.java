@@ -1,0 +1,76 @@
+package dev.headstart.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.io.FileTrees;
+import dev.headstart.replication.ratis.RaftLogFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class ReplicaRestartTest extends ClusterTestBase {
+  @Test
+  void failedSnapshotWriteIsRetriedWhileABrokerIsDown() throws Exception {
+    Path temporaryFile = Files.createDirectories(cluster.getShardDirectory(0).resolve("snapshot.tmp"));
+    startWithBrokerTwoDown();
+    RecordingStateMachine shard = cluster.getShard(0);
+    int snapshotCount = shard.getSnapshotCount();
+    cluster.waitUntil("two writes have failed", () -> shard.getSnapshotCount() > snapshotCount + 2);
+    cluster.appendValues(10);
+    cluster.assertConsistent(0, 1);
+
+    Files.delete(temporaryFile);
+    cluster.waitUntil("the snapshot exists", () -> Files.exists(temporaryFile.resolveSibling("snapshot")));
+    assertThat(cluster.getShard(0)).isSameAs(shard);
+  }
+
+  @Test
+  void replicaWithAnIntactLogRestartsWhileABrokerIsDown() throws Exception {
+    startWithBrokerTwoDown();
+    // The write of the second state file fails, and the restart deletes this unlisted name.
+    Files.createDirectory(cluster.getShardDirectory(0).resolve("state/values-1"));
+    cluster.appendValues(2 * RecordingStateMachine.VALUES_PER_FILE);
+
+    cluster.assertConsistent(0, 1);
+    assertThat(cluster.getShardCounter(0, "failures")).isPositive();
+  }
+
+  @Test
+  void replicaThatLosesItsLogWhileRunningWaitsForEveryMember() throws Exception {
+    startWithBrokerTwoDown();
+    Files.move(cluster.getShardDirectory(0), directory.resolve("lost"));
+    cluster.findLeader().ifPresent(leaderId -> cluster.tryAppendOn(leaderId, 1));
+
+    cluster.awaitProblem(0, "waiting for the replicas on brokers [2]");
+  }
+
+  /** Release 0.1 could leave a deposed leader with a snapshot of entries that no other log has. */
+  @Test
+  void replicaWithAConflictingSnapshotRejoins() throws Exception {
+    cluster.startAll(3);
+    cluster.appendValues(40);
+    cluster.waitUntil("broker 0 has a snapshot", () -> Files.exists(cluster.getShardDirectory(0).resolve("snapshot")));
+    cluster.close();
+    Path conflicting = Files.move(cluster.getShardDirectory(0), directory.resolve("conflicting"));
+    for (int id = 0; id < 3; id++) {
+      FileTrees.deleteRecursively(cluster.getShardDirectory(id));
+      new RaftLogFiles(cluster.getShardDirectory(id), SHARD).raiseTerm(1000);
+    }
+    cluster.keepAcknowledged(0);
+    cluster.startAll(3);
+    cluster.appendValues(60);
+
+    cluster.stopBroker(0);
+    FileTrees.deleteRecursively(cluster.getShardDirectory(0));
+    Files.move(conflicting, cluster.getShardDirectory(0));
+    cluster.startBroker(0);
+    cluster.assertConsistent(0, 1, 2);
+  }
+
+  private void startWithBrokerTwoDown() throws IOException {
+    cluster.startAll(3);
+    cluster.stopBroker(2);
+    cluster.appendValues(3);
+  }
+}
