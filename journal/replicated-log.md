@@ -62,6 +62,8 @@ Each group holds 15 MiB of direct memory (the largest entry) and caches about th
 | The server closes for good after a 60 s pause | | Threshold disabled |
 | Each commit index is logged as an entry | Twice the entries | Disabled; the guard replaces the protection that it gave |
 
+[ratis-races.md](ratis-races.md) has what this reading missed.
+
 ## Bugs found by running
 
 - **A shard rejected all writes for good.** A broker was killed during a transfer to it. Ratis sets no timeout for a

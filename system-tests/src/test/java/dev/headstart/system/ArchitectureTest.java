@@ -1,11 +1,11 @@
 package dev.headstart.system;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import com.tngtech.archunit.core.domain.JavaModifier;
-import com.tngtech.archunit.core.domain.JavaClass;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Instant;
@@ -66,7 +66,10 @@ class ArchitectureTest {
         .filteredOn(type -> !type.getSimpleName().equals("DisabledMetricRegistries"))
         .flatMap(JavaClass::getMembers)
         .filteredOn(member -> member.getModifiers().contains(JavaModifier.PUBLIC))
-        .filteredOn(member -> member.getAllInvolvedRawTypes().stream().anyMatch(type -> type.getName().startsWith("org.apache.ratis")))
+        .filteredOn(
+            member ->
+                member.getAllInvolvedRawTypes().stream()
+                    .anyMatch(type -> type.getName().startsWith("org.apache.ratis")))
         .isEmpty();
   }
 

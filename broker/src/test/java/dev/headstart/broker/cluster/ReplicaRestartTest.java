@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class ReplicaRestartTest extends ClusterTestBase {
   @Test
   void failedSnapshotWriteIsRetriedWhileABrokerIsDown() throws Exception {
-    Path temporaryFile = Files.createDirectories(cluster.getShardDirectory(0).resolve("snapshot.tmp"));
+    Path temporaryFile =
+        Files.createDirectories(cluster.getShardDirectory(0).resolve("snapshot.tmp"));
     startWithBrokerTwoDown();
     RecordingStateMachine shard = cluster.getShard(0);
     int snapshotCount = shard.getSnapshotCount();
@@ -21,7 +22,8 @@ class ReplicaRestartTest extends ClusterTestBase {
     cluster.assertConsistent(0, 1);
 
     Files.delete(temporaryFile);
-    cluster.waitUntil("the snapshot exists", () -> Files.exists(temporaryFile.resolveSibling("snapshot")));
+    cluster.waitUntil(
+        "the snapshot exists", () -> Files.exists(temporaryFile.resolveSibling("snapshot")));
     assertThat(cluster.getShard(0)).isSameAs(shard);
   }
 
@@ -50,7 +52,9 @@ class ReplicaRestartTest extends ClusterTestBase {
   void replicaWithAConflictingSnapshotRejoins() throws Exception {
     cluster.startAll(3);
     cluster.appendValues(40);
-    cluster.waitUntil("broker 0 has a snapshot", () -> Files.exists(cluster.getShardDirectory(0).resolve("snapshot")));
+    cluster.waitUntil(
+        "broker 0 has a snapshot",
+        () -> Files.exists(cluster.getShardDirectory(0).resolve("snapshot")));
     cluster.close();
     Path conflicting = Files.move(cluster.getShardDirectory(0), directory.resolve("conflicting"));
     for (int id = 0; id < 3; id++) {

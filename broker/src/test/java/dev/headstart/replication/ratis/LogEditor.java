@@ -2,7 +2,6 @@ package dev.headstart.replication.ratis;
 
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.replication.EntryPosition;
-import dev.headstart.replication.GroupId;
 import dev.headstart.replication.GroupMembers;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;

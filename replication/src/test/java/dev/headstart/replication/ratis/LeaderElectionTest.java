@@ -106,7 +106,8 @@ class LeaderElectionTest extends RaftTestBase {
 
     group.getNode(2).close();
     group.network.deliverOnly(packet -> true);
-    assertThat(group.awaitConvergence()).startsWith("1/1");
+    group.commitValue("value");
+    waitUntil("broker 1 has the value", () -> group.getAppliedValues(1).contains("value"));
     assertThat(candidate.getCommittedMembers().orElseThrow().brokerIds()).isEqualTo(NEW_IDS);
   }
 

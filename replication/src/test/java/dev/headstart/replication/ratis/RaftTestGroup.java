@@ -1,6 +1,5 @@
 package dev.headstart.replication.ratis;
 
-import java.nio.file.Files;
 import static dev.headstart.replication.ratis.RaftRequests.createAppend;
 import static dev.headstart.replication.ratis.RaftRequests.createConfiguration;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -19,6 +18,7 @@ import dev.headstart.replication.StateSnapshot;
 import dev.headstart.replication.snapshot.SnapshotStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,7 +98,10 @@ public final class RaftTestGroup implements AutoCloseable {
     try (RaftTestGroup group = new RaftTestGroup(replicaDirectory)) {
       RaftNode node = group.startNode(1, MAX_ELECTION_TIMEOUT);
       for (int index = 0; index < entryCount; index++) {
-        group.sendAppend(1, RaftRequests.createAppend(0, 1, -1, RaftRequests.createEntry(1, index))).exceptionally(failure -> null).join();
+        group
+            .sendAppend(1, RaftRequests.createAppend(0, 1, -1, RaftRequests.createEntry(1, index)))
+            .exceptionally(failure -> null)
+            .join();
       }
       node.close();
       RaftLogFiles files = new RaftLogFiles(replicaDirectory, GROUP);
@@ -156,11 +159,11 @@ public final class RaftTestGroup implements AutoCloseable {
 
   /** Starts the voters with timeouts that make broker 0 the leader, also on a loaded machine. */
   RaftNode startWithStableLeader() throws Exception {
-    RaftNode leader = startNode(0, Duration.ofSeconds(1));
-    startNode(1, Duration.ofSeconds(2));
-    startNode(2, Duration.ofSeconds(2));
+    startNode(1, MAX_ELECTION_TIMEOUT);
+    startNode(2, MAX_ELECTION_TIMEOUT);
+    RaftNode leader = startNode(0, Duration.ofSeconds(2));
     LogEntryProto first = createConfiguration(1, 0, VOTER_IDS, List.of());
-    sendAppend(0, createAppend(1, 1, -1, first)).exceptionally(failure -> null).join();
+    sendAppend(0, createAppend(1, 1, -1, first)).join();
     forceElection(0, 1);
     waitUntil("broker 0 leads", leader::isLeader);
     return leader;
@@ -242,14 +245,18 @@ public final class RaftTestGroup implements AutoCloseable {
   /** Waits until the running nodes are caught up with equal logs, and returns their values. */
   List<String> awaitConvergence() {
     commitValue("last");
-    List<Integer> runningIds =
-        nodes.keySet().stream().filter(id -> getNode(id).getFailure().isEmpty()).toList();
+    List<List<String>> distinctValues = new ArrayList<>();
     waitUntil(
         "the replicas have applied the same values",
-        () ->
-            runningIds.stream().allMatch(id -> getNode(id).isCaughtUp())
-                && runningIds.stream().map(this::getAppliedValues).distinct().count() == 1);
-    return getAppliedValues(runningIds.get(0));
+        () -> {
+          List<Integer> runningIds =
+              nodes.keySet().stream().filter(id -> getNode(id).getFailure().isEmpty()).toList();
+          distinctValues.clear();
+          runningIds.stream().map(this::getAppliedValues).distinct().forEach(distinctValues::add);
+          return distinctValues.size() == 1
+              && runningIds.stream().allMatch(id -> getNode(id).isCaughtUp());
+        });
+    return distinctValues.get(0);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.headstart.replication.ratis;
 
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import static dev.headstart.replication.ratis.RaftTestGroup.VOTER_IDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -56,7 +56,7 @@ class RandomPauseTest extends RaftTestBase {
   private volatile List<Pause> pauses = List.of();
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("headstart.pause.seeds", 3));
+    return LongStream.range(0, Long.getLong("headstart.pause.seeds", 4));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -117,7 +117,8 @@ class RandomPauseTest extends RaftTestBase {
           }
           boolean isDelayed =
               packet.fromId() == leaderId
-                  ? packet.toId() != lastReachableId || remainingAppendCount.getAndAdd(hasEntries(packet) ? -1 : 0) <= 0
+                  ? packet.toId() != lastReachableId
+                      || remainingAppendCount.getAndAdd(hasEntries(packet) ? -1 : 0) <= 0
                   : packet.toId() == leaderId
                       || (delaysSuccessor && packet.type() == ReplicaMessage.APPEND_SHARD);
           return isDelayed ? healed : CompletableFuture.allOf();
@@ -126,7 +127,9 @@ class RandomPauseTest extends RaftTestBase {
 
   private static boolean hasEntries(InMemoryNetwork.Packet packet) {
     return packet.type() == ReplicaMessage.APPEND_SHARD
-        && RatisTypes.parseMessage(AppendEntriesRequestProto.parser(), packet.payload()).getEntriesCount() > 0;
+        && RatisTypes.parseMessage(AppendEntriesRequestProto.parser(), packet.payload())
+                .getEntriesCount()
+            > 0;
   }
 
   private void pauseIfDue(String point) {
