@@ -51,19 +51,26 @@ class ReplicaRestartTest extends ClusterTestBase {
   @Test
   void replicaWithAConflictingSnapshotRejoins() throws Exception {
     cluster.startAll(3);
-    cluster.appendValues(40);
-    cluster.waitUntil(
-        "broker 0 has a snapshot",
-        () -> Files.exists(cluster.getShardDirectory(0).resolve("snapshot")));
+    cluster.close();
+    for (int id = 0; id < 3; id++) {
+      copyDirectory(cluster.getDataDirectory(id), directory.resolve("backup-" + id));
+    }
+    cluster.startAll(3);
+    // A capture starts only after the previous snapshot is saved.
+    while (cluster.getShard(0).getSnapshotCount() < 3) {
+      cluster.appendValues(1);
+    }
+    int conflictingCount = cluster.getShard(0).getValues().size();
     cluster.close();
     Path conflicting = Files.move(cluster.getShardDirectory(0), directory.resolve("conflicting"));
     for (int id = 0; id < 3; id++) {
-      FileTrees.deleteRecursively(cluster.getShardDirectory(id));
+      FileTrees.deleteRecursively(cluster.getDataDirectory(id));
+      Files.move(directory.resolve("backup-" + id), cluster.getDataDirectory(id));
       new RaftLogFiles(cluster.getShardDirectory(id), SHARD).raiseTerm(1000);
     }
     cluster.keepAcknowledged(0);
     cluster.startAll(3);
-    cluster.appendValues(60);
+    cluster.appendValues(conflictingCount + 20);
 
     cluster.stopBroker(0);
     FileTrees.deleteRecursively(cluster.getShardDirectory(0));

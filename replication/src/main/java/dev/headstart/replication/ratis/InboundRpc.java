@@ -1,5 +1,6 @@
 package dev.headstart.replication.ratis;
 
+import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.RaftGuard;
@@ -63,7 +64,7 @@ public final class InboundRpc implements AutoCloseable {
   /**
    * Routes Raft messages to the node that {@code nodes} returns; it throws if there is none.
    *
-   * @throws IllegalStateException if the class path has an unsupported version of Ratis
+   * @throws InvalidInputException if the class path has an unsupported version of Ratis
    */
   public static void registerHandlers(
       ReplicaTransport transport, Function<GroupId, RaftNode> nodes) {

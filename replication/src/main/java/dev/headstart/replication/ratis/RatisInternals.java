@@ -1,5 +1,6 @@
 package dev.headstart.replication.ratis;
 
+import dev.headstart.core.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -36,7 +37,7 @@ final class RatisInternals {
       throw new UncheckedIOException("cannot read the version of Apache Ratis", e);
     }
     if (!versions.equals(Set.of(SUPPORTED_VERSION))) {
-      throw new IllegalStateException(
+      throw new InvalidInputException(
           "the class path has Apache Ratis %s, but replication is safe only with %s"
               .formatted(versions, SUPPORTED_VERSION));
     }
