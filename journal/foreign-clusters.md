@@ -52,3 +52,7 @@ somebody would have to reset every agent. They follow the cluster at a majority 
 
 A cluster that takes most of another's addresses looks like a recreated one, and gets its agents. So does one that has the only responding
 address when an agent starts; that agent stays with it until its next restart. Only separate credentials prevent these two cases.
+
+## Superseded
+
+The cluster id is now checked once per connection: see [peer-rpc.md](peer-rpc.md).

@@ -20,6 +20,7 @@ closing the socket does not recall it, and a frozen receiver reads it when it re
 | Scores | An offset keeps its first score. | Unchanged. |
 | Key reservation | It adds to a set in the leader's memory for 30 s, and replaces nothing. | Unchanged. |
 | Controller proposal, agent command | Conditional on the epoch, and on the state's version or position. | Unchanged. |
+| Forced move of a shard | Not retried, but a delayed copy could undo a later move. | It names the leader's term, and a later leader refuses it. |
 | Topology save, recovery | Merged by version and by term. | Unchanged. |
 | Load report, controller update | Not retried. They use one connection, and the next one replaces them within an interval. | Unchanged. |
 

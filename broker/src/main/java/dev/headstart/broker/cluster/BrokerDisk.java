@@ -1,6 +1,5 @@
 package dev.headstart.broker.cluster;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.headstart.broker.cluster.core.BrokerHealth.DiskState;
@@ -8,6 +7,7 @@ import dev.headstart.broker.cluster.core.ClusterCore;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.cluster.topology.TopologyFile;
 import dev.headstart.core.config.ByteSize;
+import dev.headstart.core.task.LoopGuard;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,9 +43,7 @@ final class BrokerDisk implements AutoCloseable {
     this.topologyFile = topologyFile;
     this.minFreeDisk = minFreeDisk;
     measureDisk();
-    var unused =
-        executor.scheduleWithFixedDelay(
-            this::measureDisk, 0, ClusterCore.TICK_INTERVAL_MS, MILLISECONDS);
+    LoopGuard.scheduleRepeating(executor, ClusterCore.TICK_INTERVAL_MS, this::measureDisk);
   }
 
   Measurement getMeasurement() {

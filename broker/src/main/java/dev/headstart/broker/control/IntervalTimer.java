@@ -1,11 +1,11 @@
 package dev.headstart.broker.control;
 
+import static dev.headstart.core.task.LoopGuard.runGuarded;
+
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A thread that runs a task once per digest interval, and other tasks in between.
@@ -14,9 +14,9 @@ import org.slf4j.LoggerFactory;
  * together and the controller decides just after their reports arrive. A clock step only shifts
  * that phase, and a pause causes no catch-up runs.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // runGuarded logs each task's failure.
+@SuppressWarnings("FutureReturnValueIgnored") // runGuarded reports each task's failure.
 final class IntervalTimer implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(IntervalTimer.class);
+
   private static final long MIN_DELAY_MS = TrafficDigest.INTERVAL_MS / 4;
 
   private final ScheduledThreadPoolExecutor executor;
@@ -54,13 +54,5 @@ final class IntervalTimer implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
-  }
-
-  private static void runGuarded(Runnable task) {
-    try {
-      task.run();
-    } catch (RuntimeException e) {
-      LOG.error("A control task failed; it runs again in the next interval", e);
-    }
   }
 }

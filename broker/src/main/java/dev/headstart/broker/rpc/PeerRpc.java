@@ -11,6 +11,7 @@ import dev.headstart.core.net.Incarnation;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.PeerIdentity;
 import dev.headstart.core.net.RemoteException;
+import dev.headstart.core.task.LoopGuard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -121,7 +122,7 @@ public final class PeerRpc implements AutoCloseable {
     registerHandler(
         method,
         (sender, request) -> {
-          receiver.accept(request);
+          LoopGuard.runGuarded(() -> receiver.accept(request)); // The sender ignores failures.
           return completedFuture(true);
         });
   }

@@ -61,6 +61,7 @@ public final class Broker implements AutoCloseable {
 
   private void startSubsystems(HeadstartConfig config, BrokerAddress address) throws IOException {
     resources.add(DirectoryLock.acquire(config.node().dataDirectory()));
+    ThreadFailureMonitor failures = resources.add(ThreadFailureMonitor.install(System::nanoTime));
     PeerRpc rpc = resources.add(new PeerRpc(config, address));
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     Map<String, BooleanSupplier> readinessChecks = new HashMap<>();
@@ -86,6 +87,7 @@ public final class Broker implements AutoCloseable {
     sampler.setReachableCountSource(
         GroupId.Kind.SHARD, () -> dispatcher.getStatistics().countResponsiveWorkers());
     sampler.setReachableCountSource(GroupId.Kind.CONTROL, control::countReachableAgents);
+    sampler.setLeadershipVeto(failures::findRecentFailure);
     rpc.listen();
     replication.start();
     HealthRoutes.registerRoutes(router, readinessChecks);

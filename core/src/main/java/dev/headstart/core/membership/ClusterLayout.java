@@ -14,7 +14,10 @@ public record ClusterLayout(List<BrokerView> brokers, List<GroupView> groups) {
    *
    * @param machineId null while the broker is unreachable
    * @param stableMs how long {@code reachable} has had its present value
-   * @param acceptsLeadership false while the broker shuts down, and after it was found slow
+   * @param acceptsLeadership false while the broker has a {@code problem}, and after it was found
+   *     slow
+   * @param problem why the broker must lead no group, such as a failed disk or thread; otherwise
+   *     null
    */
   public record BrokerView(
       int id,
@@ -24,7 +27,8 @@ public record ClusterLayout(List<BrokerView> brokers, List<GroupView> groups) {
       boolean draining,
       boolean reachable,
       long stableMs,
-      boolean acceptsLeadership) {}
+      boolean acceptsLeadership,
+      @Nullable String problem) {}
 
   /**
    * One group.

@@ -8,8 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Drives a single-threaded state machine: runs the submitted events in order, then one cycle
@@ -17,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * milliseconds, read once per cycle. Thread-safe.
  */
 public final class EventThread implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(EventThread.class);
+
   private static final int MAX_QUEUED_EVENTS = 1 << 16;
 
   private final BlockingQueue<LongConsumer> queue = new ArrayBlockingQueue<>(MAX_QUEUED_EVENTS);
@@ -58,11 +56,7 @@ public final class EventThread implements AutoCloseable {
         events.add(cycleAction);
         long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
         for (LongConsumer event : events) {
-          try {
-            event.accept(nowMs);
-          } catch (RuntimeException e) {
-            LOG.error("An event failed on thread {}", Thread.currentThread().getName(), e);
-          }
+          LoopGuard.runGuarded(() -> event.accept(nowMs));
         }
         events.clear();
       }

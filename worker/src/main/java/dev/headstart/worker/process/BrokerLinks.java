@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,24 +54,33 @@ public final class BrokerLinks implements AutoCloseable {
 
     volatile boolean isForeign;
 
-    /** Repeats the handshake until the broker has joined a cluster. */
     CompletableFuture<?> openSession(Connection opened) {
-      return Handshake.createOffer(PeerIdentity.NON_BROKER)
+      CompletableFuture<String> brokerClusterId = new CompletableFuture<>();
+      requestClusterId(opened, brokerClusterId);
+      return brokerClusterId.thenCompose(
+          id ->
+              requestBrokers(opened)
+                  .thenAccept(brokers -> publishReport(new Report(opened, id, brokers))));
+    }
+
+    /** Repeats the handshake until the broker has joined a cluster. */
+    void requestClusterId(Connection opened, CompletableFuture<String> result) {
+      Handshake.createOffer(PeerIdentity.NON_BROKER)
           .sendOffer(opened)
-          .thenCompose(
-              response -> {
-                String brokerClusterId = response.identity().clusterId();
-                if (brokerClusterId.isEmpty()) {
-                  Executor delayed =
-                      CompletableFuture.delayedExecutor(
-                          HANDSHAKE_RETRY_MS, TimeUnit.MILLISECONDS, dialer.getTimer());
-                  return CompletableFuture.runAsync(() -> {}, delayed)
-                      .thenCompose(elapsed -> openSession(opened))
-                      .thenRun(() -> {});
+          .whenComplete(
+              (response, failure) -> {
+                if (failure != null) {
+                  result.completeExceptionally(failure);
+                } else if (response.identity().clusterId().isEmpty()) {
+                  dialer
+                      .getTimer()
+                      .schedule(
+                          () -> requestClusterId(opened, result),
+                          HANDSHAKE_RETRY_MS,
+                          TimeUnit.MILLISECONDS);
+                } else {
+                  result.complete(response.identity().clusterId());
                 }
-                return requestBrokers(opened)
-                    .thenAccept(
-                        brokers -> publishReport(new Report(opened, brokerClusterId, brokers)));
               });
     }
 

@@ -71,7 +71,8 @@ final class LayoutBuilder {
         sample
             .map(BrokerSample::health)
             .filter(health -> !health.slow() && health.findDisqualification().isEmpty())
-            .isPresent());
+            .isPresent(),
+        sample.map(BrokerSample::health).flatMap(BrokerHealth::findDisqualification).orElse(null));
   }
 
   private GroupView describeGroup(Topology.Placement placement) {

@@ -9,6 +9,7 @@ import dev.headstart.broker.shard.state.BatchCodec;
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.config.StorageConfig;
+import dev.headstart.core.task.LoopGuard;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.NotLeaderException;
 import dev.headstart.replication.ReplicatedGroup;
@@ -72,8 +73,7 @@ final class EntryBatcher implements AutoCloseable {
     this.config = config;
     this.clock = clock;
     this.scoredCount = scoredCount;
-    thread = new Thread(this::runLoop, group + "-batcher");
-    thread.setDaemon(true);
+    thread = LoopGuard.createThread(group + "-batcher", this::runLoop, () -> isClosed);
     thread.start();
   }
 

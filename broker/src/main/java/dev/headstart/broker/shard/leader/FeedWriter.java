@@ -6,6 +6,7 @@ import dev.headstart.broker.shard.segment.SegmentRecord;
 import dev.headstart.broker.shard.state.FileRepairer;
 import dev.headstart.broker.shard.state.MessageChunks;
 import dev.headstart.broker.shard.state.ShardState;
+import dev.headstart.core.task.LoopGuard;
 import dev.headstart.replication.GroupId;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -39,8 +40,7 @@ final class FeedWriter implements AutoCloseable {
     this.repairer = repairer;
     this.latency = latency;
     nextOffset = state.getScoredCount();
-    thread = new Thread(this::runLoop, group + "-feed");
-    thread.setDaemon(true);
+    thread = LoopGuard.createThread(group + "-feed", this::runLoop, () -> isClosed);
     thread.start();
   }
 

@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.replica;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.state.FileRepairer;
+import dev.headstart.core.task.LoopGuard;
 import dev.headstart.replication.GroupId;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -12,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
  * disk. A failed write, as on a full disk, is repeated while the records stay in memory. It also
  * verifies stored pages in rotation, which finds damage in data that nobody reads.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // The periodic tasks handle their own failures.
 final class SegmentMaintainer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentMaintainer.class);
   private static final long WRITE_INTERVAL_MS = 50;
@@ -41,10 +40,8 @@ final class SegmentMaintainer implements AutoCloseable {
     executor =
         Executors.newSingleThreadScheduledExecutor(
             new DefaultThreadFactory(group + "-segments", true));
-    executor.scheduleWithFixedDelay(
-        this::tryWriteLogs, WRITE_INTERVAL_MS, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
-    executor.scheduleWithFixedDelay(
-        this::verifyNextPages, VERIFY_INTERVAL_MS, VERIFY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    LoopGuard.scheduleRepeating(executor, WRITE_INTERVAL_MS, this::tryWriteLogs);
+    LoopGuard.scheduleRepeating(executor, VERIFY_INTERVAL_MS, this::verifyNextPages);
   }
 
   /** Writes every record appended so far, then calls {@code supplier}, both on this thread. */
