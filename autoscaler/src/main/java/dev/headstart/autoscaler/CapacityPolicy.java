@@ -49,7 +49,8 @@ final class CapacityPolicy {
         capacity = Math.max(capacity, level < otherLevels.length ? otherLevels[level] : 0);
         if (capacity > levels[level]) {
           levels[level] = capacity;
-          reason = level < levels.length - 1 ? otherReason : reason;
+          // The slower tiers are full in any phase, and explain no action.
+          reason = level < Math.min(2, levels.length - 1) ? otherReason : reason;
         }
       }
     }
@@ -105,7 +106,8 @@ final class CapacityPolicy {
             ? Math.min(forecast.load(), shortage.getCapacityLimit())
             : forecast.load();
     BurstLimits limits =
-        BurstLimits.create(config, learned, load, forecast.getBaselineRate(), ceiling);
+        BurstLimits.create(config, learned, load, forecast.getBaselineRate(), ceiling)
+            .withHeadroom(config.headroom() * Math.min(load, forecast.lastingLoad()));
     Demand demand =
         holds.isReserveNeeded()
             ? findDemand(forecast, supply, limits, nowMs)
@@ -163,8 +165,7 @@ final class CapacityPolicy {
         new Demand(
             targets.length,
             Math.max(
-                load * (1 + config.headroom()),
-                load + DRIFT_DEVIATIONS * forecast.driftDeviation()));
+                limits.getMinHotCapacity(), load + DRIFT_DEVIATIONS * forecast.driftDeviation()));
     demand.raiseTo(
         "cover for a burst without a timely warning",
         planner.planCover(supply, limits, OptionalLong.empty()));
@@ -190,9 +191,10 @@ final class CapacityPolicy {
     return demand;
   }
 
+  /** A rise stops the shrinking unless the plan already covers its worst case. */
   private PoolTarget.Shrink chooseShrink(ClusterForecast forecast) {
     if (uptimeMs < START_UP_HOLD_MS
-        || forecast.phase() == Phase.BURST
+        || (forecast.phase() == Phase.BURST && forecast.rise().onset() != Rise.Onset.WARNED)
         || !forecast.complete()
         || !feedback.allowsShrink()) {
       return PoolTarget.Shrink.NONE;

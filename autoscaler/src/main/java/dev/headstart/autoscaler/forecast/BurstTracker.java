@@ -16,13 +16,18 @@ final class BurstTracker {
   private static final double MIN_BURST_OF_CEILING = 0.1;
   private static final double CERTAIN_BURST_RATIO = 6;
   private static final double ONSET_SIGNIFICANCE = 3.5;
+  // A steep rise is that of this long on a linear ramp of min_ramp. The design ramp shows it within
+  // the time that the planner allows for detecting an onset.
+  private static final double STEEP_RISE_MS = 300;
   private static final double SLOPE_MULTIPLIER = 1.5;
   private static final long PEAK_AFTER_MS = 1500;
   private static final long MIN_BURST_DURATION_MS = 7000;
   private static final long PEAK_CERTAIN_AFTER_MS = 3000;
+  private static final double DECAY_HORIZON_S = 30;
   private static final long MAX_DECAY_MS = 180_000;
 
   private final RateDetector rates = new RateDetector();
+  private final double steepRiseOfCeiling;
   private Phase phase = Phase.QUIET;
   private long onsetMs;
   private long lastRiseMs;
@@ -32,6 +37,12 @@ final class BurstTracker {
   private boolean warned;
   // Too large for noise and too long for a bot spike, and not yet past its peak.
   private boolean confirmed;
+  // Too fast for the hedge to follow, unlike the small rise that often accompanies a warning.
+  private boolean steep;
+
+  BurstTracker(long minRampMs) {
+    steepRiseOfCeiling = STEEP_RISE_MS / minRampMs;
+  }
 
   /**
    * Adds one interval's rate.
@@ -49,6 +60,7 @@ final class BurstTracker {
         warned = alerted;
       }
       phase = Phase.BURST;
+      steep |= rates.getRiseSignificance(steepRiseOfCeiling * ceiling) >= ONSET_SIGNIFICANCE;
       lastRiseMs = nowMs;
     }
     if (phase == Phase.QUIET) {
@@ -77,7 +89,7 @@ final class BurstTracker {
     return false;
   }
 
-  /** Returns the rise in progress. One that outlasts {@code maxRampMs} is not the steep kind. */
+  /** Returns the rise in progress. One that outlasts {@code maxRampMs} is only extrapolated. */
   Rise getRise(boolean alerted, long maxRampMs, long nowMs) {
     if (phase != Phase.BURST) {
       // A rise too slow to be an onset still outgrows the headroom within one resume delay.
@@ -85,7 +97,7 @@ final class BurstTracker {
       return new Rise(Rise.Onset.NONE, slope > 0 ? rates.getRate(1) : getLoad(), slope);
     }
     return new Rise(
-        alerted && nowMs - onsetMs < maxRampMs + PEAK_AFTER_MS
+        alerted && steep && nowMs - onsetMs < maxRampMs + PEAK_AFTER_MS
             ? Rise.Onset.WARNED
             : Rise.Onset.UNWARNED,
         getLoad(),
@@ -100,6 +112,16 @@ final class BurstTracker {
   /** Returns the current rate, averaged over a longer window when it is stable. */
   double getLoad() {
     return rates.getRate(phase == Phase.QUIET ? 6 : phase == Phase.DECAY ? 2 : 1);
+  }
+
+  /** Returns the load that remains after a large burst has decayed for a little longer. */
+  double getLastingLoad(double ceiling) {
+    double load = getLoad();
+    if (phase != Phase.DECAY || !isLarge(peakRate, ceiling)) {
+      return load;
+    }
+    double remaining = load + rates.getRise(RISE_SECONDS) / RISE_SECONDS * DECAY_HORIZON_S;
+    return Math.min(load, Math.max(rates.getBaselineRate(), remaining));
   }
 
   RateDetector getRates() {
@@ -136,6 +158,7 @@ final class BurstTracker {
     onsetMs = nowMs;
     onsetRate = precedingRate;
     peakRate = 0;
+    steep = false;
     steepestRise = 0;
   }
 }

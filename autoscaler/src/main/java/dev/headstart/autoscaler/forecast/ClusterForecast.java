@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
  *
  * @param phase the most urgent phase of any match
  * @param load the smoothed offered rate
+ * @param lastingLoad {@code load} without the part of a burst that is about to decay
  * @param forecastRate the highest rate expected within one resume delay, without the hedge
  * @param inWarnedBurst whether {@code load} includes a burst that began during an alert
  * @param driftDeviation standard deviation of the load's change over 10 s, without bursts
@@ -19,6 +20,7 @@ import java.util.stream.Collectors;
 public record ClusterForecast(
     Phase phase,
     double load,
+    double lastingLoad,
     double forecastRate,
     Rise rise,
     boolean inWarnedBurst,

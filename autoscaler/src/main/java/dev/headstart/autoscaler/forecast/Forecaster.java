@@ -80,6 +80,7 @@ public final class Forecaster {
     List<MatchForecast> forecasts = new ArrayList<>();
     Phase phase = nowMs < restoredBurstEndMs ? Phase.BURST : Phase.QUIET;
     double load = 0;
+    double lastingLoad = 0;
     double forecastRate = 0;
     double driftDeviation = 0;
     long alertAgeMs = -1;
@@ -91,6 +92,7 @@ public final class Forecaster {
       forecasts.add(forecast);
       phase = forecast.phase().compareTo(phase) > 0 ? forecast.phase() : phase;
       load += match.getBurst().getLoad();
+      lastingLoad += match.getBurst().getLastingLoad(ceiling);
       forecastRate += forecast.forecastRate();
       rise = rise.addRise(match.getRise(nowMs));
       inWarnedBurst |= match.getBurst().isInWarnedBurst(ceiling);
@@ -102,6 +104,7 @@ public final class Forecaster {
     return new ClusterForecast(
         phase,
         load,
+        lastingLoad,
         Math.min(ceiling, forecastRate),
         rise,
         inWarnedBurst,
@@ -133,7 +136,7 @@ public final class Forecaster {
                 warning ->
                     getMatch(match, nowMs)
                         .getAlert()
-                        .addCredibleWarning(warning.shiftTimes(nowMs), nowMs)));
+                        .addConfirmedWarning(warning.shiftTimes(nowMs), nowMs)));
   }
 
   /** Reports another controller's burst until this instance has the rate history to see it. */

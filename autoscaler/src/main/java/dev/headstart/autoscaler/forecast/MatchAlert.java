@@ -34,6 +34,7 @@ final class MatchAlert {
   private static final long REVIEW_WINDOW_MS = 30_000;
   private static final long REVERSAL_WINDOW_MS = 300_000;
   private static final long SAME_INCIDENT_MS = 5000;
+  private static final long STEEP_ONSET_DETECTION_MS = 2000;
   private static final long ONSET_DETECTION_MS = 3000;
 
   private final SignalsConfig config;
@@ -48,13 +49,13 @@ final class MatchAlert {
   MatchAlert(AutoscalerConfig config, SignalStatistics statistics) {
     this.config = config.signals();
     this.lifetimeMs =
-        config.maxLead().minus(config.getShortestRise()).toMillis() + ONSET_DETECTION_MS;
+        config.maxLead().minus(config.getShortestRise()).toMillis() + STEEP_ONSET_DETECTION_MS;
     this.minLeadMs = config.minLead().toMillis();
     this.statistics = statistics;
   }
 
   /** Adds an event's or another controller's warning, or renews the same one if it is open. */
-  void addCredibleWarning(Warning added, long nowMs) {
+  void addConfirmedWarning(Warning added, long nowMs) {
     for (OpenWarning open : warnings) {
       Warning warning = open.getWarning();
       if (isDuplicate(warning, added)) {
@@ -84,7 +85,7 @@ final class MatchAlert {
                     warning ->
                         warning.event() != null && nowMs - warning.startMs() <= REVIEW_WINDOW_MS);
     if (config.warningEvents().contains(event.event()) && !reviewsOpenEvent) {
-      addCredibleWarning(new Warning(SignalKind.EVENT, event, nowMs, nowMs), nowMs);
+      addConfirmedWarning(new Warning(SignalKind.EVENT, event, nowMs, nowMs), nowMs);
     }
   }
 

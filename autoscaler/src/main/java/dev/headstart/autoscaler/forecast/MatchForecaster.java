@@ -14,7 +14,7 @@ import java.util.List;
 final class MatchForecaster {
   private final AutoscalerConfig config;
   private final TextSignals textSignals;
-  private final BurstTracker burst = new BurstTracker();
+  private final BurstTracker burst;
   private final MatchAlert alert;
   private final RampEstimator ramp;
   private long lastActivityMs;
@@ -24,6 +24,7 @@ final class MatchForecaster {
     this.config = config;
     this.textSignals = new TextSignals(config.signals(), config.maxLead());
     this.alert = new MatchAlert(config, statistics);
+    this.burst = new BurstTracker(config.minRamp().toMillis());
     this.ramp = ramp;
     this.lastActivityMs = nowMs;
   }

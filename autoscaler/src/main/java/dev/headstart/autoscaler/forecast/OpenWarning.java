@@ -17,12 +17,12 @@ final class OpenWarning {
 
   private final SignalsConfig config;
   private Warning warning;
-  private boolean credible;
+  private boolean confirmed;
   private long lastFiringMs;
 
-  OpenWarning(Warning warning, boolean credible, SignalsConfig config, long nowMs) {
+  OpenWarning(Warning warning, boolean confirmed, SignalsConfig config, long nowMs) {
     this.warning = warning;
-    this.credible = credible;
+    this.confirmed = confirmed;
     this.config = config;
     this.lastFiringMs = nowMs;
   }
@@ -34,7 +34,7 @@ final class OpenWarning {
   /** Records that this warning's text signal still fires. */
   void addFiring(TextFiring firing, long nowMs) {
     renewAt(firing.renewedMs());
-    credible |= firing.confirmed();
+    confirmed |= firing.confirmed();
     lastFiringMs = nowMs;
   }
 
@@ -44,7 +44,7 @@ final class OpenWarning {
       return true;
     }
     long silenceMs = nowMs - lastFiringMs;
-    return credible
+    return confirmed
         ? silenceMs <= config.maxSilence().map(Duration::toMillis).orElse(Long.MAX_VALUE)
         : silenceMs <= 0;
   }

@@ -8,6 +8,7 @@ import dev.headstart.core.config.Rate;
 /**
  * The bursts that the planner considers possible now. Rates are in messages per second.
  *
+ * @param headroom hot capacity to hold above {@code load} in any case
  * @param baseline the part of {@code load} that belongs to no burst
  * @param peakRate the highest total rate of a burst after a warning
  * @param rampMs shortest time in which a burst rises from {@code baseline} to {@code ceiling}
@@ -15,6 +16,7 @@ import dev.headstart.core.config.Rate;
  */
 public record BurstLimits(
     double load,
+    double headroom,
     double baseline,
     double ceiling,
     double peakRate,
@@ -35,11 +37,20 @@ public record BurstLimits(
     double peakRate = config.maxPeak().map(Rate::perSecond).orElse(ceiling);
     return new BurstLimits(
         load,
+        config.headroom() * load,
         baseline,
         ceiling,
         Math.min(ceiling, Math.max(peakRate, traffic.peakRate())),
         learned.rampMs() > 0 ? learned.rampMs() : config.minRamp().toMillis(),
         Math.min(ceiling, traffic.estimateUnwarnedRise(config.unwarnedRise() * ceiling)));
+  }
+
+  public BurstLimits withHeadroom(double capacity) {
+    return new BurstLimits(load, capacity, baseline, ceiling, peakRate, rampMs, unwarnedRise);
+  }
+
+  public double getMinHotCapacity() {
+    return load + headroom;
   }
 
   /** The burst adds to any earlier one that is still decaying. */
@@ -57,6 +68,7 @@ public record BurstLimits(
   BurstLimits roundRates() {
     return new BurstLimits(
         roundRate(Math.min(load, ceiling)),
+        roundRate(headroom),
         roundRate(baseline),
         ceiling,
         roundRate(peakRate),

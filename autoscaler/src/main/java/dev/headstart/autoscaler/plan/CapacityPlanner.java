@@ -68,9 +68,9 @@ public final class CapacityPlanner {
       }
     }
     // A level that only follows the load must not carry the load's rounding error.
-    double roundedFloor = bursts.limits().load() * (1 + config.headroom());
+    double roundedFloor = bursts.limits().getMinHotCapacity();
     for (int level = 0; level < levels.length && levels[level] <= roundedFloor; level++) {
-      levels[level] = limits.load() * (1 + config.headroom());
+      levels[level] = limits.getMinHotCapacity();
     }
     return levels;
   }
@@ -89,21 +89,28 @@ public final class CapacityPlanner {
     for (int level = 0; level < levels.length; level++) {
       // A slope says nothing about the rate one cold start ahead.
       int nextIndex = Math.min(used.findNextSource(level), levels.length - 1);
-      long horizonMs = used.sources().get(nextIndex).delayMs() + REACTION_MS;
+      long delayMs = used.sources().get(nextIndex).delayMs();
       // A further burst may begin on top of the trend, so the cover is held above it.
-      double cover =
-          Math.max(
-              0,
-              quiet[Math.min(level, levels.length - 2)] - limits.load() * (1 + config.headroom()));
-      double rate = rise.extrapolateRate(horizonMs) + cover;
+      double cover = quiet[Math.min(level, levels.length - 2)] - limits.getMinHotCapacity();
+      levels[level] = rise.extrapolateRate(delayMs + REACTION_MS) + Math.max(0, cover);
       if (rise.onset() != Rise.Onset.NONE) {
         DesignBurst burst =
             rise.onset() == Rise.Onset.WARNED
                 ? limits.createWarnedBurst(limits.rampMs())
                 : limits.createUnwarnedBurst();
-        rate = Math.max(rate, burst.getRate(horizonMs)) * used.reserveCapacity() / limits.ceiling();
+        // Capacity that lags the rate by the allowed wait keeps every wait within it. A faster tier
+        // must leave that wait for the slower ones.
+        long lagMs = nextIndex == levels.length - 1 ? used.maxWaitMs() : 0;
+        long horizonMs = Math.max(0, delayMs - lagMs) + REACTION_MS;
+        levels[level] =
+            Math.max(levels[level], burst.getRate(horizonMs))
+                * used.reserveCapacity()
+                / limits.ceiling();
       }
-      levels[level] = rate;
+      if (delayMs > config.minLead().toMillis()) {
+        // Headroom from so slow a tier would arrive after the peak.
+        levels[level] = Math.min(levels[level], limits.ceiling());
+      }
     }
     return levels;
   }

@@ -13,7 +13,7 @@ import java.util.function.LongToDoubleFunction;
 final class LevelSolver {
   static final long STEP_MS = 50;
 
-  private static final double RESOLUTION_OF_RESERVE = 1e-3;
+  private static final double RESOLUTION_OF_RESERVE = 1e-4;
   // No source is slower, by the two-minute rule.
   private static final long MAX_WAIT_MS = 120_000;
 

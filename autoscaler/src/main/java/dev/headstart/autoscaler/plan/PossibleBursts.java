@@ -21,19 +21,19 @@ record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits
   private static final long UNWARNED_DETECTION_MS = 1500;
   // Capacity for a ramp is due this long after its onset. The design ramp would allow 4 s, but a
   // burst that begins with a step would then be refused.
-  static final long SATURATION_MS = 2000;
+  static final long SATURATION_MS = 3000;
   private static final long ONSET_STEP_MS = 1000;
   private static final int MAX_ONSET_COUNT = 20;
   // Three matches raise an alert about this often.
   private static final long ALERT_INTERVAL_MS = 150_000;
-  // A slow tier that could hold less than the rest would hold only the headroom, and too late.
+  // Resuming a smaller remainder from a slow tier at every onset costs more than the tier saves.
   private static final double MAX_PARTIAL_LEVEL_OF_PEAK = 0.85;
 
   /** Returns the levels without an alert. A warning may have begun and not yet been detected. */
   double[] planQuiet() {
     LevelSolver solver = new LevelSolver(supply);
     double[] floors = new double[supply.getLevelCount()];
-    Arrays.fill(floors, limits.load() * (1 + config.headroom()));
+    Arrays.fill(floors, limits.getMinHotCapacity());
     double[] steady =
         solver.solveLevels(
             List.of(new Case(limits.createWarnedBurst(limits.rampMs()), ONSET_DETECTION_MS)),
@@ -49,12 +49,7 @@ record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits
     for (int level = 0; level < floors.length; level++) {
       double floor = limits.load() + config.standingHedge() * (steady[level] - limits.load());
       if (usesSignals && !isRaisedPerAlert(level)) {
-        floor =
-            Math.max(
-                floor,
-                steady[level] > MAX_PARTIAL_LEVEL_OF_PEAK * limits.peakRate()
-                    ? supply.getPeakCapacity(limits)
-                    : steady[level]);
+        floor = Math.max(floor, getPermanentLevel(level, steady[level]));
       }
       floors[level] = Math.max(floors[level], floor);
     }
@@ -112,6 +107,16 @@ record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits
   private DesignBurst createBurst(long onsetMs) {
     return limits.createWarnedBurst(
         Math.max(limits.rampMs(), config.minLead().toMillis() - onsetMs));
+  }
+
+  /** Only a warm tier may hold the reserve's headroom, so that no burst causes cold starts. */
+  private double getPermanentLevel(int level, double steadyLevel) {
+    if (steadyLevel <= MAX_PARTIAL_LEVEL_OF_PEAK * limits.peakRate()) {
+      return steadyLevel;
+    }
+    return supply.findNextSource(level) == supply.getLevelCount()
+        ? supply.getPeakCapacity(limits)
+        : limits.peakRate();
   }
 
   /** Returns whether raising {@code level} for each alert is cheaper than keeping it raised. */

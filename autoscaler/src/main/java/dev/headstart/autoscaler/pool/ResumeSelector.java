@@ -22,22 +22,57 @@ final class ResumeSelector {
         target.minHotWorkers() - fleet.getCount(PoolState.HOT) - fleet.getCount(PoolState.RESUMING);
     if (missingCount <= 0
         && areLevelsMet(target, fleet)
-        && (survivesMachineLoss(target, shares)
-            || fleet.getWorkers(PoolState.WARM).stream().allMatch(shares::isOnLargestMachine))) {
+        && (survivesMachineLoss(target, shares) || isAllWarmOnLargestMachine(fleet, shares))) {
       return selected;
     }
     double soonerCapacity = fleet.getCapacity(PoolState.HOT) + Fleet.EPSILON;
+    List<PoolWorker> remaining = new ArrayList<>();
     for (PoolWorker worker : sortCandidates(fleet, shares, nowMs)) {
-      if (worker.state() != PoolState.RESUMING
-          && (soonerCapacity < target.levels().get(fleet.getWarmLevel(worker) - 1)
-              || selected.size() < missingCount
-              || !(survivesMachineLoss(target, shares) || shares.isOnLargestMachine(worker)))) {
-        selected.add(worker);
-        shares.addWorker(worker);
+      if (worker.state() != PoolState.RESUMING) {
+        boolean needed =
+            soonerCapacity < target.levels().get(fleet.getWarmLevel(worker) - 1)
+                || selected.size() < missingCount;
+        (needed ? selected : remaining).add(worker);
       }
       soonerCapacity += fleet.getRate(worker);
     }
+    selected.forEach(shares::addWorker);
+    selected.addAll(selectSpares(remaining, target, shares));
     return selected;
+  }
+
+  /** Adds the workers that the loss of a machine needs to {@code shares}, and returns them. */
+  private static List<PoolWorker> selectSpares(
+      List<PoolWorker> candidates, PoolTarget target, MachineShares shares) {
+    List<PoolWorker> spares = new ArrayList<>();
+    PoolWorker deferred = null;
+    for (PoolWorker worker : candidates) {
+      if (survivesMachineLoss(target, shares)) {
+        break;
+      }
+      if (shares.isOnLargestMachine(worker)) {
+        // It helps only together with a worker of an equally large machine.
+        if (deferred == null || deferred.machineId().equals(worker.machineId())) {
+          deferred = deferred == null ? worker : deferred;
+          continue;
+        }
+        spares.add(deferred);
+        shares.addWorker(deferred);
+        deferred = null;
+      }
+      spares.add(worker);
+      shares.addWorker(worker);
+    }
+    return spares;
+  }
+
+  private static boolean isAllWarmOnLargestMachine(Fleet fleet, MachineShares shares) {
+    List<PoolWorker> warm = fleet.getWorkers(PoolState.WARM);
+    return warm.stream()
+        .allMatch(
+            worker ->
+                shares.isOnLargestMachine(worker)
+                    && worker.machineId().equals(warm.get(0).machineId()));
   }
 
   private static boolean survivesMachineLoss(PoolTarget target, MachineShares shares) {

@@ -17,6 +17,9 @@ final class SurplusPlanner {
   // A shorter suspension ends while an onset is being detected.
   private static final long NEGLIGIBLE_SUSPEND_MS = 1000;
 
+  // The capacity that an alert has released is rarely needed again sooner.
+  private static final long EXPECTED_SURPLUS_MS = 20_000;
+
   private final HeadstartConfig config;
   private final long maxMinAgeMs;
   private final Map<String, Long> holdEndMsByWorker = new HashMap<>();
@@ -105,7 +108,7 @@ final class SurplusPlanner {
 
   /**
    * Resumes workers that belong in a cheaper tier, to suspend them again. It waits until the price
-   * difference has cost as much as the move, which is at most twice the optimum.
+   * difference is about to cost as much as the move.
    */
   void planDemotions(PoolTarget target, Fleet fleet, PoolPlan plan, long nowMs) {
     for (int level = 1; level < fleet.getLastLevel(); level++) {
@@ -128,7 +131,7 @@ final class SurplusPlanner {
               + cheaperTier.suspend().toMillis();
       if (plan.actions().isEmpty()
           && target.shrink() != PoolTarget.Shrink.NONE
-          && (tier.price() - cheaperTier.price()) * waitedMs
+          && (tier.price() - cheaperTier.price()) * (EXPECTED_SURPLUS_MS + waitedMs)
               > config.prices().starting() * moveMs) {
         int freeCount = fleet.countFreeSlots(destination) - fleet.getCount(PoolState.RESUMING);
         List<PoolWorker> workers =

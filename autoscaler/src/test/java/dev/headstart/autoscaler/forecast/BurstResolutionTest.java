@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BurstResolutionTest {
   @Test
   void endsABurstThatPeaksNearTheBaseline() {
-    BurstTracker tracker = new BurstTracker();
+    BurstTracker tracker = new BurstTracker(10_000);
     int peakCount = 0;
     for (long nowMs = 0; nowMs < 200_000; nowMs += TrafficDigest.INTERVAL_MS) {
       double rise = Math.max(0, Math.min(1, (nowMs - 100_000) / 10_000.0));

@@ -59,7 +59,7 @@ class GoalReversalTest {
   void keepsATextWarningThatAnotherEventMayHaveCaused() {
     addEvent(MatchEventType.GOAL, "p7", 0);
     addEvent(MatchEventType.RED_CARD, "p9", 1000);
-    alert.addCredibleWarning(new Warning(SignalKind.KEYWORD, null, 2000, 2000), 2000);
+    alert.addConfirmedWarning(new Warning(SignalKind.KEYWORD, null, 2000, 2000), 2000);
     assertThat(disallowGoal("p7", 20_000)).containsExactly(1000L, 2000L);
   }
 }

@@ -177,6 +177,16 @@ class PoolPlannerTest {
   }
 
   @Test
+  void addsSparesToMachinesOfEqualSize() {
+    survivingCapacity = 3000;
+    for (String machineId : List.of("a", "b")) {
+      addWorkers(2, PoolState.HOT, "", machineId);
+      addWorkers(5, PoolState.WARM, "", machineId);
+    }
+    assertThat(listAffectedMachines(4000)).isEqualTo("ab");
+  }
+
+  @Test
   void resumesASuspendingWorkerOnlyAfterEverySuspendedOne() {
     addWorkers(1, PoolState.HOT, "", "a");
     addWorkers(2, PoolState.WARM, "", "a");
@@ -196,8 +206,8 @@ class PoolPlannerTest {
         .containsExactly("SUSPEND 5 fast", "SUSPEND 1 slow");
     addWorkers(6, PoolState.WARM, "fast", "a");
     assertThat(planTierActions(0, 8000.0, 8000.0, 22_000.0)).isEmpty();
-    assertThat(planTierActions(123_000, 8000.0, 8000.0, 22_000.0)).isEmpty();
-    assertThat(planTierActions(125_000, 8000.0, 8000.0, 22_000.0)).containsExactly("RESUME 5");
+    assertThat(planTierActions(103_000, 8000.0, 8000.0, 22_000.0)).isEmpty();
+    assertThat(planTierActions(105_000, 8000.0, 8000.0, 22_000.0)).containsExactly("RESUME 5");
   }
 
   @Test

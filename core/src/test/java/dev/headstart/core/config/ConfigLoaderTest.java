@@ -46,6 +46,7 @@ class ConfigLoaderTest {
       textBlock =
           """
       cluster:~  shard: 3 | line 2: unknown key 'cluster.shard'
+      autoscaler:~  hedge_after_burst: true | line 2: autoscaler.hedge_after_burst was removed; delete it
       node:~cluster:~  shards: 0 | line 3: cluster.shards must be between 1 and 16, found 0
       cluster:~  shards: many | line 2: cluster.shards: expected a whole number, found 'many'
       cluster:~  shards: 2~  shards: 3 | line 3: duplicate key 'shards'

@@ -21,6 +21,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Seeded closed-loop runs of the {@code signal} policy at its defaults. */
 class SignalPolicyTest {
   private static final long SEED = 2001;
+  private static final String THREE_TIERS =
+      "warm_pool.tiers=[{name: a, kind: frozen, resume: 1s, price: 0.35},"
+          + " {name: b, kind: hibernated, resume: 10s, price: 0.1},"
+          + " {name: c, kind: stopped, resume: 36s, price: 0.01}]";
+  private static final String SLOW_CLOUD_TIER =
+      "warm_pool.tiers=[{name: a, kind: hibernated, resume: 10s, price: 0.1, suspend: 60s,"
+          + " min_billing: 60s, min_age: 2m}]";
 
   private static Report simulateWorkload(Workload workload, String... settings) {
     HeadstartConfig config = HeadstartConfig.DEFAULTS;
@@ -39,11 +46,38 @@ class SignalPolicyTest {
   }
 
   @Test
-  void holdsTheReferenceNightBelowFortyFivePercentOfTheStaticCost() {
+  void holdsTheReferenceNightBelowFortyPercentOfTheStaticCost() {
     Report report = simulateScenario(Scenario.REFERENCE_NIGHT);
     assertThat(report.listFailedWindows()).isEmpty();
+    assertThat(report.cost().coreSeconds()).isLessThan(0.4 * (630 + 24) * report.timeline().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {THREE_TIERS, "autoscaler.min_ramp=20s"})
+  void costsLessWithAFastTierOrTheTrueRamp(String setting) {
+    Report report = simulateScenario(Scenario.FAULTY_EVENTS, setting);
+    assertThat(report.listFailedWindows()).isEmpty();
     assertThat(report.cost().coreSeconds())
-        .isLessThan(0.45 * (630 + 24) * report.timeline().size());
+        .isLessThan(0.97 * simulateScenario(Scenario.FAULTY_EVENTS).cost().coreSeconds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {THREE_TIERS, SLOW_CLOUD_TIER})
+  void holdsBurstsThatBeginWhileWorkersChangeTiers(String tiers) {
+    assertThat(simulateScenario(Scenario.BACK_TO_BACK, tiers).listFailedWindows()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 21})
+  void losesTheBusiestMachineWithoutALateMessageOrResumingTheReserve(int machineCount) {
+    Report report =
+        simulateScenario(
+            Scenario.STEADY,
+            "simulation.machine_count=" + machineCount,
+            "simulation.machine_failure=70s");
+    assertThat(report.totals().coldStarts()).isPositive();
+    assertThat(report.totals().late()).isZero();
+    assertThat(report.timeline()).allMatch(row -> row.hot() < 100);
   }
 
   @ParameterizedTest

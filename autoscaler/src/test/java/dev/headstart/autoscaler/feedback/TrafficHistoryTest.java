@@ -1,0 +1,77 @@
+package dev.headstart.autoscaler.feedback;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.function.IntToDoubleFunction;
+import org.junit.jupiter.api.Test;
+
+class TrafficHistoryTest {
+  private static final double MAX_RISE = 160_000;
+
+  private final TrafficHistory history = new TrafficHistory();
+  private long nowMs;
+
+  /** Adds {@code durationS} seconds, and returns the rise to cover afterwards. */
+  private double addRates(int durationS, boolean usable, IntToDoubleFunction rateBySecond) {
+    for (int second = 0; second < durationS; second++) {
+      nowMs += 1000;
+      history.addRate(rateBySecond.applyAsDouble(second), usable, nowMs);
+    }
+    return history.getProfile().estimateUnwarnedRise(MAX_RISE);
+  }
+
+  private double addBurst(boolean warned) {
+    addRates(100, true, unused -> 40_000);
+    addRates(20, !warned, unused -> 340_000);
+    return addRates(100, true, unused -> 40_000);
+  }
+
+  private static double computeVolatileRate(int second) {
+    return 40_000 + 5000 * Math.sin(second / 6.0) + 4000 * Math.sin(second / 3.7);
+  }
+
+  @Test
+  void coversNothingForNoiseOrATrend() {
+    Random random = new Random(1);
+    assertThat(
+            addRates(
+                900, true, second -> (40_000 + 20.0 * second) * (1 + 0.1 * random.nextGaussian())))
+        .isLessThan(0.1 * MAX_RISE);
+  }
+
+  @Test
+  void coversVolatileTrafficBeforeItsFirstLargeRise() {
+    assertThat(addRates(60, true, TrafficHistoryTest::computeVolatileRate)).isEqualTo(MAX_RISE);
+  }
+
+  @Test
+  void scalesTheCoverOfTrafficFarBelowTheCeiling() {
+    assertThat(addRates(60, true, second -> computeVolatileRate(second) / 100))
+        .isBetween(3000.0, 3500.0);
+  }
+
+  @Test
+  void coversOneRiseUpToTheSettingAndARepeatedOneInFull() {
+    assertThat(addBurst(true)).isZero();
+    assertThat(addBurst(false)).isEqualTo(MAX_RISE);
+    assertThat(addBurst(false)).isGreaterThan(300_000);
+    assertThat(addRates(8 * 3600, true, unused -> 40_000)).isLessThan(2000);
+  }
+
+  @Test
+  void ignoresTheStartOfTrafficAndTheRecoveryFromADip() {
+    addRates(100, true, unused -> 0);
+    addRates(100, true, unused -> 40_000);
+    addRates(5, true, unused -> 5000);
+    assertThat(addRates(100, true, unused -> 40_000)).isZero();
+  }
+
+  @Test
+  void keepsTheProfileOverAnIdleDay() {
+    addRates(600, true, TrafficHistoryTest::computeVolatileRate);
+    TrafficProfile evening = history.getProfile();
+    addRates(86_400, true, unused -> 0);
+    assertThat(history.getProfile()).isEqualTo(evening);
+  }
+}
