@@ -1,5 +1,8 @@
 package dev.headstart.autoscaler.admission;
 
+import java.util.List;
+import java.util.EnumMap;
+import dev.headstart.core.control.Refusal;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.core.config.AdmissionConfig;
@@ -13,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The gates exchange reports directly, so the cluster-wide ceiling holds without a controller.
  * Below the ceiling a batch is refused only if the backlog ahead of it exceeds what the fleet,
- * resuming workers included, can score within the deadline.
+ * resuming workers included, can score within the deadline. All gates fill one queue, so each
+ * tells the others at once when it has admitted 10 ms of the fleet's work.
  */
 public final class AdmissionGate {
-  // The remainder of the deadline is for batching, replication and delivery.
-  private static final double MAX_WAIT_OF_DEADLINE = 0.8;
-  private static final double EXTENDED_WAIT_MULTIPLIER = 1.1;
+  /** The part of the queue that only matches without a burst may fill. */
+  private static final double SPARED_WAIT_MULTIPLIER = 1.03;
+
+  private static final double NOTICE_WORK_SECONDS = 0.01;
   // Under a lasting overload the queue stays full, and delivery is slowest at the ceiling.
   private static final double OVERLOAD_WAIT_MULTIPLIER = 0.75;
   private static final double OVERLOAD_OF_CEILING = 1.1;
@@ -31,14 +36,14 @@ public final class AdmissionGate {
   private final ClusterDemand demand = new ClusterDemand();
   private final CeilingLimiter limiter;
   private final CapacityModel capacity;
+private final BacklogModel backlog;
+private final QueueBudget budget;
   private ClusterDemand.@Nullable Allocation capacityAllocation;
   private Map<String, Double> offeredCounts = new HashMap<>();
   private double admittedCount;
-  private double ceilingRefusedCount;
-  private double capacityRefusedCount;
-  private long intervalStartMs;
-  private double backlogCount;
-  private double peerAdmittedRate;
+  private double unannouncedCount;
+private Map<Refusal.Reason, Double> refusedCounts = new EnumMap<>(Refusal.Reason.class);
+private long intervalStartMs;
   private long overloadMs;
 
   /**
@@ -49,15 +54,21 @@ public final class AdmissionGate {
     this.config = config;
     limiter = new CeilingLimiter(config, nowMs);
     capacity = new CapacityModel(workerRate);
+backlog = new BacklogModel(nowMs);
+budget = new QueueBudget(config.deadline().toMillis());
     intervalStartMs = nowMs;
   }
 
-  /** Returns the longest predicted time from admission to score at which a batch is admitted. */
-  public static long getMaxWaitMs(AdmissionConfig config) {
-    return Math.round(config.deadline().toMillis() * MAX_WAIT_OF_DEADLINE);
+  /** Returns {@link AdmissionReport#maxWaitMs} before any measurement. */
+public static long getMaxWaitMs(AdmissionConfig config) {
+return new QueueBudget(config.deadline().toMillis()).getMaxWaitMs();
   }
 
-  /** Admits a whole batch, given its message count per match, or returns the refusal. */
+  public synchronized long getMaxWaitMs() {
+return budget.getMaxWaitMs();
+}
+
+/** Admits a whole batch, given its message count per match, or returns the refusal, which is counted only by {@link #recordRefusal}. */
   public synchronized Optional<Refusal> admit(
       Map<String, ? extends Number> countsByMatch, long nowMs) {
     double messageCount = 0;
@@ -73,52 +84,72 @@ public final class AdmissionGate {
     }
     long delayMs = limiter.getDelayMs(countsByMatch, nowMs);
     if (delayMs > 0) {
-      return refuseBatch(Refusal.Reason.CEILING, messageCount, delayMs);
+      return createRefusal(Refusal.Reason.CEILING, delayMs);
     }
     if (config.refuseOverCapacity() && exceedsCapacity(countsByMatch, messageCount, nowMs)) {
       // A fleet that covers the ceiling is backlogged only by traffic above the ceiling.
       boolean overCeiling =
           capacity.getCapacity() >= limiter.getCeiling()
               && demand.getOfferedRate() > limiter.getCeiling();
-      return refuseBatch(
-          overCeiling ? Refusal.Reason.CEILING : Refusal.Reason.CAPACITY,
-          messageCount,
+      return createRefusal(overCeiling ? Refusal.Reason.CEILING : Refusal.Reason.CAPACITY,
           CAPACITY_RETRY_AFTER_MS);
     }
     limiter.debitLocalBatch(countsByMatch, messageCount);
-    admittedCount += messageCount;
+    addToQueue(messageCount, nowMs);
     return Optional.empty();
+  }
+
+  /** Counts messages that got a 429, whichever check refused them. */
+  public synchronized void recordRefusal(Refusal.Reason reason, double messageCount) {
+    refusedCounts.merge(reason, messageCount, Double::sum);
+  }
+
+  /** Call this after each admission, and send the result to every other broker's gate. */
+  public synchronized Optional<AdmissionNotice> pollNotice() {
+    if (unannouncedCount <= NOTICE_WORK_SECONDS * capacity.getCapacity() || !config.refuseOverCapacity()) {
+      return Optional.empty();
+    }
+    AdmissionNotice notice = new AdmissionNotice(brokerId, unannouncedCount);
+    unannouncedCount = 0;
+    return Optional.of(notice);
+  }
+
+  /** Accounts for another broker's notice. This broker's own notice is ignored. */
+  public synchronized void acceptPeerNotice(AdmissionNotice notice, long nowMs) {
+    if (demand.isPeerCurrent(notice.brokerId(), nowMs)) {
+      backlog.addMessages(notice.admittedCount(), nowMs);
+    }
   }
 
   /**
    * Ends a report interval. The caller sends the result to every other broker's gate.
    *
-   * @param localBacklogCount unscored messages of the shards that this broker leads
-   * @param connectedWorkerCount workers that accept tasks from this broker
+   * @param connectedWorkerCount healthy workers that accept tasks from this broker
    */
   public synchronized AdmissionReport createReport(
-      double localBacklogCount, int connectedWorkerCount, long nowMs) {
+      PipelineReading pipeline, int connectedWorkerCount, long nowMs) {
     AdmissionReport report =
         new AdmissionReport(
             brokerId,
             Math.max(1, nowMs - intervalStartMs),
             offeredCounts,
             admittedCount,
-            ceilingRefusedCount,
-            capacityRefusedCount,
-            localBacklogCount);
+            unannouncedCount, refusedCounts, pipeline, budget.getMaxWaitMs());
     offeredCounts = new HashMap<>();
     admittedCount = 0;
-    ceilingRefusedCount = 0;
-    capacityRefusedCount = 0;
+    unannouncedCount = 0;
+refusedCounts = new EnumMap<>(Refusal.Reason.class);
     intervalStartMs = nowMs;
     demand.addLocalReport(report, nowMs);
     limiter.updateAllocation(demand, nowMs);
     capacity.setConnectedWorkerCount(connectedWorkerCount);
     capacityAllocation = demand.allocateLimit(capacity.getCapacity());
-    backlogCount = localBacklogCount + demand.getPeerBacklogCount();
-    peerAdmittedRate = demand.getPeerAdmittedRate();
-    boolean overloaded = demand.getOfferedRate() > OVERLOAD_OF_CEILING * limiter.getCeiling();
+    backlog.setCapacity(capacity.getCapacity(), nowMs);
+    demand.correctBacklog(backlog, nowMs);
+    List<AdmissionReport> reports = demand.getReports();
+    budget.addReadings(reports.stream().map(AdmissionReport::pipeline).toList(), capacity.getCapacity());
+    boolean overloaded = demand.getOfferedRate() > OVERLOAD_OF_CEILING * limiter.getCeiling()
+      || reports.stream().anyMatch(latest -> latest.getRefusedCount(Refusal.Reason.CAPACITY) > 0);
     long stepMs = Math.min(report.durationMs(), TrafficDigest.INTERVAL_MS);
     overloadMs =
         Math.max(
@@ -134,6 +165,8 @@ public final class AdmissionGate {
     if (!report.brokerId().equals(brokerId)) {
       double currentShare = demand.addPeerReport(report, nowMs);
       limiter.debitPeerMessages(currentShare * report.admittedCount(), nowMs);
+backlog.addMessages(currentShare * report.unannouncedCount(), nowMs);
+demand.correctBacklog(backlog, nowMs);
     }
   }
 
@@ -151,26 +184,25 @@ public final class AdmissionGate {
     if (capacityAllocation == null) {
       return false;
     }
-    long maxWaitMs = getMaxWaitMs(config);
-    // The end of a resume is known more exactly than the rate of a saturated fleet.
-    long extendedEndMs = nowMs + Math.round(EXTENDED_WAIT_MULTIPLIER * maxWaitMs);
-    if (overloadMs > config.burstAllowance().toMillis()) {
-      maxWaitMs = Math.round(OVERLOAD_WAIT_MULTIPLIER * maxWaitMs);
+    double multiplier = overloadMs > config.burstAllowance().toMillis() ? OVERLOAD_WAIT_MULTIPLIER : 1;
+    if (capacityAllocation.sparesBatch(countsByMatch)) {
+      multiplier = SPARED_WAIT_MULTIPLIER;
     }
-    long endMs = capacityAllocation.sparesBatch(countsByMatch) ? extendedEndMs : nowMs + maxWaitMs;
-    double scoredCount = capacity.predictScoredCount(intervalStartMs, endMs, extendedEndMs);
-    double queuedCount =
-        backlogCount + admittedCount + peerAdmittedRate * (nowMs - intervalStartMs) / 1000;
+    double scoredCount = capacity.predictScoredCount(nowMs, nowMs + Math.round(multiplier * budget.getMaxBacklogMs()));
+    double queuedCount = backlog.getMessageCount(nowMs);
+// Each other gate may be admitting a similar batch, whose notice has not arrived.
+double addedCount = messageCount * demand.getBrokerCount();
     // A batch too large for the deadline is admitted on a short queue, or it could never be.
-    return queuedCount + Math.min(messageCount, scoredCount / 2) >= scoredCount;
+    return queuedCount + Math.min(addedCount, scoredCount / 2) >= scoredCount;
   }
 
-  private Optional<Refusal> refuseBatch(Refusal.Reason reason, double messageCount, long delayMs) {
-    if (reason == Refusal.Reason.CEILING) {
-      ceilingRefusedCount += messageCount;
-    } else {
-      capacityRefusedCount += messageCount;
-    }
+  private void addToQueue(double messageCount, long nowMs) {
+    admittedCount += messageCount;
+    unannouncedCount += messageCount;
+    backlog.addMessages(messageCount, nowMs);
+  }
+
+  private static Optional<Refusal> createRefusal(Refusal.Reason reason, long delayMs) {
     return Optional.of(
         new Refusal(reason, Math.max(MIN_RETRY_AFTER_MS, Math.min(delayMs, MAX_RETRY_AFTER_MS))));
   }

@@ -29,24 +29,21 @@ final class CapacityModel {
     return connectedWorkerCount * outlook.workerRate();
   }
 
-  /**
-   * Returns how many messages are scored from {@code startMs} on: by the connected workers until
-   * {@code endMs}, and by the arriving workers until {@code arrivalEndMs}.
-   */
-  double predictScoredCount(long startMs, long endMs, long arrivalEndMs) {
+  /** Returns how many messages the connected and the arriving workers score in a period. */
+double predictScoredCount(long startMs, long endMs) {
     double count = getCapacity() * (endMs - startMs) / 1000;
     // Workers that connected after the outlook was made are still among its arrivals.
     double arrivedCapacity =
         Math.max(0, connectedWorkerCount - outlook.hotWorkerCount()) * outlook.workerRate();
     for (CapacityOutlook.Arrival arrival : outlook.arrivals()) {
       long arrivalMs = outlookMs + arrival.delayMs();
-      if (arrivalMs >= arrivalEndMs) {
+      if (arrivalMs >= endMs) {
         break;
       }
       double capacity = Math.max(0, arrival.capacity() - arrivedCapacity);
       arrivedCapacity -= arrival.capacity() - capacity;
       if (arrivalMs >= startMs - ARRIVAL_TIMEOUT_MS) {
-        count += capacity * (arrivalEndMs - Math.max(startMs, arrivalMs)) / 1000;
+        count += capacity * (endMs - Math.max(startMs, arrivalMs)) / 1000;
       }
     }
     return count;

@@ -1,5 +1,7 @@
 package dev.headstart.autoscaler.admission;
 
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import dev.headstart.autoscaler.signal.MovingAverage;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import java.util.ArrayList;
@@ -44,7 +46,12 @@ final class ClusterDemand {
     }
   }
 
-  private record ReceivedReport(AdmissionReport report, long receivedMs, long unreportedMs) {}
+  /** {@code isCurrent} is false for a report that had queued up behind others. */
+  private record ReceivedReport(AdmissionReport report, long receivedMs, long unreportedMs, boolean isCurrent) {
+    long getReadingMs() {
+      return receivedMs - report.pipeline().backlogAgeMs();
+    }
+  }
 
   private static final class MatchDemand {
     final MovingAverage rate = new MovingAverage(RATE_WINDOW_MS);
@@ -54,7 +61,8 @@ final class ClusterDemand {
 
   private final Map<String, ReceivedReport> peerReports = new TreeMap<>();
   private final Map<String, MatchDemand> matches = new TreeMap<>();
-  private double offeredRate;
+  private @Nullable ReceivedReport localReport;
+private double offeredRate;
 
   /**
    * Stores a peer's report and returns the share of it that is current. Reports that queued up
@@ -69,14 +77,15 @@ final class ClusterDemand {
                 STALE_AFTER_MS,
                 previous.unreportedMs() + Math.max(0, nowMs - previous.receivedMs()));
     long currentMs = Math.min(unreportedMs, report.durationMs());
-    peerReports.put(report.brokerId(), new ReceivedReport(report, nowMs, unreportedMs - currentMs));
+    peerReports.put(report.brokerId(), new ReceivedReport(report, nowMs, unreportedMs - currentMs, 2 * currentMs > report.durationMs()));
     return (double) currentMs / report.durationMs();
   }
 
   /** Ends one interval: combines this broker's {@code report} with the peers' latest. */
   void addLocalReport(AdmissionReport report, long nowMs) {
     peerReports.values().removeIf(peer -> nowMs - peer.receivedMs() > STALE_AFTER_MS);
-    Map<String, Double> localRates = new HashMap<>();
+    localReport = new ReceivedReport(report, nowMs, 0, /* isCurrent= */ true);
+Map<String, Double> localRates = new HashMap<>();
     addRates(report, localRates);
     Map<String, Double> rates = new HashMap<>(localRates);
     peerReports.values().forEach(peer -> addRates(peer.report(), rates));
@@ -101,14 +110,34 @@ final class ClusterDemand {
     return offeredRate;
   }
 
-  double getPeerBacklogCount() {
-    return peerReports.values().stream().mapToDouble(peer -> peer.report().backlogCount()).sum();
+  int getBrokerCount() {
+return peerReports.size() + 1;
+}
+
+/** Returns false while the messages of {@code brokerId} may be old, after a pause or partition. */
+  boolean isPeerCurrent(String brokerId, long nowMs) {
+    ReceivedReport peer = peerReports.get(brokerId);
+    return peer != null && peer.isCurrent() && nowMs - peer.receivedMs() <= STALE_AFTER_MS;
   }
 
-  double getPeerAdmittedRate() {
-    return peerReports.values().stream()
-        .mapToDouble(peer -> peer.report().admittedCount() * 1000 / peer.report().durationMs())
-        .sum();
+  /** Returns the latest report of each broker, this one included. */
+  List<AdmissionReport> getReports() {
+    return listReceivedReports().stream().map(ReceivedReport::report).toList();
+  }
+
+  void correctBacklog(BacklogModel backlog, long nowMs) {
+    double backlogCount = 0;
+    long firstMs = nowMs;
+    long lastMs = Long.MIN_VALUE;
+    long longestSaveMs = 0;
+    for (ReceivedReport received : listReceivedReports()) {
+      backlogCount += received.report().pipeline().backlogCount();
+      longestSaveMs = Math.max(longestSaveMs, received.report().pipeline().longestSaveMs());
+      firstMs = Math.min(firstMs, received.getReadingMs());
+      lastMs = Math.max(lastMs, received.getReadingMs());
+    }
+    // A reading lacks the messages that were still being saved.
+    backlog.correctCount(backlogCount, firstMs - longestSaveMs, lastMs, nowMs);
   }
 
   /** Divides {@code limit} messages per second among the matches, smallest first. */
@@ -137,8 +166,12 @@ final class ClusterDemand {
       }
     }
     double localShare =
-        limitedRate > 0 ? localLimitedRate / limitedRate : 1.0 / (peerReports.size() + 1);
+        limitedRate > 0 ? localLimitedRate / limitedRate : 1.0 / getBrokerCount();
     return new Allocation(spared, (limit - sparedRate) * localShare);
+  }
+
+  private List<ReceivedReport> listReceivedReports() {
+    return Stream.concat(Stream.ofNullable(localReport), peerReports.values().stream()).toList();
   }
 
   private static void addRates(AdmissionReport report, Map<String, Double> rates) {

@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler.admission;
 
+import dev.headstart.core.control.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -69,7 +70,7 @@ class AdmissionGateTest {
           if (nowMs % 250 == index * 40L) {
             AdmissionReport report =
                 Json.decode(
-                    Json.encode(gates.get(index).createReport(0, 100_000, nowMs)),
+                    Json.encode(gates.get(index).createReport(PipelineReading.ofBacklog(0), 100_000, nowMs)),
                     AdmissionReport.class);
             gates.forEach(gate -> gate.acceptPeerReport(report, nowMs));
           }
@@ -121,9 +122,9 @@ class AdmissionGateTest {
     AdmissionGate gate = createGate("b1");
     for (int index = 0; index < 60; index++) {
       gate.acceptPeerReport(
-          new AdmissionReport("b2", 250, Map.of("m1", CEILING / 4), CEILING / 4, 0, 0, 0), 15_000);
+          new AdmissionReport("b2", 250, Map.of("m1", CEILING / 4), CEILING / 4, CEILING / 4, Map.of(), PipelineReading.ofBacklog(0), 1600), 15_000);
     }
-    gate.createReport(0, 630, 15_000);
+    gate.createReport(PipelineReading.ofBacklog(0), 630, 15_000);
     assertThat(gate.admit(Map.of("m1", BATCH_SIZE), 15_000)).isEmpty();
   }
 
@@ -139,7 +140,7 @@ class AdmissionGateTest {
   @Test
   void refusesForCapacityUnlessResumingWorkersArriveWithinTheDeadline() {
     AdmissionGate gate = createGate("b1");
-    gate.createReport(100_000, 44, 250);
+    gate.createReport(PipelineReading.ofBacklog(100_000), 44, 250);
     assertThat(gate.admit(Map.of("m1", 100), 250).map(Refusal::reason))
         .contains(Refusal.Reason.CAPACITY);
 
@@ -147,7 +148,7 @@ class AdmissionGateTest {
         new CapacityOutlook(1000, 44, List.of(new CapacityOutlook.Arrival(1000, 500_000))), 250);
     assertThat(gate.admit(Map.of("m1", 100), 250)).isEmpty();
 
-    gate.createReport(100_000, 44, 5000);
+    gate.createReport(PipelineReading.ofBacklog(100_000), 44, 5000);
     assertThat(gate.admit(Map.of("m1", 100), 5000).map(Refusal::reason))
         .contains(Refusal.Reason.CAPACITY);
   }
@@ -157,9 +158,9 @@ class AdmissionGateTest {
     AdmissionGate gate = createGate("b1");
     for (long nowMs = 250; nowMs <= 3000; nowMs += 250) {
       gate.acceptPeerReport(
-          new AdmissionReport("b2", 250, Map.of("m1", CEILING / 2), CEILING / 4, 0, 0, 900_000),
+          new AdmissionReport("b2", 250, Map.of("m1", CEILING / 2), CEILING / 4, CEILING / 4, Map.of(), PipelineReading.ofBacklog(900_000), 1600),
           nowMs);
-      gate.createReport(0, 630, nowMs);
+      gate.createReport(PipelineReading.ofBacklog(0), 630, nowMs);
       assertThat(gate.admit(Map.of("m1", BATCH_SIZE), nowMs).isPresent()).isEqualTo(nowMs > 2000);
     }
   }
@@ -167,7 +168,7 @@ class AdmissionGateTest {
   @Test
   void admitsOneBatchThatIsLargerThanTheDeadlineAllows() {
     AdmissionGate gate = createGate("b1");
-    gate.createReport(0, 2, 250);
+    gate.createReport(PipelineReading.ofBacklog(0), 2, 250);
     assertThat(gate.admit(Map.of("m1", 10_000), 250)).isEmpty();
     assertThat(gate.admit(Map.of("m1", 10_000), 251)).isPresent();
   }

@@ -15,6 +15,7 @@ final class AcknowledgementMonitor {
 
   private long lastSaveId;
   private boolean hasDelayedResult;
+private long longestSaveMs;
 
   /** Returns the id for {@link #endSave}. */
   synchronized long beginSave(long nowMs) {
@@ -25,8 +26,15 @@ final class AcknowledgementMonitor {
   /** {@code unavailable} means that the outcome is unknown, so the producer must retry. */
   synchronized void endSave(long saveId, boolean unavailable, long nowMs) {
     hasDelayedResult |= unavailable || isOldestSaveOverdue(nowMs);
-    startMsBySaveId.remove(saveId);
-  }
+    longestSaveMs = Math.max(longestSaveMs, getOldestSaveAgeMs(nowMs));
+startMsBySaveId.remove(saveId); }
+
+/** Returns the longest duration that a save has reached since the previous call. */
+synchronized long pollLongestSaveMs(long nowMs) {
+long durationMs = Math.max(longestSaveMs, getOldestSaveAgeMs(nowMs));
+longestSaveMs = 0;
+return durationMs;
+}
 
   /** Returns whether a producer was delayed at any time since the previous call. */
   synchronized boolean pollDelayed(long nowMs) {
@@ -36,7 +44,10 @@ final class AcknowledgementMonitor {
   }
 
   private boolean isOldestSaveOverdue(long nowMs) {
-    return !startMsBySaveId.isEmpty()
-        && nowMs - startMsBySaveId.values().iterator().next() > MAX_NORMAL_DELAY_MS;
+    return getOldestSaveAgeMs(nowMs) > MAX_NORMAL_DELAY_MS;
+}
+
+private long getOldestSaveAgeMs(long nowMs) {
+return startMsBySaveId.isEmpty() ? 0 : nowMs - startMsBySaveId.values().iterator().next();
   }
 }

@@ -1,5 +1,7 @@
 package dev.headstart.broker.control;
 
+import dev.headstart.broker.dispatch.DispatchStatistics;
+import dev.headstart.autoscaler.admission.PipelineReading;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.admission.AdmissionReport;
 import dev.headstart.autoscaler.feedback.WorkerThroughput;
@@ -31,27 +33,27 @@ public final class BrokerReporter {
 
   public LoadReport createReport(
       List<ShardStatistics> shards,
-      List<WorkerStatistics> workers,
-      boolean producersDelayed,
-      long nowMs) {
-    long localBacklog =
-        shards.stream()
-            .filter(shard -> shard.leaderId() == brokerId)
-            .mapToLong(ShardStatistics::getBacklog)
-            .sum();
+      DispatchStatistics dispatcher, boolean producersDelayed, long longestSaveMs, long nowMs) {
+List<ShardStatistics> ledShards = shards.stream().filter(shard -> shard.leaderId() == brokerId).toList();
+PipelineReading pipeline = new PipelineReading(
+ (double) ledShards.stream().mapToLong(ShardStatistics::getBacklog).sum(),
+ ledShards.stream().mapToLong(ShardStatistics::ageMs).min().orElse(0),
+ longestSaveMs,
+ ledShards.stream().mapToLong(ShardStatistics::latencyP99Ms).max().orElse(0));
+List<WorkerStatistics> workers = dispatcher.workers();
     List<String> failingIds =
         workers.stream()
             .filter(WorkerStatistics::needsReplacement)
             .map(WorkerStatistics::workerId)
             .toList();
     AdmissionReport admissionReport =
-        admission.createReport((double) localBacklog, workers.size() - failingIds.size(), nowMs);
+        admission.createReport(pipeline, (int) workers.stream().filter(WorkerStatistics::isHealthy).count(), nowMs);
     LoadReport.Dispatch dispatch = null;
     if (nowMs - lastDispatchMs >= DISPATCH_INTERVAL_MS) {
       lastDispatchMs = nowMs;
       dispatch =
           new LoadReport.Dispatch(
-              workers.stream().map(this::measureThroughput).toList(), failingIds);
+              workers.stream().map(this::measureThroughput).toList(), failingIds, dispatcher.getFailingScorerCount(), dispatcher.quarantinedTexts());
       previousWorkers =
           workers.stream()
               .collect(
@@ -71,13 +73,15 @@ public final class BrokerReporter {
   private WorkerThroughput measureThroughput(WorkerStatistics worker) {
     WorkerStatistics previous = previousWorkers.get(worker.workerId());
     long messageCount = worker.scoredMessages();
-    long busyMicros = worker.busyMicros();
+    long textBytes = worker.scoredTextBytes();
+long busyMicros = worker.busyMicros();
     if (previous != null
         && previous.scoredMessages() <= messageCount
         && previous.busyMicros() <= busyMicros) {
       messageCount -= previous.scoredMessages();
-      busyMicros -= previous.busyMicros();
+      textBytes -= previous.scoredTextBytes();
+busyMicros -= previous.busyMicros();
     }
-    return new WorkerThroughput(worker.workerId(), (double) messageCount, busyMicros / 1000.0);
+    return new WorkerThroughput(worker.workerId(), (double) messageCount, (double) textBytes, busyMicros / 1000.0);
   }
 }

@@ -1,5 +1,6 @@
 package dev.headstart.broker.control;
 
+import dev.headstart.autoscaler.admission.AdmissionNotice;
 import static dev.headstart.core.net.TrafficClass.CONTROL;
 
 import dev.headstart.broker.control.controller.ControllerUpdate;
@@ -22,5 +23,7 @@ final class ControlMethods {
   static final RpcMethod<Integer, ControlView> READ_VIEW =
       RpcMethod.ofJson(413, "read view", CONTROL, Integer.class, ControlView.class);
 
-  private ControlMethods() {}
+  static final RpcMethod<AdmissionNotice, Boolean> ANNOUNCE_ADMISSION = RpcMethod.ofJson(419, "announce admission", CONTROL, AdmissionNotice.class, Boolean.class);
+
+private ControlMethods() {}
 }

@@ -1,5 +1,6 @@
 package dev.headstart.broker.control;
 
+import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.signal.TrafficDigest;
@@ -91,7 +92,7 @@ public final class ControlService implements AutoCloseable {
             diskTimer::executeTask);
     double initialCeiling = ceilingOverride.getCeiling();
     admission.setCeiling(initialCeiling);
-    gate = new SamplingGate(sampler, admission);
+    gate = new SamplingGate(sampler, admission, notice -> context.rpc().broadcast(ControlMethods.ANNOUNCE_ADMISSION, notice));
     reporter = new BrokerReporter(brokerId, sampler, admission, nowMs);
     warnings = new StatusWarnings(config, agents);
     status = new StatusSource(config, initialCeiling, replication, shards::getStatistics, warnings);
@@ -174,7 +175,8 @@ public final class ControlService implements AutoCloseable {
           status.recordPid(report.brokerId(), report.pid());
           getRunner().ifPresent(local -> local.acceptBrokerReport(report));
         });
-    rpc.registerReceiver(ControlMethods.PUBLISH_UPDATE, this::acceptUpdate);
+    rpc.registerReceiver(ControlMethods.ANNOUNCE_ADMISSION, notice -> admission.acceptPeerNotice(notice, IntervalTimer.getNowMs()));
+rpc.registerReceiver(ControlMethods.PUBLISH_UPDATE, this::acceptUpdate);
     rpc.registerHandler(
         ControlMethods.APPEND_REQUEST,
         (sender, request) -> getLeadingRunner().appendRequest(request));
@@ -199,11 +201,11 @@ public final class ControlService implements AutoCloseable {
   private void finishInterval() {
     long nowMs = IntervalTimer.getNowMs();
 
-    List<WorkerStatistics> workers = dispatcher.getStatistics().workers();
+    DispatchStatistics dispatch = dispatcher.getStatistics();
     LoadReport report =
         reporter.createReport(
-            shards.getStatistics(), workers, gate.pollProducersDelayed(nowMs), nowMs);
-    workerConnected = !workers.stream().allMatch(WorkerStatistics::needsReplacement);
+            shards.getStatistics(), dispatch, gate.pollProducersDelayed(nowMs), gate.pollLongestSaveMs(nowMs), nowMs);
+    workerConnected = !dispatch.workers().stream().allMatch(WorkerStatistics::needsReplacement);
     LoadReport admissionOnly =
         new LoadReport(
             report.brokerId(),

@@ -1,10 +1,15 @@
 package dev.headstart.broker.control;
 
+import java.util.Comparator;
+import dev.headstart.core.control.Refusal;
+import java.util.function.Consumer;
+import dev.headstart.autoscaler.admission.AdmissionNotice;
+import java.util.Map;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.ingress.IngressGate;
 import dev.headstart.broker.ingress.OfferedBatch;
-import dev.headstart.broker.ingress.Refusal;
+
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.Utf8Slice;
@@ -58,26 +63,27 @@ final class SamplingGate implements IngressGate {
 
   private final TrafficSampler sampler;
   private final AdmissionGate admission;
+private final Consumer<AdmissionNotice> noticeSender;
   private final AcknowledgementMonitor acknowledgements = new AcknowledgementMonitor();
 
-  SamplingGate(TrafficSampler sampler, AdmissionGate admission) {
+  SamplingGate(TrafficSampler sampler, AdmissionGate admission, Consumer<AdmissionNotice> noticeSender) {
     this.sampler = sampler;
     this.admission = admission;
+this.noticeSender = noticeSender;
   }
 
   @Override
   public void sampleBatch(OfferedBatch batch) {
     List<MatchSelector> selectors = new ArrayList<>();
-    batch
-        .getMessageCountsByMatch()
-        .forEach(
-            (match, count) -> {
-              if (selectors.size() < TrafficSampler.MAX_MATCH_COUNT) {
-                selectors.add(new MatchSelector(match, count));
-              } else {
-                sampler.offer(match, new byte[0], 0, 0, count);
-              }
-            });
+    List<Map.Entry<String, Integer>> counts = new ArrayList<>(batch.getMessageCountsByMatch().entrySet());
+counts.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
+for (Map.Entry<String, Integer> count : counts) {
+  if (selectors.size() < TrafficSampler.MAX_MATCH_COUNT) {
+    selectors.add(new MatchSelector(count.getKey(), count.getValue()));
+  } else {
+    sampleCount(count.getKey(), count.getValue());
+  }
+}
     for (byte[] block : batch.getMessageBlocks()) {
       MessageCursor cursor = new MessageCursor(block);
       while (cursor.next()) {
@@ -87,14 +93,21 @@ final class SamplingGate implements IngressGate {
   }
 
   @Override
-  public Optional<Refusal> admitBatch(OfferedBatch batch) {
-    return admission
-        .admit(batch.getMessageCountsByMatch(), IntervalTimer.getNowMs())
-        .map(
-            refusal ->
-                new Refusal(
-                    Refusal.Reason.valueOf(refusal.reason().name()), refusal.retryAfterMs()));
-  }
+public void sampleCount(String match, double messageCount) {
+  sampler.offerUnsampled(match, 0, messageCount);
+}
+
+@Override
+public Optional<Refusal> admitBatch(OfferedBatch batch) {
+  Optional<Refusal> refusal = admission.admit(batch.getMessageCountsByMatch(), IntervalTimer.getNowMs());
+  admission.pollNotice().ifPresent(noticeSender);
+  return refusal;
+}
+
+@Override
+public void recordRefusal(Refusal.Reason reason, double messageCount) {
+  admission.recordRefusal(reason, messageCount);
+}
 
   @Override
   public void observeSave(CompletableFuture<?> save) {
@@ -113,7 +126,11 @@ final class SamplingGate implements IngressGate {
     return acknowledgements.pollDelayed(nowMs);
   }
 
-  private void sampleMessage(MessageCursor cursor, List<MatchSelector> selectors) {
+  long pollLongestSaveMs(long nowMs) {
+return acknowledgements.pollLongestSaveMs(nowMs);
+}
+
+private void sampleMessage(MessageCursor cursor, List<MatchSelector> selectors) {
     for (MatchSelector selector : selectors) {
       if (selector.matchesName(cursor.getMatch())) {
         if (selector.selectNext()) {

@@ -51,7 +51,7 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
   private final BrokerContext context;
   private final Supplier<List<BrokerAddress>> membership;
   private final EventThread events = new EventThread();
-  private final TaskScheduler scheduler = new TaskScheduler(this::broadcastQuarantine);
+  private final TaskScheduler scheduler;
   private final Set<Connection> workerConnections = ConcurrentHashMap.newKeySet();
   private volatile DispatchStatistics statistics = DispatchStatistics.EMPTY;
   private BrokerList published = new BrokerList(List.of());
@@ -62,6 +62,7 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
 
   private DispatchService(BrokerContext context, Supplier<List<BrokerAddress>> membership) {
     this.context = context;
+scheduler = new TaskScheduler(context.config().admission().deadline(), this::broadcastQuarantine);
     this.membership = membership;
   }
 

@@ -1,5 +1,6 @@
 package dev.headstart.broker.dispatch;
 
+import java.time.Duration;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.task.ScorerState;
 import dev.headstart.core.task.TaskKind;
@@ -25,7 +26,7 @@ public final class TaskScheduler {
   private final List<FeedQueue> feeds = new ArrayList<>();
   private final WorkerRegistry workers = new WorkerRegistry();
   private final RetryQueue retries = new RetryQueue();
-  private final BacklogBalancer balancer = new BacklogBalancer();
+  private final BacklogBalancer balancer;
   private final TaskSizer sizer = new TaskSizer();
   private final PoisonTracker poison;
   private final AttemptTracker attempts;
@@ -38,7 +39,8 @@ public final class TaskScheduler {
    * {@code quarantineListener} receives each text that this scheduler finds to hang or end worker
    * processes.
    */
-  public TaskScheduler(Consumer<String> quarantineListener) {
+  public TaskScheduler(Duration deadline, Consumer<String> quarantineListener) {
+balancer = new BacklogBalancer(deadline);
     poison = new PoisonTracker(workers, retries, quarantineListener);
     attempts = new AttemptTracker(workers, retries, poison);
   }
@@ -97,7 +99,7 @@ public final class TaskScheduler {
       double residenceMs = (result.queuedMicros() + result.busyMicros()) / 1000.0;
       sizer.recordRoundTrip(nowMs - attempt.sentMs - residenceMs, workers.getWorkerCount());
       attempts.completeAttempt(attempt, result, nowMs);
-      balancer.recordResult(result.load().competingAgeMs(), workers.getWorkerCount(), nowMs);
+      balancer.recordResult(result, workers.getWorkerCount(), nowMs);
     }
   }
 
@@ -168,15 +170,14 @@ public final class TaskScheduler {
     FeedQueue feed;
     WorkerSession worker;
     while ((feed = findOldestFeed()) != null
-        && !balancer.shouldDefer(
-            feed.getHeadAgeMs(nowMs),
-            attempts.getTimedAttemptCount(),
-            workers.getWorkerCount(),
-            nowMs)
         && (worker = workers.findAvailable(Set.of())) != null) {
-      attempts.startAttempt(
-          Task.coverSegment(feed.cutSegment(sizer.getTaskSize(worker), nowMs)), worker, nowMs);
-    }
+boolean deferring = balancer.shouldDefer(feed.getHeadAgeMs(nowMs), nowMs);
+if (deferring && attempts.getTimedAttemptCount() >= BacklogBalancer.getSamplingTaskCount(workers.getWorkerCount())) {
+return;
+}
+int size = deferring ? 1 : sizer.getTaskSize(worker);
+attempts.startAttempt(Task.coverSegment(feed.cutSegment(size, nowMs)), worker, nowMs);
+}
   }
 
   private @Nullable FeedQueue findOldestFeed() {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.http;
 
+import dev.headstart.core.control.Refusal;
 import java.time.Duration;
 import java.util.Map;
 
@@ -25,11 +26,11 @@ public final class ApiException extends RuntimeException {
   }
 
   /** Returns a 429: this attempt saved nothing. */
-  public static ApiException ofRefusal(String reason, long retryAfterMs, String detail) {
+  public static ApiException ofRefusal(Refusal refusal, String detail) {
     return new ApiException(
         detail,
-        ApiResponse.ofProblem(429, detail, Map.of("reason", reason, "retry_after_ms", retryAfterMs))
-            .withRetryAfter(Duration.ofMillis(retryAfterMs)));
+        ApiResponse.ofProblem(429, detail, Map.of("reason", refusal.reason(), "retry_after_ms", refusal.retryAfterMs()))
+            .withRetryAfter(Duration.ofMillis(refusal.retryAfterMs())));
   }
 
   public ApiResponse getResponse() {

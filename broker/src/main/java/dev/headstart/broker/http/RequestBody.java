@@ -1,5 +1,6 @@
 package dev.headstart.broker.http;
 
+import dev.headstart.core.control.Refusal;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -20,21 +21,23 @@ final class RequestBody {
   /** Bodies up to this size bypass the budget, so message load never refuses a match event. */
   private static final int UNMETERED_BYTES = 4096;
 
-  private static final int BUDGET_RETRY_AFTER_MS = 250;
+  private static final Refusal BUDGET_REFUSAL = new Refusal(Refusal.Reason.CAPACITY, 250);
   private static final int INFLATER_BUFFER_BYTES = 16 << 10;
   private static final byte[] EMPTY = new byte[0];
 
   private final InFlightBudget budget;
   private final int maxBytes;
+private final Runnable refusalListener;
   private final boolean gzipEncoded;
   private byte[] bytes = EMPTY;
   private int length;
   private long reservedBytes;
 
   /** Throws 400, 413 or 429 if the headers already show that the body cannot be accepted. */
-  RequestBody(HttpRequest request, InFlightBudget budget, int maxBytes) {
+  RequestBody(HttpRequest request, InFlightBudget budget, int maxBytes, Runnable refusalListener) {
     this.budget = budget;
     this.maxBytes = maxBytes;
+this.refusalListener = refusalListener;
     this.gzipEncoded = isGzipEncoded(request);
     ensureCapacity(HttpUtil.getContentLength(request, 0L));
   }
@@ -94,7 +97,8 @@ final class RequestBody {
     long addedBytes = countMeteredBytes(capacity) - countMeteredBytes(bytes.length);
     if (!budget.tryReserveBytes(addedBytes)) {
       String detail = "the request bodies in flight on this broker reach limits.max_in_flight_size";
-      throw ApiException.ofRefusal("capacity", BUDGET_RETRY_AFTER_MS, detail);
+      refusalListener.run();
+throw ApiException.ofRefusal(BUDGET_REFUSAL, detail);
     }
     reservedBytes += addedBytes;
     bytes = Arrays.copyOf(bytes, capacity);

@@ -1,5 +1,6 @@
 package dev.headstart.broker.ingress;
 
+import dev.headstart.core.control.Refusal;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.shard.BatchId;
@@ -32,26 +33,29 @@ final class BatchWriter {
 
   private final ShardService shards;
   private final IngressGate gate;
-  private final Map<Refusal.Reason, Counter> refusedMessageCounters =
-      new EnumMap<>(Refusal.Reason.class);
-  private final RecentBatches recentBatches = new RecentBatches();
+  private final RefusalCounter refusals;
+private final RecentBatches recentBatches = new RecentBatches();
 
-  BatchWriter(ShardService shards, IngressGate gate, MeterRegistry meters) {
-    this.shards = shards;
-    this.gate = gate;
-    for (Refusal.Reason reason : Refusal.Reason.values()) {
-      refusedMessageCounters.put(
-          reason,
-          meters.counter("headstart.ingress.refused.messages", "reason", formatReason(reason)));
-    }
-  }
+BatchWriter(ShardService shards, IngressGate gate, MeterRegistry meters) {
+this.shards = shards;
+this.gate = gate;
+refusals = new RefusalCounter(gate, meters);
+}
+
+/** Accounts for a batch that got a 429 because the broker could not hold its body. */
+void recordUnreadBatch(String producer, long sequence, Map<String, Double> countsByMatch) {
+if (recentBatches.recordAttempt(producer, sequence)) {
+countsByMatch.forEach(gate::sampleCount);
+}
+refusals.countMessages(Refusal.Reason.CAPACITY, countsByMatch.values().stream().mapToDouble(Double::doubleValue).sum());
+}
 
   /** Completes when every message of {@code batch} is on the disks of two replicas. */
   CompletableFuture<Void> saveBatch(BatchId id, ParsedBatch batch) {
     if (isSequenceUsed(id, shards.findLatestBatchLocally(id.producer()))) {
       return registerAndAppend(id, batch.compressBlocks());
     }
-    if (recentBatches.recordAttempt(id)) {
+    if (recentBatches.recordAttempt(id.producer(), id.sequence())) {
       gate.sampleBatch(batch);
     }
     Optional<Refusal> refusal =
@@ -104,19 +108,14 @@ final class BatchWriter {
   }
 
   private ApiException countRefusal(Refusal refusal, int messageCount) {
-    Objects.requireNonNull(refusedMessageCounters.get(refusal.reason())).increment(messageCount);
+    refusals.countMessages(refusal.reason(), messageCount);
     String detail =
         switch (refusal.reason()) {
           case CEILING -> "the offered rate is above the cluster's ceiling";
           case CAPACITY -> "the workers could not score this batch within the deadline";
           case DISK -> "a broker has less free disk space than storage.min_free_disk";
         };
-    return ApiException.ofRefusal(formatReason(refusal.reason()), refusal.retryAfterMs(), detail);
-  }
-
-  private static String formatReason(Refusal.Reason reason) {
-    return reason.name().toLowerCase(Locale.ROOT);
-  }
+    return ApiException.ofRefusal(refusal, detail); }
 
   private static boolean isSequenceUsed(BatchId id, Optional<BatchId> latest) {
     return latest.isPresent() && latest.get().sequence() >= id.sequence();

@@ -1,5 +1,6 @@
 package dev.headstart.broker.ingress;
 
+import dev.headstart.core.control.Refusal;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,12 +12,18 @@ public interface IngressGate {
   /** Feeds the detectors. Called before admission, for first attempts only. */
   void sampleBatch(OfferedBatch batch);
 
+/** Feeds the detectors with offered messages whose texts were not read. */
+void sampleCount(String match, double messageCount);
+
   /**
    * Admits the whole batch (empty) or refuses it. Called again for the retry of a refused batch,
    * but not for the retry of a registered one. Ingress itself refuses for {@code disk}.
    */
   Optional<Refusal> admitBatch(OfferedBatch batch);
 
-  /** Observes a batch from its registration until {@code save} completes. */
+  /** Called once for every 429, whichever check caused it. */
+void recordRefusal(Refusal.Reason reason, double messageCount);
+
+/** Observes a batch from its registration until {@code save} completes. */
   void observeSave(CompletableFuture<?> save);
 }

@@ -1,5 +1,6 @@
 package dev.headstart.broker.ingress;
 
+import dev.headstart.broker.http.RouteHandler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.broker.http.AccessRole;
@@ -16,7 +17,7 @@ import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
 
 /** {@code PUT /v1/producers/{producer}/batches/{sequence}}. */
-public final class IngressRoutes {
+public final class IngressRoutes implements RouteHandler {
   /** Body hashes are stored with each producer's record, so the function never changes. */
   private static final XXHash64 BODY_HASH = XXHashFactory.fastestInstance().hash64();
 
@@ -25,6 +26,7 @@ public final class IngressRoutes {
   private final LimitsConfig limits;
   private final int shardCount;
   private final BatchWriter writer;
+private final UnreadBatchEstimator estimator = new UnreadBatchEstimator();
 
   private IngressRoutes(LimitsConfig limits, int shardCount, BatchWriter writer) {
     this.limits = limits;
@@ -41,20 +43,32 @@ public final class IngressRoutes {
     IngressRoutes routes =
         new IngressRoutes(limits, shards.getShardCount(), new BatchWriter(shards, gate, meters));
     router.addRoute(
-        "PUT", "/v1/producers/{producer}/batches/{sequence}", AccessRole.PRODUCE, routes::putBatch);
+        "PUT", "/v1/producers/{producer}/batches/{sequence}", AccessRole.PRODUCE, routes);
   }
 
-  private CompletableFuture<ApiResponse> putBatch(ApiRequest request) {
-    String producer = validateProducer(request.getPathParameter("producer"));
-    long sequence = ApiRequest.parseWholeNumber("sequence", request.getPathParameter("sequence"));
+  @Override
+public CompletableFuture<ApiResponse> handleRequest(ApiRequest request) {
+String producer = getProducer(request);
+long sequence = getSequence(request);
     byte[] body = request.getBody();
     ParsedBatch batch = ParsedBatch.parseBody(body, limits, shardCount);
-    BatchId id = new BatchId(producer, sequence, BODY_HASH.hash(body, 0, body.length, 0));
+    estimator.recordBatch(request, batch.getMessageCountsByMatch());
+BatchId id = new BatchId(producer, sequence, BODY_HASH.hash(body, 0, body.length, 0));
     ApiResponse acknowledgement = ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()));
     return writer.saveBatch(id, batch).thenApply(saved -> acknowledgement);
   }
 
-  private String validateProducer(String producer) {
+  @Override
+public void onBodyRefused(ApiRequest request) {
+writer.recordUnreadBatch(getProducer(request), getSequence(request), estimator.estimateCountsByMatch(request));
+}
+
+private static long getSequence(ApiRequest request) {
+return ApiRequest.parseWholeNumber("sequence", request.getPathParameter("sequence"));
+}
+
+private String getProducer(ApiRequest request) {
+String producer = request.getPathParameter("producer");
     // URL decoding replaces invalid UTF-8 with U+FFFD, which would merge distinct producers.
     if (producer.indexOf('\uFFFD') >= 0) {
       throw new ApiException(400, "producer is not valid UTF-8");

@@ -13,10 +13,10 @@ final class RecentBatches {
 
   private final AtomicLongArray fingerprints = new AtomicLongArray(SLOT_COUNT);
 
-  /** Records {@code batch}, and returns false if it repeats its producer's previous attempt. */
-  boolean recordAttempt(BatchId batch) {
-    int slot = batch.producer().hashCode() & (SLOT_COUNT - 1);
-    long fingerprint = 31 * batch.bodyHash() + batch.hashCode();
+  /** Records an attempt, and returns false if it repeats the producer's previous one. */
+boolean recordAttempt(String producer, long sequence) {
+int slot = producer.hashCode() & (SLOT_COUNT - 1);
+long fingerprint = ~sequence ^ ((long) producer.hashCode() << Integer.SIZE);
     return fingerprints.getAndSet(slot, fingerprint) != fingerprint;
   }
 }

@@ -1,5 +1,10 @@
 package dev.headstart.broker.ingress;
 
+import java.util.List;
+import dev.headstart.broker.http.RawConnection;
+import dev.headstart.core.control.Refusal;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,7 +39,8 @@ class IngressRoutesTest implements IngressGate {
   private final InMemoryShards shards = new InMemoryShards();
   private final AtomicInteger sampledCount = new AtomicInteger();
   private final AtomicInteger observedSaveCount = new AtomicInteger();
-  private volatile Optional<Refusal> refusal = Optional.empty();
+  private final Map<Refusal.Reason, Double> refusedCounts = new ConcurrentHashMap<>();
+private volatile Optional<Refusal> refusal = Optional.empty();
 
   @Override
   public void sampleBatch(OfferedBatch batch) {
@@ -47,7 +53,16 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Override
-  public void observeSave(CompletableFuture<?> save) {
+public void sampleCount(String match, double messageCount) {
+sampledCount.addAndGet((int) messageCount);
+}
+
+@Override
+public void recordRefusal(Refusal.Reason reason, double messageCount) {
+refusedCounts.merge(reason, messageCount, Double::sum);
+}
+
+@Override public void observeSave(CompletableFuture<?> save) {
     observedSaveCount.incrementAndGet();
   }
 
@@ -152,12 +167,32 @@ class IngressRoutesTest implements IngressGate {
     assertThat(putBatch(1, BODY).body()).contains("413", "storage.max_keys_per_shard of 7");
     shards.diskFull = true;
     assertThat(putBatch(1, BODY).body()).contains("429", "\"reason\":\"disk\"");
+assertThat(refusedCounts).isEqualTo(Map.of(Refusal.Reason.DISK, 20.0));
     assertThat(shards.countSavedMessages()).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"p/batches/-1", "p/batches/x", "p/batches/9223372036854775808", "%FF/batches/1"})
+  @Test
+void countsAndSamplesABatchWhoseBodyDoesNotFitInMemory() throws Exception {
+HeadstartConfig config = HeadstartConfig.DEFAULTS.with("limits.max_body_size", "16KiB").with("limits.max_in_flight_size", "32KiB");
+try (TestServer small = new TestServer(config); RawConnection first = small.openConnection(); RawConnection second = small.openConnection()) {
+IngressRoutes.registerRoutes(small.router, config.limits(), shards, this, small.meters);
+small.sendPut("/v1/producers/p/batches/1", BODY.getBytes(UTF_8));
+for (RawConnection connection : List.of(first, second)) {
+connection.sendText("PUT /v1/producers/q/batches/1 HTTP/1.1\r\nContent-Length: 16384\r\n\r\n");
+}
+small.waitForGauge("headstart.http.in.flight.bytes", 32 << 10);
+
+for (int attempt = 0; attempt < 2; attempt++) {
+assertThat(small.sendPut("/v1/producers/p/batches/2", BODY.repeat(10).getBytes(UTF_8)).statusCode()).isEqualTo(429);
+}
+
+assertThat(sampledCount).hasValue(20 + 200);
+assertThat(refusedCounts).isEqualTo(Map.of(Refusal.Reason.CAPACITY, 400.0));
+assertThat(small.meters.counter("headstart.ingress.refused.messages", "reason", "capacity").count()).isEqualTo(400);
+}
+}
+
+@ParameterizedTest @ValueSource( strings = {"p/batches/-1", "p/batches/x", "p/batches/9223372036854775808", "%FF/batches/1"})
   void rejectsInvalidPathParameters(String path) throws Exception {
     assertThat(server.sendPut("/v1/producers/" + path, BODY.getBytes(UTF_8)).statusCode())
         .isEqualTo(400);

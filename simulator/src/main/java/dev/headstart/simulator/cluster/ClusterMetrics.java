@@ -13,4 +13,4 @@ public record ClusterMetrics(
     double scoredCount,
     double scoredTextBytes,
     BacklogReading backlog,
-    double capacityRefusedCount) {}
+    double capacityRefusedCount, long maxWaitMs) {}

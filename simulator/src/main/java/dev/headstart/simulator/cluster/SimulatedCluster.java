@@ -1,5 +1,9 @@
 package dev.headstart.simulator.cluster;
 
+import dev.headstart.autoscaler.admission.AdmissionReport;
+import dev.headstart.core.control.Refusal;
+import dev.headstart.autoscaler.admission.PipelineReading;
+import java.util.Optional;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.feedback.BacklogReading;
 import dev.headstart.autoscaler.forecast.MatchForecast;
@@ -69,12 +73,11 @@ public final class SimulatedCluster {
     long endMs = interval.startMs() + Interval.DURATION_MS;
     BacklogReading backlog =
         queue.readBacklog(1000.0 * scored.messageCount / Interval.DURATION_MS, endMs);
-    double capacityRefusedCount =
-        endMs > gatedUntilMs
-            ? 0
-            : gate.createReport(
-                    backlog.messageCount(), fleet.getPools().getCount(PoolState.HOT), endMs)
-                .capacityRefusedCount();
+    double capacityRefusedCount = 0;
+if (endMs <= gatedUntilMs) {
+AdmissionReport admission = gate.createReport(new PipelineReading(backlog.messageCount(), 0, 0, backlog.oldestMessageAgeMs()), fleet.getPools().getCount(PoolState.HOT), endMs);
+capacityRefusedCount = admission.getRefusedCount(Refusal.Reason.CAPACITY);
+}
     runPolicy(
         interval,
         new ClusterMetrics(
@@ -83,7 +86,7 @@ public final class SimulatedCluster {
             (double) scored.messageCount,
             scored.textByteCount,
             backlog,
-            capacityRefusedCount),
+            capacityRefusedCount, gate.getMaxWaitMs()),
         endMs);
   }
 
@@ -112,7 +115,9 @@ public final class SimulatedCluster {
     }
     int second = (int) (nowMs / 1000);
     report.addOffered(match, second, count);
-    if (nowMs < gatedUntilMs && gate.admit(Map.of(match, count), nowMs).isPresent()) {
+    Optional<Refusal> refusal = nowMs < gatedUntilMs ? gate.admit(Map.of(match, count), nowMs) : Optional.empty();
+if (refusal.isPresent()) {
+gate.recordRefusal(refusal.get().reason(), (double) count);
       report.addRefused(match, second, count);
     } else {
       queue.addMessages(match, count, meanTextBytes, nowMs);

@@ -49,7 +49,7 @@ final class ProductionPolicy implements ScalingPolicy {
 
   private final Autoscaler autoscaler;
   private final FleetSizing sizing;
-  private final long maxWaitMs;
+  
   private double unreportedBusyMs;
   private double unreportedMessageCount;
   private double unreportedTextBytes;
@@ -72,7 +72,7 @@ final class ProductionPolicy implements ScalingPolicy {
               Parameter.formatValue(entry.getValue()) + unit);
     }
     autoscaler = new Autoscaler(config, AutoscalerState.INITIAL);
-    maxWaitMs = AdmissionGate.getMaxWaitMs(config.admission());
+    
     sizing = FleetSizing.compute(config, context.workload().getOpeningRate());
   }
 
@@ -104,8 +104,7 @@ final class ProductionPolicy implements ScalingPolicy {
             fleet.getColdSlotCount(),
             throughput,
             metrics.backlog(),
-            metrics.capacityRefusedCount(),
-            maxWaitMs,
+            metrics.capacityRefusedCount(), metrics.maxWaitMs(),
             RuntimeSettings.NONE,
             nowMs);
     Decision decision = autoscaler.decide(observation, nowMs);

@@ -1,5 +1,6 @@
 package dev.headstart.system.simulation;
 
+import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.signal.TrafficDigest;
@@ -30,7 +31,7 @@ final class SimulatedBroker implements ControllerOutput {
   private static final long CYCLE_INTERVAL_MS = 50;
 
   final SimulatedProcess process;
-  final TaskScheduler scheduler = new TaskScheduler(text -> {});
+  final TaskScheduler scheduler = new TaskScheduler(AdmissionConfig.DEFAULTS.deadline(), text -> {});
   long wallClockOffsetMs;
   private final ClusterSimulation cluster;
   private final VirtualClock clock;
@@ -155,8 +156,7 @@ final class SimulatedBroker implements ControllerOutput {
     LoadReport report =
         reporter.createReport(
             statistics,
-            scheduler.getStatistics().workers(),
-            /* producersDelayed= */ false,
+            scheduler.getStatistics(), /* producersDelayed= */ false, /* longestSaveMs= */ 0,
             clock.getNowMs());
     for (SimulatedBroker peer : cluster.brokers) {
       cluster.network.sendMessage(

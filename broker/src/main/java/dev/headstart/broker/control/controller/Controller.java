@@ -1,5 +1,6 @@
 package dev.headstart.broker.control.controller;
 
+import dev.headstart.core.control.Refusal;
 import dev.headstart.autoscaler.Autoscaler;
 import dev.headstart.autoscaler.AutoscalerState;
 import dev.headstart.autoscaler.Decision;
@@ -40,7 +41,7 @@ public final class Controller {
   private final int brokerId;
   private final int shardCount;
   private final int maxWorkers;
-  private final long maxWaitMs;
+  private long maxWaitMs;
   private final List<WarmTier> tiers;
   private final List<TierSettings> commandedTiers;
   private final ControllerOutput output;
@@ -228,8 +229,8 @@ public final class Controller {
       handledEventCount = state.events().totalCount();
     }
     int allowedLaunchCount = Math.max(0, maxWorkers - fleet.existingCount());
-    Observation observation =
-        new Observation(
+    maxWaitMs = newReports.stream().mapToLong(report -> report.admission().maxWaitMs()).min().orElse(maxWaitMs);
+Observation observation = new Observation(
             newReports.stream().map(LoadReport::digest).filter(Objects::nonNull).toList(),
             events,
             fleet.workers(),
@@ -241,7 +242,7 @@ public final class Controller {
                 .toList(),
             load.readBacklog(shards, shardCount, nowMs),
             newReports.stream()
-                .mapToDouble(report -> report.admission().capacityRefusedCount())
+                .mapToDouble(report -> report.admission().getRefusedCount(Refusal.Reason.CAPACITY))
                 .sum(),
             maxWaitMs,
             state.settings(),

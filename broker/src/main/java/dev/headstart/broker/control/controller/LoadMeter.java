@@ -1,5 +1,8 @@
 package dev.headstart.broker.control.controller;
 
+import java.util.EnumMap;
+import dev.headstart.core.control.Refusal;
+import java.util.function.ToIntFunction;
 import dev.headstart.autoscaler.DecisionInputs;
 import dev.headstart.autoscaler.admission.AdmissionReport;
 import dev.headstart.autoscaler.feedback.BacklogReading;
@@ -21,11 +24,14 @@ final class LoadMeter {
 
   private record Interval(AdmissionReport report, long receivedMs) {}
 
-  private record ScoredSample(long timeMs, long scoredCount) {}
+  private record DispatchSample(LoadReport.Dispatch report, long receivedMs) {}
+
+private record ScoredSample(long timeMs, long scoredCount) {}
 
   private final Deque<Interval> intervals = new ArrayDeque<>();
   private final Map<Integer, Deque<ScoredSample>> samplesByShard = new HashMap<>();
-  private long producersDelayedUntilMs = Long.MIN_VALUE;
+  private final Map<Integer, DispatchSample> dispatchByBroker = new HashMap<>();
+private long producersDelayedUntilMs = Long.MIN_VALUE;
 
   /**
    * Returns the backlog. It is unknown until each of {@code shardCount} shards has reported, and
@@ -42,7 +48,10 @@ final class LoadMeter {
 
   void acceptReport(LoadReport report, long nowMs) {
     intervals.addLast(new Interval(report.admission(), nowMs));
-    if (report.producersDelayed()) {
+    if (report.dispatch() != null) {
+dispatchByBroker.put(report.brokerId(), new DispatchSample(report.dispatch(), nowMs));
+}
+if (report.producersDelayed()) {
       producersDelayedUntilMs = nowMs + PRODUCER_DELAY_HOLD_MS;
     }
   }
@@ -50,16 +59,24 @@ final class LoadMeter {
   LoadStatus measureLoad(DecisionInputs inputs, List<ShardStatistics> shards, long nowMs) {
     intervals.removeIf(interval -> nowMs - interval.receivedMs() > WINDOW_MS);
     long p99Ms = shards.stream().mapToLong(ShardStatistics::latencyP99Ms).max().orElse(0);
-    return new LoadStatus(
+    dispatchByBroker.values().removeIf(sample -> nowMs - sample.receivedMs() > 2 * WINDOW_MS);
+Map<Refusal.Reason, Double> refusedRates = new EnumMap<>(Refusal.Reason.class);
+for (Refusal.Reason reason : Refusal.Reason.values()) {
+refusedRates.put(reason, sumRates(report -> report.getRefusedCount(reason)));
+}
+return new LoadStatus(
         inputs.offeredRate(),
         sumRates(AdmissionReport::admittedCount),
-        sumRates(report -> report.ceilingRefusedCount() + report.capacityRefusedCount()),
+        refusedRates.values().stream().mapToDouble(Double::doubleValue).sum(), refusedRates,
         shards.stream().mapToDouble(shard -> measureScoredRate(shard, nowMs)).sum(),
         inputs.hotCapacity(),
         inputs.targetHotCapacity(),
         Math.round(inputs.backlogCount()),
-        p99Ms == 0 ? null : Double.valueOf((double) p99Ms));
-  }
+        p99Ms == 0 ? null : Double.valueOf((double) p99Ms), getHighestCount(LoadReport.Dispatch::failingScorers), getHighestCount(LoadReport.Dispatch::quarantinedTexts)); }
+
+private int getHighestCount(ToIntFunction<LoadReport.Dispatch> count) {
+return dispatchByBroker.values().stream().map(DispatchSample::report).mapToInt(count).max().orElse(0);
+}
 
   private double sumRates(ToDoubleFunction<AdmissionReport> count) {
     Map<String, Long> durationsMs = new HashMap<>();

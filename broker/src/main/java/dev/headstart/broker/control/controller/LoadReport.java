@@ -25,6 +25,7 @@ public record LoadReport(
    *
    * @param workers every connected worker, with its work since the previous report
    * @param failingWorkerIds workers that are unresponsive, keep failing or are far too slow
+   * @param failingScorers the count of workers whose scorer is in an outage
    */
-  public record Dispatch(List<WorkerThroughput> workers, List<String> failingWorkerIds) {}
+  public record Dispatch(List<WorkerThroughput> workers, List<String> failingWorkerIds, int failingScorers, int quarantinedTexts) {}
 }

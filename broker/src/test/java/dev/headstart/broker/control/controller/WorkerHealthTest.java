@@ -77,7 +77,6 @@ class WorkerHealthTest {
     return new LoadReport.Dispatch(
         connectedIds.stream()
             .map(id -> new WorkerThroughput(id, scoredCount, scoredCount))
-            .toList(),
-        failingIds);
+            .toList(), failingIds, 0, 0);
   }
 }

@@ -1,0 +1,27 @@
+package dev.headstart.broker.ingress;
+
+import java.util.EnumMap;
+import java.util.Locale;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import dev.headstart.core.control.Refusal;
+import java.util.Objects;
+import java.util.Map;
+
+/** Counts the messages of every 429, for the metrics, the status and the autoscaler. Thread-safe. */
+final class RefusalCounter {
+  private final IngressGate gate;
+  private final Map<Refusal.Reason, Counter> counters = new EnumMap<>(Refusal.Reason.class);
+
+  RefusalCounter(IngressGate gate, MeterRegistry meters) {
+    this.gate = gate;
+    for (Refusal.Reason reason : Refusal.Reason.values()) {
+      counters.put(reason, meters.counter("headstart.ingress.refused.messages", "reason", reason.name().toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  void countMessages(Refusal.Reason reason, double messageCount) {
+    Objects.requireNonNull(counters.get(reason)).increment(messageCount);
+    gate.recordRefusal(reason, messageCount);
+  }
+}
