@@ -23,7 +23,11 @@ public final class AdmissionGate {
   /** The part of the queue that only matches without a burst may fill. */
   private static final double SPARED_WAIT_MULTIPLIER = 1.03;
 
-  private static final double NOTICE_WORK_SECONDS = 0.01;
+  /** Large batches fill at most this share of the queue, and start only below half of it. */
+private static final double LARGE_BATCH_QUEUE_SHARE = 0.5;
+
+private static final double NOTICE_WORK_SECONDS = 0.01;
+private static final double MAX_PEER_BATCH_SECONDS = 0.1;
   // Under a lasting overload the queue stays full, and delivery is slowest at the ceiling.
   private static final double OVERLOAD_WAIT_MULTIPLIER = 0.75;
   private static final double OVERLOAD_OF_CEILING = 1.1;
@@ -99,7 +103,32 @@ return budget.getMaxWaitMs();
     return Optional.empty();
   }
 
-  /** Counts messages that got a 429, whichever check refused them. */
+  /** Returns whether a batch must be admitted in parts, to leave room for other batches. */
+public synchronized boolean isLargeBatch(int messageCount) {
+return limiter.isLargeBatch(messageCount) || messageCount > getLargeBatchQueueLimit(Math.max(capacity.getCapacity(), capacity.getWorkerRate()));
+}
+
+/** Returns the refusal of a large batch, or else empty: {@link #admitPart} then admits it. */
+public synchronized Optional<Refusal> admitLargeBatch(int messageCount, long nowMs) {
+long delayMs = limiter.getLargeBatchDelayMs(messageCount, nowMs);
+if (delayMs > 0) {
+return createRefusal(Refusal.Reason.CEILING, delayMs);
+}
+return backlog.getMessageCount(nowMs) < getLargeBatchQueueLimit(capacity.getCapacity()) / 2 ? Optional.empty() : createRefusal(Refusal.Reason.CAPACITY, CAPACITY_RETRY_AFTER_MS);
+}
+
+/** Admits up to {@code remainingCount} messages of a large batch, and returns their number. */
+public synchronized int admitPart(int remainingCount, long nowMs) {
+double queueRoom = getLargeBatchQueueLimit(capacity.getCapacity()) - backlog.getMessageCount(nowMs);
+// Other gates may be admitting parts too.
+double room = Math.min(queueRoom, limiter.getSpareTokenCount(nowMs)) / demand.getBrokerCount();
+int count = (int) Math.max(0, Math.min(remainingCount, Math.ceil(room)));
+limiter.debitMessages(count, nowMs);
+addToQueue(count, nowMs);
+return count;
+}
+
+/** Counts messages that got a 429, whichever check refused them. */
   public synchronized void recordRefusal(Refusal.Reason reason, double messageCount) {
     refusedCounts.merge(reason, messageCount, Double::sum);
   }
@@ -164,7 +193,7 @@ refusedCounts = new EnumMap<>(Refusal.Reason.class);
   public synchronized void acceptPeerReport(AdmissionReport report, long nowMs) {
     if (!report.brokerId().equals(brokerId)) {
       double currentShare = demand.addPeerReport(report, nowMs);
-      limiter.debitPeerMessages(currentShare * report.admittedCount(), nowMs);
+      limiter.debitMessages(currentShare * report.admittedCount(), nowMs);
 backlog.addMessages(currentShare * report.unannouncedCount(), nowMs);
 demand.correctBacklog(backlog, nowMs);
     }
@@ -191,12 +220,16 @@ demand.correctBacklog(backlog, nowMs);
     double scoredCount = capacity.predictScoredCount(nowMs, nowMs + Math.round(multiplier * budget.getMaxBacklogMs()));
     double queuedCount = backlog.getMessageCount(nowMs);
 // Each other gate may be admitting a similar batch, whose notice has not arrived.
-double addedCount = messageCount * demand.getBrokerCount();
+double addedCount = messageCount + (demand.getBrokerCount() - 1) * Math.min(messageCount, MAX_PEER_BATCH_SECONDS * capacity.getCapacity());
     // A batch too large for the deadline is admitted on a short queue, or it could never be.
     return queuedCount + Math.min(addedCount, scoredCount / 2) >= scoredCount;
   }
 
-  private void addToQueue(double messageCount, long nowMs) {
+  private double getLargeBatchQueueLimit(double messagesPerSecond) {
+return config.refuseOverCapacity() && capacityAllocation != null ? LARGE_BATCH_QUEUE_SHARE * messagesPerSecond * budget.getMaxBacklogMs() / 1000 : Double.POSITIVE_INFINITY;
+}
+
+private void addToQueue(double messageCount, long nowMs) {
     admittedCount += messageCount;
     unannouncedCount += messageCount;
     backlog.addMessages(messageCount, nowMs);

@@ -24,7 +24,11 @@ final class CapacityModel {
     this.connectedWorkerCount = connectedWorkerCount;
   }
 
-  /** Returns the messages per second of the connected workers. */
+  double getWorkerRate() {
+return outlook.workerRate();
+}
+
+/** Returns the messages per second of the connected workers. */
   double getCapacity() {
     return connectedWorkerCount * outlook.workerRate();
   }

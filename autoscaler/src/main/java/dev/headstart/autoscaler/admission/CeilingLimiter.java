@@ -19,6 +19,11 @@ final class CeilingLimiter {
   private static final double PACING_DEPTH_SECONDS = 0.25;
   private static final double RECOVERED_SECONDS = 0.5;
 
+// Shares of the full bucket.
+private static final double LARGE_BATCH_SHARE = 0.5;
+private static final double RESERVED_FOR_SMALL_BATCHES_SHARE = 0.25;
+private static final double NEARLY_FULL_SHARE = 0.75;
+
   private final double allowanceSeconds;
   private double ceiling;
   private double tokenCount;
@@ -81,7 +86,24 @@ final class CeilingLimiter {
     }
   }
 
-  void debitPeerMessages(double messageCount, long nowMs) {
+  boolean isLargeBatch(int messageCount) {
+return messageCount > LARGE_BATCH_SHARE * ceiling * allowanceSeconds;
+}
+
+/** Returns the time until the spare tokens cover the batch, or the bucket is nearly full. */
+long getLargeBatchDelayMs(int messageCount, long nowMs) {
+double missingCount = Math.min(messageCount - getSpareTokenCount(nowMs), NEARLY_FULL_SHARE * ceiling * allowanceSeconds - tokenCount);
+return (long) Math.ceil(1000 * Math.max(0, missingCount) / ceiling);
+}
+
+/** Returns the tokens that large batches may take. */
+double getSpareTokenCount(long nowMs) {
+refillTokens(nowMs);
+return tokenCount - RESERVED_FOR_SMALL_BATCHES_SHARE * ceiling * allowanceSeconds;
+}
+
+/** Debits the shared bucket only: a peer's messages, or a part of a large batch. */
+void debitMessages(double messageCount, long nowMs) {
     refillTokens(nowMs);
     tokenCount -= messageCount;
   }

@@ -1,5 +1,7 @@
 package dev.headstart.autoscaler.admission;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import dev.headstart.core.control.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -172,4 +174,46 @@ class AdmissionGateTest {
     assertThat(gate.admit(Map.of("m1", 10_000), 250)).isEmpty();
     assertThat(gate.admit(Map.of("m1", 10_000), 251)).isPresent();
   }
+
+@ParameterizedTest
+@CsvSource({"3, 600000", "100, 3000"})
+void pacesALargeBatchWithoutRefusingOtherMatches(int workerCount, double ceiling) {
+AdmissionGate gate = createGate("b1");
+gate.setCeiling(ceiling);
+gate.createReport(PipelineReading.ofBacklog(0), workerCount, 0);
+int remainingCount = 60_000;
+assertThat(gate.isLargeBatch(remainingCount)).isTrue();
+assertThat(gate.admitLargeBatch(remainingCount, 0)).isEmpty();
+
+double backlogCount = 0;
+long nowMs = 0;
+for (; remainingCount > 0; nowMs += 50) {
+if (nowMs % 250 == 0) {
+gate.createReport(PipelineReading.ofBacklog(backlogCount), workerCount, nowMs);
+}
+int count = gate.admitPart(remainingCount, nowMs);
+remainingCount -= count;
+assertThat(gate.admit(Map.of("live", 50), nowMs)).isEmpty();
+backlogCount = Math.max(0, backlogCount + count + 50 - 50 * workerCount);
+assertThat(backlogCount).isLessThan(1000 * workerCount);
+}
+
+assertThat(nowMs).isBetween(27_000L, 31_000L);
+assertThat(gate.admitLargeBatch(60_000, nowMs)).isPresent();
+}
+
+@Test
+void derivesTheQueueBudgetFromLastingLatencyOnly() {
+AdmissionGate gate = createGate("b1");
+List<Long> maxWaitsMs = new ArrayList<>();
+long nowMs = 0;
+for (long[] phase : new long[][] {{30_000, 80}, {3000, 900}, {30_000, 480}}) {
+for (long endMs = nowMs + phase[0]; nowMs < endMs; nowMs += 250) {
+gate.createReport(new PipelineReading(2000, 0, 20, phase[1]), 40, nowMs);
+}
+maxWaitsMs.add(gate.getMaxWaitMs());
+}
+
+assertThat(maxWaitsMs).containsExactly(1700L, 1700L, 1300L);
+}
 }

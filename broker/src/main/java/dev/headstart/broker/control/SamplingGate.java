@@ -105,7 +105,23 @@ public Optional<Refusal> admitBatch(OfferedBatch batch) {
 }
 
 @Override
-public void recordRefusal(Refusal.Reason reason, double messageCount) {
+public boolean isLargeBatch(OfferedBatch batch) {
+return admission.isLargeBatch(batch.getMessageCount());
+}
+
+@Override
+public Optional<Refusal> admitLargeBatch(OfferedBatch batch) {
+return admission.admitLargeBatch(batch.getMessageCount(), IntervalTimer.getNowMs());
+}
+
+@Override
+public int admitPart(int remainingCount) {
+int count = admission.admitPart(remainingCount, IntervalTimer.getNowMs());
+admission.pollNotice().ifPresent(noticeSender);
+return count;
+}
+
+@Override public void recordRefusal(Refusal.Reason reason, double messageCount) {
   admission.recordRefusal(reason, messageCount);
 }
 

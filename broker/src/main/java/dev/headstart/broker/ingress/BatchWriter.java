@@ -31,7 +31,10 @@ import java.util.function.Supplier;
 final class BatchWriter {
   private static final Refusal DISK_REFUSAL = new Refusal(Refusal.Reason.DISK, 5000);
 
-  private final ShardService shards;
+  private static final Refusal SECOND_LARGE_BATCH_REFUSAL = new Refusal(Refusal.Reason.CAPACITY, 1000);
+
+private final ShardService shards;
+private final PacedAppender pacedAppender;
   private final IngressGate gate;
   private final RefusalCounter refusals;
 private final RecentBatches recentBatches = new RecentBatches();
@@ -39,6 +42,7 @@ private final RecentBatches recentBatches = new RecentBatches();
 BatchWriter(ShardService shards, IngressGate gate, MeterRegistry meters) {
 this.shards = shards;
 this.gate = gate;
+pacedAppender = new PacedAppender(shards, gate);
 refusals = new RefusalCounter(gate, meters);
 }
 
@@ -52,22 +56,32 @@ refusals.countMessages(Refusal.Reason.CAPACITY, countsByMatch.values().stream().
 
   /** Completes when every message of {@code batch} is on the disks of two replicas. */
   CompletableFuture<Void> saveBatch(BatchId id, ParsedBatch batch) {
-    if (isSequenceUsed(id, shards.findLatestBatchLocally(id.producer()))) {
-      return registerAndAppend(id, batch.compressBlocks());
-    }
+    boolean isLarge = gate.isLargeBatch(batch);
+if (isSequenceUsed(id, shards.findLatestBatchLocally(id.producer()))) {
+return registerAndAppend(id, batch.compressBlocks(), isLarge);
+}
     if (recentBatches.recordAttempt(id.producer(), id.sequence())) {
       gate.sampleBatch(batch);
     }
     Optional<Refusal> refusal =
-        shards.isDiskFull() ? Optional.of(DISK_REFUSAL) : gate.admitBatch(batch);
+        admitBatch(batch, isLarge);
     if (refusal.isEmpty()) {
-      return saveAdmittedBatch(id, batch);
+      return saveAdmittedBatch(id, batch, isLarge);
     }
     return refuseUnlessRegistered(id, () -> countRefusal(refusal.get(), batch.getMessageCount()))
-        .thenCompose(unused -> registerAndAppend(id, batch.compressBlocks()));
-  }
+        .thenCompose(unused -> registerAndAppend(id, batch.compressBlocks(), isLarge)); }
 
-  private CompletableFuture<Void> saveAdmittedBatch(BatchId id, ParsedBatch batch) {
+private Optional<Refusal> admitBatch(ParsedBatch batch, boolean isLarge) {
+if (shards.isDiskFull()) {
+return Optional.of(DISK_REFUSAL);
+}
+if (!isLarge) {
+return gate.admitBatch(batch);
+}
+return gate.admitLargeBatch(batch).or(() -> pacedAppender.isIdle() ? Optional.empty() : Optional.of(SECOND_LARGE_BATCH_REFUSAL));
+}
+
+  private CompletableFuture<Void> saveAdmittedBatch(BatchId id, ParsedBatch batch, boolean isLarge) {
     List<ShardBlock> blocks = batch.compressBlocks();
     return shards
         .checkLimits(id.producer(), blocks)
@@ -77,7 +91,7 @@ refusals.countMessages(Refusal.Reason.CAPACITY, countsByMatch.values().stream().
                     ? CompletableFuture.completedFuture(null)
                     : CompletableFuture.supplyAsync(() -> createKeyLimitError(limit.get(), batch))
                         .thenCompose(error -> refuseUnlessRegistered(id, () -> error)))
-        .thenCompose(unused -> registerAndAppend(id, blocks));
+        .thenCompose(unused -> registerAndAppend(id, blocks, isLarge));
   }
 
   private CompletableFuture<Void> refuseUnlessRegistered(BatchId id, Supplier<ApiException> error) {
@@ -91,19 +105,13 @@ refusals.countMessages(Refusal.Reason.CAPACITY, countsByMatch.values().stream().
             });
   }
 
-  private CompletableFuture<Void> registerAndAppend(BatchId id, List<ShardBlock> blocks) {
-    CompletableFuture<Void> save =
-        shards
-            .register(id)
-            .thenCompose(
-                registration -> {
-                  requireAccepted(id, registration);
-                  return CompletableFuture.allOf(
-                      blocks.stream()
-                          .map(block -> shards.append(id, block))
-                          .toArray(CompletableFuture<?>[]::new));
-                });
-    gate.observeSave(save);
+  private CompletableFuture<Void> registerAndAppend(BatchId id, List<ShardBlock> blocks, boolean isLarge) {
+CompletableFuture<Void> registered = shards.register(id).thenAccept(registration -> requireAccepted(id, registration));
+if (isLarge) {
+return registered.thenCompose(unused -> pacedAppender.appendBlocks(id, blocks));
+}
+CompletableFuture<Void> save = registered.thenCompose(unused -> CompletableFuture.allOf(blocks.stream().map(block -> shards.append(id, block)).toArray(CompletableFuture<?>[]::new)));
+gate.observeSave(save);
     return save;
   }
 

@@ -21,7 +21,16 @@ void sampleCount(String match, double messageCount);
    */
   Optional<Refusal> admitBatch(OfferedBatch batch);
 
-  /** Called once for every 429, whichever check caused it. */
+  /** Returns whether {@code batch}, if saved at once, would get others refused or late. */
+boolean isLargeBatch(OfferedBatch batch);
+
+/** Replaces {@link #admitBatch} for a large batch, which {@link #admitPart} then paces. */
+Optional<Refusal> admitLargeBatch(OfferedBatch batch);
+
+/** Returns how many of a large batch's {@code remainingCount} messages may be saved now. */
+int admitPart(int remainingCount);
+
+/** Called once for every 429, whichever check caused it. */
 void recordRefusal(Refusal.Reason reason, double messageCount);
 
 /** Observes a batch from its registration until {@code save} completes. */

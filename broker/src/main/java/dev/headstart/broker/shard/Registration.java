@@ -4,8 +4,9 @@ package dev.headstart.broker.shard;
  * The result of {@link ShardService#register}.
  *
  * @param latestSequence the producer's latest sequence after the call, or -1 if it has none
+ * @param savedCount for {@link Outcome#INCOMPLETE}, how many of the block's messages are saved
  */
-public record Registration(Outcome outcome, long latestSequence) {
+public record Registration(Outcome outcome, long latestSequence, int savedCount) {
   /** How a batch relates to its producer's record. */
   public enum Outcome {
     /** The batch is now the producer's latest. */
@@ -15,8 +16,14 @@ public record Registration(Outcome outcome, long latestSequence) {
     /** The sequence is below the latest, or was registered with another body. */
     CONFLICT,
     /** The producer is unknown, and its home shard holds {@code max_producers_per_shard}. */
-    PRODUCER_LIMIT
-  }
+    PRODUCER_LIMIT,
+/** Only after an append: the shard does not have the batch's whole block yet. */
+INCOMPLETE
+}
+
+public Registration(Outcome outcome, long latestSequence) {
+this(outcome, latestSequence, 0);
+}
 
   /** Returns whether the batch's blocks must now be appended. */
   public boolean isAccepted() {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.ingress;
 
+import java.util.concurrent.FutureTask;
 import java.util.List;
 import dev.headstart.broker.http.RawConnection;
 import dev.headstart.core.control.Refusal;
@@ -40,6 +41,7 @@ class IngressRoutesTest implements IngressGate {
   private final AtomicInteger sampledCount = new AtomicInteger();
   private final AtomicInteger observedSaveCount = new AtomicInteger();
   private final Map<Refusal.Reason, Double> refusedCounts = new ConcurrentHashMap<>();
+private final AtomicInteger partRoom = new AtomicInteger();
 private volatile Optional<Refusal> refusal = Optional.empty();
 
   @Override
@@ -60,6 +62,21 @@ sampledCount.addAndGet((int) messageCount);
 @Override
 public void recordRefusal(Refusal.Reason reason, double messageCount) {
 refusedCounts.merge(reason, messageCount, Double::sum);
+}
+
+@Override
+public boolean isLargeBatch(OfferedBatch batch) {
+return batch.getMessageCount() >= 1000;
+}
+
+@Override
+public Optional<Refusal> admitLargeBatch(OfferedBatch batch) {
+return refusal;
+}
+
+@Override
+public int admitPart(int remainingCount) {
+return Math.min(remainingCount, partRoom.getAndSet(0));
 }
 
 @Override public void observeSave(CompletableFuture<?> save) {
@@ -147,7 +164,25 @@ refusedCounts.merge(reason, messageCount, Double::sum);
   }
 
   @Test
-  void refusesAtTheStorageLimits() throws Exception {
+void savesALargeBatchInPartsWhileSmallOnesPass() throws Exception {
+byte[] large = BODY.repeat(50).getBytes(UTF_8);
+partRoom.set(500);
+FutureTask<HttpResponse<String>> response = new FutureTask<>(() -> server.sendPut("/v1/producers/bulk/batches/1", large));
+new Thread(response).start();
+TestServer.waitUntil(() -> shards.countSavedMessages() >= 500);
+
+assertThat(putBatch(1, BODY).body()).isEqualTo(ACCEPTED);
+assertThat(server.sendPut("/v1/producers/other/batches/1", large).statusCode()).isEqualTo(429);
+assertThat(shards.countSavedMessages()).isEqualTo(520);
+assertThat(response.isDone()).isFalse();
+
+partRoom.set(500);
+assertThat(response.get().statusCode()).isEqualTo(200);
+assertThat(server.sendPut("/v1/producers/bulk/batches/1", large).statusCode()).isEqualTo(200);
+assertThat(shards.countSavedMessages()).isEqualTo(1020);
+}
+
+@Test void refusesAtTheStorageLimits() throws Exception {
     shards.producerLimitReached = true;
     assertThat(putBatch(1, BODY).body()).contains("413", "max_producers_per_shard");
     shards.exceededLimit =

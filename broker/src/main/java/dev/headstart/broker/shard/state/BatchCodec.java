@@ -17,7 +17,7 @@ public final class BatchCodec {
           Registration.Outcome.NEW,
           Registration.Outcome.RETRY,
           Registration.Outcome.CONFLICT,
-          Registration.Outcome.PRODUCER_LIMIT);
+          Registration.Outcome.PRODUCER_LIMIT, Registration.Outcome.INCOMPLETE);
 
   private BatchCodec() {}
 
@@ -38,6 +38,7 @@ public final class BatchCodec {
   public static void writeRegistration(Registration registration, BinaryWriter writer) {
     writer.writeByte(OUTCOMES.indexOf(registration.outcome()));
     writer.writeLong(registration.latestSequence());
+writer.writeInt(registration.savedCount());
   }
 
   public static Registration readRegistration(BinaryReader reader) {
@@ -45,6 +46,6 @@ public final class BatchCodec {
     if (code >= OUTCOMES.size()) {
       throw new CorruptDataException("unknown registration outcome " + code);
     }
-    return new Registration(OUTCOMES.get(code), reader.readLong());
+    return new Registration(OUTCOMES.get(code), reader.readLong(), reader.readInt());
   }
 }

@@ -147,7 +147,7 @@ public final class ProducerTable {
         : residentRows.values().stream().limit(ROWS_PER_ARCHIVE_RECORD).toList();
   }
 
-  private Optional<BatchId> readLatestBatch(String producer) throws IOException {
+  Optional<BatchId> readLatestBatch(String producer) throws IOException {
     Optional<BatchId> resident = findResidentBatch(producer);
     return resident.isPresent() ? resident : archive.findRow(producer).map(Row::batch);
   }

@@ -32,7 +32,8 @@ public final class ShardState {
   /** The producers that have messages on this shard. */
   private final ProducerTable appendedBatches;
 
-  private final KeyTable keys = new KeyTable();
+  private final BlockAppender appender;
+private final KeyTable keys = new KeyTable();
   private final SegmentLog messages;
   private final SegmentLog scores;
   private final List<SegmentLog> logs;
@@ -54,14 +55,16 @@ public final class ShardState {
     logs = List.of(messages, scores, registered, appended);
     registeredBatches = new ProducerTable(new ProducerArchive(registered, repairer));
     appendedBatches = new ProducerTable(new ProducerArchive(appended, repairer));
-    if (snapshot.isPresent()) {
+    appender = new BlockAppender(appendedBatches);
+if (snapshot.isPresent()) {
       Checkpoint checkpoint = Checkpoint.decode(snapshot.get().checkpoint());
       clockMs = checkpoint.clockMs();
       producerClockMs = checkpoint.producerClockMs();
       retention = checkpoint.retention();
       checkpoint.registeredBatches().forEach(registeredBatches::putRow);
       checkpoint.appendedBatches().forEach(appendedBatches::putRow);
-      checkpoint.keys().forEach(keys::putRow);
+      checkpoint.incompleteBlocks().forEach(appender::putRow);
+checkpoint.keys().forEach(keys::putRow);
       for (int index = 0; index < checkpoint.logIndexes().size(); index++) {
         logs.get(index).restoreIndex(checkpoint.logIndexes().get(index));
       }
@@ -100,7 +103,7 @@ public final class ShardState {
             producerClockMs,
             retention,
             registeredBatches.copyRows(),
-            appendedBatches.copyRows(),
+            appendedBatches.copyRows(), appender.copyRows(),
             keys.copyRows(),
             logs.stream().map(SegmentLog::encodeIndex).toList());
     List<StateSnapshot.FilePrefix> files =
@@ -171,15 +174,9 @@ public final class ShardState {
     if (command instanceof ShardCommand.Register register) {
       return registeredBatches.register(register.batch(), producerClockMs, settings.maxProducers());
     } else if (command instanceof ShardCommand.Append append) {
-      // Only registered producers append, so the limits of the home shards bound this table.
-      Registration result =
-          appendedBatches.register(append.batch(), producerClockMs, Integer.MAX_VALUE);
-      if (result.outcome() == Registration.Outcome.NEW) {
-        for (ShardBlock.Chunk chunk : append.chunks()) {
-          messages.append(chunk.messageCount(), clockMs, chunk.compressedMessages(), policy);
-        }
-      }
-      return result;
+      return applyCommand(new ShardCommand.AppendPart(0, ShardBlock.countMessages(append.chunks()), append.batch(), append.chunks()), settings);
+} else if (command instanceof ShardCommand.AppendPart part) {
+return appender.appendPart(part, producerClockMs, chunk -> messages.append(chunk.messageCount(), clockMs, chunk.compressedMessages(), policy));
     } else if (command instanceof ShardCommand.Scores newScores
         && newScores.getEndOffset() <= getAdmittedCount()) {
       scoreApplier.applyScores(newScores, clockMs, policy);
@@ -206,6 +203,7 @@ public final class ShardState {
       producers.archiveRows(
           settings.maxResidentProducers(), createRollPolicy(settings, stateRetentionMs));
     }
-    keys.expireRows(clockMs - stateRetentionMs, earliestOffset);
+    appender.expireRows(producerClockMs - stateRetentionMs);
+keys.expireRows(clockMs - stateRetentionMs, earliestOffset);
   }
 }
