@@ -31,6 +31,8 @@ private static final double MAX_PEER_BATCH_SECONDS = 0.1;
   // Under a lasting overload the queue stays full, and delivery is slowest at the ceiling.
   private static final double OVERLOAD_WAIT_MULTIPLIER = 0.75;
   private static final double OVERLOAD_OF_CEILING = 1.1;
+private static final long LOOKAHEAD_MS = 500;
+private static final long OVERFLOW_MARGIN_MS = 150;
   private static final long MIN_RETRY_AFTER_MS = 100;
   private static final long MAX_RETRY_AFTER_MS = 5000;
   private static final long CAPACITY_RETRY_AFTER_MS = 500;
@@ -213,7 +215,10 @@ demand.correctBacklog(backlog, nowMs);
     if (capacityAllocation == null) {
       return false;
     }
-    double multiplier = overloadMs > config.burstAllowance().toMillis() ? OVERLOAD_WAIT_MULTIPLIER : 1;
+    if (isOverflowImminent(nowMs)) {
+overloadMs = 2 * config.burstAllowance().toMillis();
+}
+double multiplier = overloadMs > config.burstAllowance().toMillis() ? OVERLOAD_WAIT_MULTIPLIER : 1;
     if (capacityAllocation.sparesBatch(countsByMatch)) {
       multiplier = SPARED_WAIT_MULTIPLIER;
     }
@@ -225,7 +230,15 @@ double addedCount = messageCount + (demand.getBrokerCount() - 1) * Math.min(mess
     return queuedCount + Math.min(addedCount, scoredCount / 2) >= scoredCount;
   }
 
-  private double getLargeBatchQueueLimit(double messagesPerSecond) {
+  /** The end of the queue is worth its risk only while it can avoid refusals altogether. */
+private boolean isOverflowImminent(long nowMs) {
+long budgetMs = budget.getMaxBacklogMs();
+double queuedCount = backlog.getMessageCount(nowMs);
+return queuedCount > capacity.predictScoredCount(nowMs, nowMs + Math.round(OVERLOAD_WAIT_MULTIPLIER * budgetMs))
+  && queuedCount + backlog.getGrowth(LOOKAHEAD_MS, nowMs) + capacity.getCapacity() * LOOKAHEAD_MS / 1000 > capacity.predictScoredCount(nowMs, nowMs + LOOKAHEAD_MS + budgetMs + OVERFLOW_MARGIN_MS);
+}
+
+private double getLargeBatchQueueLimit(double messagesPerSecond) {
 return config.refuseOverCapacity() && capacityAllocation != null ? LARGE_BATCH_QUEUE_SHARE * messagesPerSecond * budget.getMaxBacklogMs() / 1000 : Double.POSITIVE_INFINITY;
 }
 

@@ -42,7 +42,13 @@ final class BacklogModel {
     return messageCount;
   }
 
-  void addMessages(double count, long nowMs) {
+  /** Returns by how many messages the backlog has grown in the last {@code periodMs}. */
+double getGrowth(long periodMs, long nowMs) {
+drainMessages(nowMs);
+return messageCount - history.stream().filter(step -> step.endMs > nowMs - periodMs).findFirst().orElseThrow().maxCount;
+}
+
+void addMessages(double count, long nowMs) {
     drainMessages(nowMs);
     setMessageCount(messageCount + count);
   }
