@@ -1,5 +1,9 @@
 package dev.headstart.worker.process;
 
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.SocketDialer;
 import dev.headstart.core.task.RelayMessage;
 import dev.headstart.core.task.TaskProtocol;
@@ -13,24 +17,32 @@ import org.jspecify.annotations.Nullable;
  * A worker that an operator's command started, and that reaches its agent through the brokers. The
  * agent answers every status. The worker exits after about two minutes of unanswered ones; counting
  * them, rather than time, excludes the time for which the machine was suspended.
+ *
+ * <p>A machine that wakes from hibernation may have lost its connections without a reset, and a
+ * heartbeat would take seconds to show that. So after a pause the worker connects again at once.
  */
 public final class RemoteWorker implements AgentChannel {
   private static final int MAX_UNANSWERED_STATUSES = 115;
 
-  private final InstanceId id;
-  private final BrokerLinks brokers;
+  private static final long POLL_INTERVAL_MS = 50;
+private static final long MIN_PAUSE_MS = 5000;
+
+private final InstanceId id;
+  private final Supplier<List<Connection>> connections;
+private final LongSupplier wallClockMs;
   private final BlockingQueue<String> lines = new ArrayBlockingQueue<>(64);
   private final AtomicInteger unansweredStatuses = new AtomicInteger();
 
-  private RemoteWorker(InstanceId id, BrokerLinks brokers) {
-    this.id = id;
-    this.brokers = brokers;
+  RemoteWorker(InstanceId id, Supplier<List<Connection>> connections, LongSupplier wallClockMs) {
+this.id = id;
+this.connections = connections;
+this.wallClockMs = wallClockMs;
   }
 
   /** Never returns. */
   public static void run(InstanceId id, WorkerSettings settings) {
     BrokerLinks brokers = new BrokerLinks(new SocketDialer(settings.security()));
-    RemoteWorker channel = new RemoteWorker(id, brokers);
+    RemoteWorker channel = new RemoteWorker(id, brokers::getConnections, System::currentTimeMillis);
     brokers
         .getHandlers()
         .onMessage(
@@ -43,7 +55,14 @@ public final class RemoteWorker implements AgentChannel {
   public @Nullable String readLine() throws InterruptedException {
     String line = null;
     while (line == null && unansweredStatuses.get() < MAX_UNANSWERED_STATUSES) {
-      line = lines.poll(1, TimeUnit.SECONDS);
+      long startNs = System.nanoTime();
+long startMs = wallClockMs.getAsLong();
+line = lines.poll(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+// The monotonic clock stops during hibernation, and the wall clock may be corrected late.
+long elapsedMs = Math.max(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs), wallClockMs.getAsLong() - startMs);
+if (elapsedMs >= MIN_PAUSE_MS) {
+connections.get().forEach(Connection::close);
+}
     }
     return line;
   }
@@ -51,11 +70,11 @@ public final class RemoteWorker implements AgentChannel {
   @Override
   public void writeLine(String line) {
     unansweredStatuses.incrementAndGet();
-    brokers.broadcastMessage(
-        TaskProtocol.RELAY, new RelayMessage(id.format(), id.agentId(), line).encode());
+    byte[] payload = new RelayMessage(id.format(), id.agentId(), line).encode();
+connections.get().forEach(connection -> connection.send(TaskProtocol.RELAY, payload));
   }
 
-  private void receiveMessage(RelayMessage message) {
+  void receiveMessage(RelayMessage message) {
     unansweredStatuses.set(0);
     // A directive that does not fit is repeated after the next status.
     var unused = lines.offer(message.line());
