@@ -47,7 +47,8 @@ private final QueueBudget budget;
   private ClusterDemand.@Nullable Allocation capacityAllocation;
   private Map<String, Double> offeredCounts = new HashMap<>();
   private double admittedCount;
-  private double unannouncedCount;
+  private double largeBatchCount;
+private double unannouncedCount;
 private Map<Refusal.Reason, Double> refusedCounts = new EnumMap<>(Refusal.Reason.class);
 private long intervalStartMs;
   private long overloadMs;
@@ -123,9 +124,10 @@ return backlog.getMessageCount(nowMs) < getLargeBatchQueueLimit(capacity.getCapa
 public synchronized int admitPart(int remainingCount, long nowMs) {
 double queueRoom = getLargeBatchQueueLimit(capacity.getCapacity()) - backlog.getMessageCount(nowMs);
 // Other gates may be admitting parts too.
-double room = Math.min(queueRoom, limiter.getSpareTokenCount(nowMs)) / demand.getBrokerCount();
+double room = queueRoom / demand.getBrokerCount();
 int count = (int) Math.max(0, Math.min(remainingCount, Math.ceil(room)));
-limiter.debitMessages(count, nowMs);
+limiter.debitLargeBatchMessages(count, nowMs);
+largeBatchCount += count;
 addToQueue(count, nowMs);
 return count;
 }
@@ -164,10 +166,10 @@ return count;
             brokerId,
             Math.max(1, nowMs - intervalStartMs),
             offeredCounts,
-            admittedCount,
-            unannouncedCount, refusedCounts, pipeline, budget.getMaxWaitMs());
+            admittedCount, largeBatchCount, unannouncedCount, refusedCounts, pipeline, budget.getMaxWaitMs());
     offeredCounts = new HashMap<>();
     admittedCount = 0;
+largeBatchCount = 0;
     unannouncedCount = 0;
 refusedCounts = new EnumMap<>(Refusal.Reason.class);
     intervalStartMs = nowMs;
@@ -195,7 +197,8 @@ refusedCounts = new EnumMap<>(Refusal.Reason.class);
   public synchronized void acceptPeerReport(AdmissionReport report, long nowMs) {
     if (!report.brokerId().equals(brokerId)) {
       double currentShare = demand.addPeerReport(report, nowMs);
-      limiter.debitMessages(currentShare * report.admittedCount(), nowMs);
+      limiter.debitPeerMessages(currentShare * (report.admittedCount() - report.largeBatchCount()), nowMs);
+limiter.debitLargeBatchMessages(currentShare * report.largeBatchCount(), nowMs);
 backlog.addMessages(currentShare * report.unannouncedCount(), nowMs);
 demand.correctBacklog(backlog, nowMs);
     }

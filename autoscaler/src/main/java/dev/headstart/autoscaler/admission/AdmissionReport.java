@@ -7,6 +7,7 @@ import java.util.Map;
  * What one broker's gate tells every other gate, and the controller, about one interval.
  *
  * @param offeredCounts messages per match that requested admission
+ * @param largeBatchCount the part of {@code admittedCount} that belongs to large batches
  * @param unannouncedCount the part of {@code admittedCount} that no {@link AdmissionNotice} covered
  * @param maxWaitMs the longest predicted wait for a worker at which this gate admits a burst
  */
@@ -15,7 +16,7 @@ public record AdmissionReport(
     long durationMs,
     Map<String, Double> offeredCounts,
     double admittedCount,
-    double unannouncedCount, Map<Refusal.Reason, Double> refusedCounts, PipelineReading pipeline, long maxWaitMs) {
+    double largeBatchCount, double unannouncedCount, Map<Refusal.Reason, Double> refusedCounts, PipelineReading pipeline, long maxWaitMs) {
   public double getRefusedCount(Refusal.Reason reason) {
     return refusedCounts.getOrDefault(reason, 0.0);
   }

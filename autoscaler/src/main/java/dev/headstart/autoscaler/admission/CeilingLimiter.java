@@ -28,7 +28,11 @@ private static final double NEARLY_FULL_SHARE = 0.75;
   private double ceiling;
   private double tokenCount;
   private double pacingTokenCount;
-  private boolean limiting;
+  
+/** Messages of large batches, which are paid for only with tokens above the reserve. */
+private double largeBatchDebt;
+
+private boolean limiting;
   private long refilledMs;
   private ClusterDemand.Allocation allocation;
 
@@ -92,26 +96,32 @@ return messageCount > LARGE_BATCH_SHARE * ceiling * allowanceSeconds;
 
 /** Returns the time until the spare tokens cover the batch, or the bucket is nearly full. */
 long getLargeBatchDelayMs(int messageCount, long nowMs) {
-double missingCount = Math.min(messageCount - getSpareTokenCount(nowMs), NEARLY_FULL_SHARE * ceiling * allowanceSeconds - tokenCount);
+refillTokens(nowMs);
+double missingCount = largeBatchDebt + Math.min(messageCount - getSpareTokenCount(), NEARLY_FULL_SHARE * ceiling * allowanceSeconds - tokenCount);
 return (long) Math.ceil(1000 * Math.max(0, missingCount) / ceiling);
 }
 
-/** Returns the tokens that large batches may take. */
-double getSpareTokenCount(long nowMs) {
+void debitLargeBatchMessages(double messageCount, long nowMs) {
 refillTokens(nowMs);
-return tokenCount - RESERVED_FOR_SMALL_BATCHES_SHARE * ceiling * allowanceSeconds;
+largeBatchDebt += messageCount;
 }
 
-/** Debits the shared bucket only: a peer's messages, or a part of a large batch. */
-void debitMessages(double messageCount, long nowMs) {
+void debitPeerMessages(double messageCount, long nowMs) {
     refillTokens(nowMs);
     tokenCount -= messageCount;
   }
 
-  private void refillTokens(long nowMs) {
+  private double getSpareTokenCount() {
+return Math.max(0, tokenCount - RESERVED_FOR_SMALL_BATCHES_SHARE * ceiling * allowanceSeconds);
+}
+
+private void refillTokens(long nowMs) {
     double seconds = Math.max(0, nowMs - refilledMs) / 1000.0;
     refilledMs = Math.max(refilledMs, nowMs);
-    tokenCount = Math.min(ceiling * allowanceSeconds, tokenCount + ceiling * seconds);
+    tokenCount += ceiling * seconds;
+double repaidCount = Math.min(largeBatchDebt, getSpareTokenCount());
+largeBatchDebt -= repaidCount;
+tokenCount = Math.min(ceiling * allowanceSeconds, tokenCount - repaidCount);
     double pacingRate = allocation.localRate() * (tokenCount < 0 ? PACING_SHARE : 1);
     pacingTokenCount =
         Math.min(pacingRate * PACING_DEPTH_SECONDS, pacingTokenCount + pacingRate * seconds);

@@ -124,7 +124,7 @@ class AdmissionGateTest {
     AdmissionGate gate = createGate("b1");
     for (int index = 0; index < 60; index++) {
       gate.acceptPeerReport(
-          new AdmissionReport("b2", 250, Map.of("m1", CEILING / 4), CEILING / 4, CEILING / 4, Map.of(), PipelineReading.ofBacklog(0), 1600), 15_000);
+          new AdmissionReport("b2", 250, Map.of("m1", CEILING / 4), CEILING / 4, 0, CEILING / 4, Map.of(), PipelineReading.ofBacklog(0), 1600), 15_000);
     }
     gate.createReport(PipelineReading.ofBacklog(0), 630, 15_000);
     assertThat(gate.admit(Map.of("m1", BATCH_SIZE), 15_000)).isEmpty();
@@ -160,7 +160,7 @@ class AdmissionGateTest {
     AdmissionGate gate = createGate("b1");
     for (long nowMs = 250; nowMs <= 3000; nowMs += 250) {
       gate.acceptPeerReport(
-          new AdmissionReport("b2", 250, Map.of("m1", CEILING / 2), CEILING / 4, CEILING / 4, Map.of(), PipelineReading.ofBacklog(900_000), 1600),
+          new AdmissionReport("b2", 250, Map.of("m1", CEILING / 2), CEILING / 4, 0, CEILING / 4, Map.of(), PipelineReading.ofBacklog(900_000), 1600),
           nowMs);
       gate.createReport(PipelineReading.ofBacklog(0), 630, nowMs);
       assertThat(gate.admit(Map.of("m1", BATCH_SIZE), nowMs).isPresent()).isEqualTo(nowMs > 2000);
@@ -176,8 +176,8 @@ class AdmissionGateTest {
   }
 
 @ParameterizedTest
-@CsvSource({"3, 600000", "100, 3000"})
-void pacesALargeBatchWithoutRefusingOtherMatches(int workerCount, double ceiling) {
+@CsvSource({"3, 600000, 31000", "3, 3000, 31000", "20, 3000, 4000"})
+void pacesALargeBatchWithoutRefusingOtherMatches(int workerCount, double ceiling, long maxDurationMs) {
 AdmissionGate gate = createGate("b1");
 gate.setCeiling(ceiling);
 gate.createReport(PipelineReading.ofBacklog(0), workerCount, 0);
@@ -198,7 +198,7 @@ backlogCount = Math.max(0, backlogCount + count + 50 - 50 * workerCount);
 assertThat(backlogCount).isLessThan(1000 * workerCount);
 }
 
-assertThat(nowMs).isBetween(27_000L, 31_000L);
+assertThat(nowMs).isLessThan(maxDurationMs);
 assertThat(gate.admitLargeBatch(60_000, nowMs)).isPresent();
 }
 

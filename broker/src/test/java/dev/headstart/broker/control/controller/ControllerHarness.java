@@ -88,7 +88,7 @@ final class ControllerHarness implements ControllerOutput {
               0,
               1,
               new AdmissionReport(
-                  "0", 250, Map.of("m1", offeredPerInterval), offeredPerInterval, 0, Map.of(), PipelineReading.ofBacklog(0), 1600),
+                  "0", 250, Map.of("m1", offeredPerInterval), offeredPerInterval, 0, 0, Map.of(), PipelineReading.ofBacklog(0), 1600),
               producersDelayed,
               new TrafficDigest(
                   "0",
