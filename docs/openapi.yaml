@@ -531,6 +531,7 @@ components:
               leader: {type: integer}
               replicas: {type: array, items: {type: integer}}
               backlog: {type: integer}
+              late_messages: {type: integer}
         replicas_share_machine: {type: boolean}
         warnings: {type: array, items: {type: string}}
     Broker:
@@ -566,11 +567,14 @@ components:
         offered_rate: {type: number}
         admitted_rate: {type: number}
         refused_rate: {type: number}
+        refused_rate_by_reason: {type: object, additionalProperties: {type: number}}
         scored_rate: {type: number}
         capacity: {type: number}
         forecast: {type: number}
         backlog: {type: integer}
         p99_ms: {type: number}
+        failing_scorers: {type: integer}
+        quarantined_texts: {type: integer}
     MatchStatus:
       type: object
       required: [match, offered_rate, signals, alert]

@@ -1,12 +1,12 @@
 package dev.headstart.autoscaler.admission;
 
-import java.util.List;
-import java.util.EnumMap;
-import dev.headstart.core.control.Refusal;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.core.config.AdmissionConfig;
+import dev.headstart.core.control.Refusal;
+import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -16,23 +16,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The gates exchange reports directly, so the cluster-wide ceiling holds without a controller.
  * Below the ceiling a batch is refused only if the backlog ahead of it exceeds what the fleet,
- * resuming workers included, can score within the deadline. All gates fill one queue, so each
- * tells the others at once when it has admitted 10 ms of the fleet's work.
+ * resuming workers included, can score within the deadline. All gates fill one queue, so each tells
+ * the others at once when it has admitted 10 ms of the fleet's work.
  */
 public final class AdmissionGate {
   /** The part of the queue that only matches without a burst may fill. */
   private static final double SPARED_WAIT_MULTIPLIER = 1.03;
 
   /** Large batches fill at most this share of the queue, and start only below half of it. */
-private static final double LARGE_BATCH_QUEUE_SHARE = 0.5;
+  private static final double LARGE_BATCH_QUEUE_SHARE = 0.5;
 
-private static final double NOTICE_WORK_SECONDS = 0.01;
-private static final double MAX_PEER_BATCH_SECONDS = 0.1;
+  private static final double NOTICE_WORK_SECONDS = 0.01;
+  private static final double MAX_PEER_BATCH_SECONDS = 0.1;
   // Under a lasting overload the queue stays full, and delivery is slowest at the ceiling.
   private static final double OVERLOAD_WAIT_MULTIPLIER = 0.75;
   private static final double OVERLOAD_OF_CEILING = 1.1;
-private static final long LOOKAHEAD_MS = 500;
-private static final long OVERFLOW_MARGIN_MS = 150;
+  private static final long LOOKAHEAD_MS = 500;
+  private static final long OVERFLOW_MARGIN_MS = 150;
   private static final long MIN_RETRY_AFTER_MS = 100;
   private static final long MAX_RETRY_AFTER_MS = 5000;
   private static final long CAPACITY_RETRY_AFTER_MS = 500;
@@ -42,15 +42,15 @@ private static final long OVERFLOW_MARGIN_MS = 150;
   private final ClusterDemand demand = new ClusterDemand();
   private final CeilingLimiter limiter;
   private final CapacityModel capacity;
-private final BacklogModel backlog;
-private final QueueBudget budget;
+  private final BacklogModel backlog;
+  private final QueueBudget budget;
   private ClusterDemand.@Nullable Allocation capacityAllocation;
   private Map<String, Double> offeredCounts = new HashMap<>();
   private double admittedCount;
   private double largeBatchCount;
-private double unannouncedCount;
-private Map<Refusal.Reason, Double> refusedCounts = new EnumMap<>(Refusal.Reason.class);
-private long intervalStartMs;
+  private double unannouncedCount;
+  private Map<Refusal.Reason, Double> refusedCounts = new EnumMap<>(Refusal.Reason.class);
+  private long intervalStartMs;
   private long overloadMs;
 
   /**
@@ -61,21 +61,24 @@ private long intervalStartMs;
     this.config = config;
     limiter = new CeilingLimiter(config, nowMs);
     capacity = new CapacityModel(workerRate);
-backlog = new BacklogModel(nowMs);
-budget = new QueueBudget(config.deadline().toMillis());
+    backlog = new BacklogModel(nowMs);
+    budget = new QueueBudget(config.deadline().toMillis());
     intervalStartMs = nowMs;
   }
 
   /** Returns {@link AdmissionReport#maxWaitMs} before any measurement. */
-public static long getMaxWaitMs(AdmissionConfig config) {
-return new QueueBudget(config.deadline().toMillis()).getMaxWaitMs();
+  public static long getMaxWaitMs(AdmissionConfig config) {
+    return new QueueBudget(config.deadline().toMillis()).getMaxWaitMs();
   }
 
   public synchronized long getMaxWaitMs() {
-return budget.getMaxWaitMs();
-}
+    return budget.getMaxWaitMs();
+  }
 
-/** Admits a whole batch, given its message count per match, or returns the refusal, which is counted only by {@link #recordRefusal}. */
+  /**
+   * Admits a whole batch, given its message count per match, or returns the refusal, which is
+   * counted only by {@link #recordRefusal}.
+   */
   public synchronized Optional<Refusal> admit(
       Map<String, ? extends Number> countsByMatch, long nowMs) {
     double messageCount = 0;
@@ -98,8 +101,8 @@ return budget.getMaxWaitMs();
       boolean overCeiling =
           capacity.getCapacity() >= limiter.getCeiling()
               && demand.getOfferedRate() > limiter.getCeiling();
-      return createRefusal(overCeiling ? Refusal.Reason.CEILING : Refusal.Reason.CAPACITY,
-          CAPACITY_RETRY_AFTER_MS);
+      return createRefusal(
+          overCeiling ? Refusal.Reason.CEILING : Refusal.Reason.CAPACITY, CAPACITY_RETRY_AFTER_MS);
     }
     limiter.debitLocalBatch(countsByMatch, messageCount);
     addToQueue(messageCount, nowMs);
@@ -107,39 +110,45 @@ return budget.getMaxWaitMs();
   }
 
   /** Returns whether a batch must be admitted in parts, to leave room for other batches. */
-public synchronized boolean isLargeBatch(int messageCount) {
-return limiter.isLargeBatch(messageCount) || messageCount > getLargeBatchQueueLimit(Math.max(capacity.getCapacity(), capacity.getWorkerRate()));
-}
+  public synchronized boolean isLargeBatch(int messageCount) {
+    return limiter.isLargeBatch(messageCount)
+        || messageCount
+            > getLargeBatchQueueLimit(Math.max(capacity.getCapacity(), capacity.getWorkerRate()));
+  }
 
-/** Returns the refusal of a large batch, or else empty: {@link #admitPart} then admits it. */
-public synchronized Optional<Refusal> admitLargeBatch(int messageCount, long nowMs) {
-long delayMs = limiter.getLargeBatchDelayMs(messageCount, nowMs);
-if (delayMs > 0) {
-return createRefusal(Refusal.Reason.CEILING, delayMs);
-}
-return backlog.getMessageCount(nowMs) < getLargeBatchQueueLimit(capacity.getCapacity()) / 2 ? Optional.empty() : createRefusal(Refusal.Reason.CAPACITY, CAPACITY_RETRY_AFTER_MS);
-}
+  /** Returns the refusal of a large batch, or else empty: {@link #admitPart} then admits it. */
+  public synchronized Optional<Refusal> admitLargeBatch(int messageCount, long nowMs) {
+    long delayMs = limiter.getLargeBatchDelayMs(messageCount, nowMs);
+    if (delayMs > 0) {
+      return createRefusal(Refusal.Reason.CEILING, delayMs);
+    }
+    return backlog.getMessageCount(nowMs) < getLargeBatchQueueLimit(capacity.getCapacity()) / 2
+        ? Optional.empty()
+        : createRefusal(Refusal.Reason.CAPACITY, CAPACITY_RETRY_AFTER_MS);
+  }
 
-/** Admits up to {@code remainingCount} messages of a large batch, and returns their number. */
-public synchronized int admitPart(int remainingCount, long nowMs) {
-double queueRoom = getLargeBatchQueueLimit(capacity.getCapacity()) - backlog.getMessageCount(nowMs);
-// Other gates may be admitting parts too.
-double room = queueRoom / demand.getBrokerCount();
-int count = (int) Math.max(0, Math.min(remainingCount, Math.ceil(room)));
-limiter.debitLargeBatchMessages(count, nowMs);
-largeBatchCount += count;
-addToQueue(count, nowMs);
-return count;
-}
+  /** Admits up to {@code remainingCount} messages of a large batch, and returns their number. */
+  public synchronized int admitPart(int remainingCount, long nowMs) {
+    double queueRoom =
+        getLargeBatchQueueLimit(capacity.getCapacity()) - backlog.getMessageCount(nowMs);
+    // Other gates may be admitting parts too.
+    double room = queueRoom / demand.getBrokerCount();
+    int count = (int) Math.max(0, Math.min(remainingCount, Math.ceil(room)));
+    limiter.debitLargeBatchMessages(count, nowMs);
+    largeBatchCount += count;
+    addToQueue(count, nowMs);
+    return count;
+  }
 
-/** Counts messages that got a 429, whichever check refused them. */
+  /** Counts messages that got a 429, whichever check refused them. */
   public synchronized void recordRefusal(Refusal.Reason reason, double messageCount) {
     refusedCounts.merge(reason, messageCount, Double::sum);
   }
 
   /** Call this after each admission, and send the result to every other broker's gate. */
   public synchronized Optional<AdmissionNotice> pollNotice() {
-    if (unannouncedCount <= NOTICE_WORK_SECONDS * capacity.getCapacity() || !config.refuseOverCapacity()) {
+    if (unannouncedCount <= NOTICE_WORK_SECONDS * capacity.getCapacity()
+        || !config.refuseOverCapacity()) {
       return Optional.empty();
     }
     AdmissionNotice notice = new AdmissionNotice(brokerId, unannouncedCount);
@@ -166,12 +175,17 @@ return count;
             brokerId,
             Math.max(1, nowMs - intervalStartMs),
             offeredCounts,
-            admittedCount, largeBatchCount, unannouncedCount, refusedCounts, pipeline, budget.getMaxWaitMs());
+            admittedCount,
+            largeBatchCount,
+            unannouncedCount,
+            refusedCounts,
+            pipeline,
+            budget.getMaxWaitMs());
     offeredCounts = new HashMap<>();
     admittedCount = 0;
-largeBatchCount = 0;
+    largeBatchCount = 0;
     unannouncedCount = 0;
-refusedCounts = new EnumMap<>(Refusal.Reason.class);
+    refusedCounts = new EnumMap<>(Refusal.Reason.class);
     intervalStartMs = nowMs;
     demand.addLocalReport(report, nowMs);
     limiter.updateAllocation(demand, nowMs);
@@ -180,9 +194,12 @@ refusedCounts = new EnumMap<>(Refusal.Reason.class);
     backlog.setCapacity(capacity.getCapacity(), nowMs);
     demand.correctBacklog(backlog, nowMs);
     List<AdmissionReport> reports = demand.getReports();
-    budget.addReadings(reports.stream().map(AdmissionReport::pipeline).toList(), capacity.getCapacity());
-    boolean overloaded = demand.getOfferedRate() > OVERLOAD_OF_CEILING * limiter.getCeiling()
-      || reports.stream().anyMatch(latest -> latest.getRefusedCount(Refusal.Reason.CAPACITY) > 0);
+    budget.addReadings(
+        reports.stream().map(AdmissionReport::pipeline).toList(), capacity.getCapacity());
+    boolean overloaded =
+        demand.getOfferedRate() > OVERLOAD_OF_CEILING * limiter.getCeiling()
+            || reports.stream()
+                .anyMatch(latest -> latest.getRefusedCount(Refusal.Reason.CAPACITY) > 0);
     long stepMs = Math.min(report.durationMs(), TrafficDigest.INTERVAL_MS);
     overloadMs =
         Math.max(
@@ -197,10 +214,11 @@ refusedCounts = new EnumMap<>(Refusal.Reason.class);
   public synchronized void acceptPeerReport(AdmissionReport report, long nowMs) {
     if (!report.brokerId().equals(brokerId)) {
       double currentShare = demand.addPeerReport(report, nowMs);
-      limiter.debitPeerMessages(currentShare * (report.admittedCount() - report.largeBatchCount()), nowMs);
-limiter.debitLargeBatchMessages(currentShare * report.largeBatchCount(), nowMs);
-backlog.addMessages(currentShare * report.unannouncedCount(), nowMs);
-demand.correctBacklog(backlog, nowMs);
+      limiter.debitPeerMessages(
+          currentShare * (report.admittedCount() - report.largeBatchCount()), nowMs);
+      limiter.debitLargeBatchMessages(currentShare * report.largeBatchCount(), nowMs);
+      backlog.addMessages(currentShare * report.unannouncedCount(), nowMs);
+      demand.correctBacklog(backlog, nowMs);
     }
   }
 
@@ -219,33 +237,47 @@ demand.correctBacklog(backlog, nowMs);
       return false;
     }
     if (isOverflowImminent(nowMs)) {
-overloadMs = 2 * config.burstAllowance().toMillis();
-}
-double multiplier = overloadMs > config.burstAllowance().toMillis() ? OVERLOAD_WAIT_MULTIPLIER : 1;
+      overloadMs = 2 * config.burstAllowance().toMillis();
+    }
+    double multiplier =
+        overloadMs > config.burstAllowance().toMillis() ? OVERLOAD_WAIT_MULTIPLIER : 1;
     if (capacityAllocation.sparesBatch(countsByMatch)) {
       multiplier = SPARED_WAIT_MULTIPLIER;
     }
-    double scoredCount = capacity.predictScoredCount(nowMs, nowMs + Math.round(multiplier * budget.getMaxBacklogMs()));
+    double scoredCount =
+        capacity.predictScoredCount(
+            nowMs, nowMs + Math.round(multiplier * budget.getMaxBacklogMs()));
     double queuedCount = backlog.getMessageCount(nowMs);
-// Each other gate may be admitting a similar batch, whose notice has not arrived.
-double addedCount = messageCount + (demand.getBrokerCount() - 1) * Math.min(messageCount, MAX_PEER_BATCH_SECONDS * capacity.getCapacity());
+    // Each other gate may be admitting a similar batch, whose notice has not arrived.
+    double addedCount =
+        messageCount
+            + (demand.getBrokerCount() - 1)
+                * Math.min(messageCount, MAX_PEER_BATCH_SECONDS * capacity.getCapacity());
     // A batch too large for the deadline is admitted on a short queue, or it could never be.
     return queuedCount + Math.min(addedCount, scoredCount / 2) >= scoredCount;
   }
 
   /** The end of the queue is worth its risk only while it can avoid refusals altogether. */
-private boolean isOverflowImminent(long nowMs) {
-long budgetMs = budget.getMaxBacklogMs();
-double queuedCount = backlog.getMessageCount(nowMs);
-return queuedCount > capacity.predictScoredCount(nowMs, nowMs + Math.round(OVERLOAD_WAIT_MULTIPLIER * budgetMs))
-  && queuedCount + backlog.getGrowth(LOOKAHEAD_MS, nowMs) + capacity.getCapacity() * LOOKAHEAD_MS / 1000 > capacity.predictScoredCount(nowMs, nowMs + LOOKAHEAD_MS + budgetMs + OVERFLOW_MARGIN_MS);
-}
+  private boolean isOverflowImminent(long nowMs) {
+    long budgetMs = budget.getMaxBacklogMs();
+    double queuedCount = backlog.getMessageCount(nowMs);
+    return queuedCount
+            > capacity.predictScoredCount(
+                nowMs, nowMs + Math.round(OVERLOAD_WAIT_MULTIPLIER * budgetMs))
+        && queuedCount
+                + backlog.getGrowth(LOOKAHEAD_MS, nowMs)
+                + capacity.getCapacity() * LOOKAHEAD_MS / 1000
+            > capacity.predictScoredCount(
+                nowMs, nowMs + LOOKAHEAD_MS + budgetMs + OVERFLOW_MARGIN_MS);
+  }
 
-private double getLargeBatchQueueLimit(double messagesPerSecond) {
-return config.refuseOverCapacity() && capacityAllocation != null ? LARGE_BATCH_QUEUE_SHARE * messagesPerSecond * budget.getMaxBacklogMs() / 1000 : Double.POSITIVE_INFINITY;
-}
+  private double getLargeBatchQueueLimit(double messagesPerSecond) {
+    return config.refuseOverCapacity() && capacityAllocation != null
+        ? LARGE_BATCH_QUEUE_SHARE * messagesPerSecond * budget.getMaxBacklogMs() / 1000
+        : Double.POSITIVE_INFINITY;
+  }
 
-private void addToQueue(double messageCount, long nowMs) {
+  private void addToQueue(double messageCount, long nowMs) {
     admittedCount += messageCount;
     unannouncedCount += messageCount;
     backlog.addMessages(messageCount, nowMs);

@@ -16,7 +16,11 @@ public record AdmissionReport(
     long durationMs,
     Map<String, Double> offeredCounts,
     double admittedCount,
-    double largeBatchCount, double unannouncedCount, Map<Refusal.Reason, Double> refusedCounts, PipelineReading pipeline, long maxWaitMs) {
+    double largeBatchCount,
+    double unannouncedCount,
+    Map<Refusal.Reason, Double> refusedCounts,
+    PipelineReading pipeline,
+    long maxWaitMs) {
   public double getRefusedCount(Refusal.Reason reason) {
     return refusedCounts.getOrDefault(reason, 0.0);
   }

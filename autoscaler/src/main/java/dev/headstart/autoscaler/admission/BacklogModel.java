@@ -1,7 +1,7 @@
 package dev.headstart.autoscaler.admission;
 
-import java.util.Deque;
 import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * The cluster's current backlog: a queue that every admission fills and the fleet's capacity
@@ -43,12 +43,17 @@ final class BacklogModel {
   }
 
   /** Returns by how many messages the backlog has grown in the last {@code periodMs}. */
-double getGrowth(long periodMs, long nowMs) {
-drainMessages(nowMs);
-return messageCount - history.stream().filter(step -> step.endMs > nowMs - periodMs).findFirst().orElseThrow().maxCount;
-}
+  double getGrowth(long periodMs, long nowMs) {
+    drainMessages(nowMs);
+    return messageCount
+        - history.stream()
+            .filter(step -> step.endMs > nowMs - periodMs)
+            .findFirst()
+            .orElseThrow()
+            .maxCount;
+  }
 
-void addMessages(double count, long nowMs) {
+  void addMessages(double count, long nowMs) {
     drainMessages(nowMs);
     setMessageCount(messageCount + count);
   }

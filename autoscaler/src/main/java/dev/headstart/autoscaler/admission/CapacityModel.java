@@ -25,16 +25,16 @@ final class CapacityModel {
   }
 
   double getWorkerRate() {
-return outlook.workerRate();
-}
+    return outlook.workerRate();
+  }
 
-/** Returns the messages per second of the connected workers. */
+  /** Returns the messages per second of the connected workers. */
   double getCapacity() {
     return connectedWorkerCount * outlook.workerRate();
   }
 
   /** Returns how many messages the connected and the arriving workers score in a period. */
-double predictScoredCount(long startMs, long endMs) {
+  double predictScoredCount(long startMs, long endMs) {
     double count = getCapacity() * (endMs - startMs) / 1000;
     // Workers that connected after the outlook was made are still among its arrivals.
     double arrivedCapacity =

@@ -19,20 +19,20 @@ final class CeilingLimiter {
   private static final double PACING_DEPTH_SECONDS = 0.25;
   private static final double RECOVERED_SECONDS = 0.5;
 
-// Shares of the full bucket.
-private static final double LARGE_BATCH_SHARE = 0.5;
-private static final double RESERVED_FOR_SMALL_BATCHES_SHARE = 0.25;
-private static final double NEARLY_FULL_SHARE = 0.75;
+  // Shares of the full bucket.
+  private static final double LARGE_BATCH_SHARE = 0.5;
+  private static final double RESERVED_FOR_SMALL_BATCHES_SHARE = 0.25;
+  private static final double NEARLY_FULL_SHARE = 0.75;
 
   private final double allowanceSeconds;
   private double ceiling;
   private double tokenCount;
   private double pacingTokenCount;
-  
-/** Messages of large batches, which are paid for only with tokens above the reserve. */
-private double largeBatchDebt;
 
-private boolean limiting;
+  /** Messages of large batches, which are paid for only with tokens above the reserve. */
+  private double largeBatchDebt;
+
+  private boolean limiting;
   private long refilledMs;
   private ClusterDemand.Allocation allocation;
 
@@ -91,37 +91,41 @@ private boolean limiting;
   }
 
   boolean isLargeBatch(int messageCount) {
-return messageCount > LARGE_BATCH_SHARE * ceiling * allowanceSeconds;
-}
+    return messageCount > LARGE_BATCH_SHARE * ceiling * allowanceSeconds;
+  }
 
-/** Returns the time until the spare tokens cover the batch, or the bucket is nearly full. */
-long getLargeBatchDelayMs(int messageCount, long nowMs) {
-refillTokens(nowMs);
-double missingCount = largeBatchDebt + Math.min(messageCount - getSpareTokenCount(), NEARLY_FULL_SHARE * ceiling * allowanceSeconds - tokenCount);
-return (long) Math.ceil(1000 * Math.max(0, missingCount) / ceiling);
-}
+  /** Returns the time until the spare tokens cover the batch, or the bucket is nearly full. */
+  long getLargeBatchDelayMs(int messageCount, long nowMs) {
+    refillTokens(nowMs);
+    double missingCount =
+        largeBatchDebt
+            + Math.min(
+                messageCount - getSpareTokenCount(),
+                NEARLY_FULL_SHARE * ceiling * allowanceSeconds - tokenCount);
+    return (long) Math.ceil(1000 * Math.max(0, missingCount) / ceiling);
+  }
 
-void debitLargeBatchMessages(double messageCount, long nowMs) {
-refillTokens(nowMs);
-largeBatchDebt += messageCount;
-}
+  void debitLargeBatchMessages(double messageCount, long nowMs) {
+    refillTokens(nowMs);
+    largeBatchDebt += messageCount;
+  }
 
-void debitPeerMessages(double messageCount, long nowMs) {
+  void debitPeerMessages(double messageCount, long nowMs) {
     refillTokens(nowMs);
     tokenCount -= messageCount;
   }
 
   private double getSpareTokenCount() {
-return Math.max(0, tokenCount - RESERVED_FOR_SMALL_BATCHES_SHARE * ceiling * allowanceSeconds);
-}
+    return Math.max(0, tokenCount - RESERVED_FOR_SMALL_BATCHES_SHARE * ceiling * allowanceSeconds);
+  }
 
-private void refillTokens(long nowMs) {
+  private void refillTokens(long nowMs) {
     double seconds = Math.max(0, nowMs - refilledMs) / 1000.0;
     refilledMs = Math.max(refilledMs, nowMs);
     tokenCount += ceiling * seconds;
-double repaidCount = Math.min(largeBatchDebt, getSpareTokenCount());
-largeBatchDebt -= repaidCount;
-tokenCount = Math.min(ceiling * allowanceSeconds, tokenCount - repaidCount);
+    double repaidCount = Math.min(largeBatchDebt, getSpareTokenCount());
+    largeBatchDebt -= repaidCount;
+    tokenCount = Math.min(ceiling * allowanceSeconds, tokenCount - repaidCount);
     double pacingRate = allocation.localRate() * (tokenCount < 0 ? PACING_SHARE : 1);
     pacingTokenCount =
         Math.min(pacingRate * PACING_DEPTH_SECONDS, pacingTokenCount + pacingRate * seconds);

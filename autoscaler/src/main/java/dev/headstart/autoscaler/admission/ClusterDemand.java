@@ -1,7 +1,5 @@
 package dev.headstart.autoscaler.admission;
 
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import dev.headstart.autoscaler.signal.MovingAverage;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import java.util.ArrayList;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offered rate of each match over all brokers, from their admission reports. Not thread-safe.
@@ -47,7 +47,8 @@ final class ClusterDemand {
   }
 
   /** {@code isCurrent} is false for a report that had queued up behind others. */
-  private record ReceivedReport(AdmissionReport report, long receivedMs, long unreportedMs, boolean isCurrent) {
+  private record ReceivedReport(
+      AdmissionReport report, long receivedMs, long unreportedMs, boolean isCurrent) {
     long getReadingMs() {
       return receivedMs - report.pipeline().backlogAgeMs();
     }
@@ -62,7 +63,7 @@ final class ClusterDemand {
   private final Map<String, ReceivedReport> peerReports = new TreeMap<>();
   private final Map<String, MatchDemand> matches = new TreeMap<>();
   private @Nullable ReceivedReport localReport;
-private double offeredRate;
+  private double offeredRate;
 
   /**
    * Stores a peer's report and returns the share of it that is current. Reports that queued up
@@ -77,7 +78,10 @@ private double offeredRate;
                 STALE_AFTER_MS,
                 previous.unreportedMs() + Math.max(0, nowMs - previous.receivedMs()));
     long currentMs = Math.min(unreportedMs, report.durationMs());
-    peerReports.put(report.brokerId(), new ReceivedReport(report, nowMs, unreportedMs - currentMs, 2 * currentMs > report.durationMs()));
+    peerReports.put(
+        report.brokerId(),
+        new ReceivedReport(
+            report, nowMs, unreportedMs - currentMs, 2 * currentMs > report.durationMs()));
     return (double) currentMs / report.durationMs();
   }
 
@@ -85,7 +89,7 @@ private double offeredRate;
   void addLocalReport(AdmissionReport report, long nowMs) {
     peerReports.values().removeIf(peer -> nowMs - peer.receivedMs() > STALE_AFTER_MS);
     localReport = new ReceivedReport(report, nowMs, 0, /* isCurrent= */ true);
-Map<String, Double> localRates = new HashMap<>();
+    Map<String, Double> localRates = new HashMap<>();
     addRates(report, localRates);
     Map<String, Double> rates = new HashMap<>(localRates);
     peerReports.values().forEach(peer -> addRates(peer.report(), rates));
@@ -111,10 +115,12 @@ Map<String, Double> localRates = new HashMap<>();
   }
 
   int getBrokerCount() {
-return peerReports.size() + 1;
-}
+    return peerReports.size() + 1;
+  }
 
-/** Returns false while the messages of {@code brokerId} may be old, after a pause or partition. */
+  /**
+   * Returns false while the messages of {@code brokerId} may be old, after a pause or partition.
+   */
   boolean isPeerCurrent(String brokerId, long nowMs) {
     ReceivedReport peer = peerReports.get(brokerId);
     return peer != null && peer.isCurrent() && nowMs - peer.receivedMs() <= STALE_AFTER_MS;
@@ -165,8 +171,7 @@ return peerReports.size() + 1;
         localLimitedRate += demand.localRate.getMean();
       }
     }
-    double localShare =
-        limitedRate > 0 ? localLimitedRate / limitedRate : 1.0 / getBrokerCount();
+    double localShare = limitedRate > 0 ? localLimitedRate / limitedRate : 1.0 / getBrokerCount();
     return new Allocation(spared, (limit - sparedRate) * localShare);
   }
 

@@ -1,10 +1,10 @@
 package dev.headstart.autoscaler.admission;
 
-import java.util.DoubleSummaryStatistics;
-import java.util.Deque;
 import dev.headstart.core.task.TaskProtocol;
-import java.util.List;
 import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
 
 /**
  * How long a backlog may take to score, so that a batch behind it is on time. Not thread-safe.
@@ -22,7 +22,7 @@ final class QueueBudget {
   private static final double MIN_BUDGET_OF_DEADLINE = 0.4;
 
   private static final int MAX_OVERHEAD_SAMPLES = 30;
-private static final int INTERVALS_PER_OVERHEAD_SAMPLE = 4;
+  private static final int INTERVALS_PER_OVERHEAD_SAMPLE = 4;
 
   /** The messages of a percentile were admitted within this many intervals. */
   private static final int WAIT_SAMPLES = 16;
@@ -34,7 +34,7 @@ private static final int INTERVALS_PER_OVERHEAD_SAMPLE = 4;
   private final Deque<Double> overheadsMs = new ArrayDeque<>();
   private double overheadMs;
   private int peerCount;
-private long intervalCount;
+  private long intervalCount;
 
   QueueBudget(long deadlineMs) {
     this.deadlineMs = deadlineMs;
@@ -51,12 +51,15 @@ private long intervalCount;
     double backlogCount = readings.stream().mapToDouble(PipelineReading::backlogCount).sum();
     addSample(waitsMs, 1000 * backlogCount / capacity, WAIT_SAMPLES);
     if (++intervalCount % INTERVALS_PER_OVERHEAD_SAMPLE != 0) {
-return;
-}
-DoubleSummaryStatistics waits = waitsMs.stream().mapToDouble(Double::doubleValue).summaryStatistics();
-    if (waits.getCount() == WAIT_SAMPLES && waits.getMax() - waits.getMin() <= MAX_STEADY_SPREAD_MS) {
+      return;
+    }
+    DoubleSummaryStatistics waits =
+        waitsMs.stream().mapToDouble(Double::doubleValue).summaryStatistics();
+    if (waits.getCount() == WAIT_SAMPLES
+        && waits.getMax() - waits.getMin() <= MAX_STEADY_SPREAD_MS) {
       long saveMs = readings.stream().mapToLong(PipelineReading::longestSaveMs).max().orElse(0);
-      addSample(overheadsMs, saveMs + Math.max(0, scoringMs - waits.getAverage()), MAX_OVERHEAD_SAMPLES);
+      addSample(
+          overheadsMs, saveMs + Math.max(0, scoringMs - waits.getAverage()), MAX_OVERHEAD_SAMPLES);
       double[] sorted = overheadsMs.stream().mapToDouble(Double::doubleValue).sorted().toArray();
       overheadMs = sorted[sorted.length / 2];
     }
@@ -73,7 +76,8 @@ DoubleSummaryStatistics waits = waitsMs.stream().mapToDouble(Double::doubleValue
   /** Returns that limit without the messages that workers already hold. */
   long getMaxWaitMs() {
     long backlogMs = getMaxBacklogMs();
-    return Math.max(backlogMs / 2, backlogMs - TaskProtocol.MAX_CREDITS * TaskProtocol.TASK_DURATION_MS);
+    return Math.max(
+        backlogMs / 2, backlogMs - TaskProtocol.MAX_CREDITS * TaskProtocol.TASK_DURATION_MS);
   }
 
   private static void addSample(Deque<Double> samples, double sample, int maxCount) {

@@ -1,13 +1,11 @@
 package dev.headstart.autoscaler.admission;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.headstart.core.control.Refusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.headstart.core.Json;
 import dev.headstart.core.config.AdmissionConfig;
+import dev.headstart.core.control.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +15,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionGateTest {
   private static final double CEILING = 600_000;
@@ -72,7 +72,10 @@ class AdmissionGateTest {
           if (nowMs % 250 == index * 40L) {
             AdmissionReport report =
                 Json.decode(
-                    Json.encode(gates.get(index).createReport(PipelineReading.ofBacklog(0), 100_000, nowMs)),
+                    Json.encode(
+                        gates
+                            .get(index)
+                            .createReport(PipelineReading.ofBacklog(0), 100_000, nowMs)),
                     AdmissionReport.class);
             gates.forEach(gate -> gate.acceptPeerReport(report, nowMs));
           }
@@ -124,7 +127,17 @@ class AdmissionGateTest {
     AdmissionGate gate = createGate("b1");
     for (int index = 0; index < 60; index++) {
       gate.acceptPeerReport(
-          new AdmissionReport("b2", 250, Map.of("m1", CEILING / 4), CEILING / 4, 0, CEILING / 4, Map.of(), PipelineReading.ofBacklog(0), 1600), 15_000);
+          new AdmissionReport(
+              "b2",
+              250,
+              Map.of("m1", CEILING / 4),
+              CEILING / 4,
+              0,
+              CEILING / 4,
+              Map.of(),
+              PipelineReading.ofBacklog(0),
+              1600),
+          15_000);
     }
     gate.createReport(PipelineReading.ofBacklog(0), 630, 15_000);
     assertThat(gate.admit(Map.of("m1", BATCH_SIZE), 15_000)).isEmpty();
@@ -160,7 +173,16 @@ class AdmissionGateTest {
     AdmissionGate gate = createGate("b1");
     for (long nowMs = 250; nowMs <= 3000; nowMs += 250) {
       gate.acceptPeerReport(
-          new AdmissionReport("b2", 250, Map.of("m1", CEILING / 2), CEILING / 4, 0, CEILING / 4, Map.of(), PipelineReading.ofBacklog(900_000), 1600),
+          new AdmissionReport(
+              "b2",
+              250,
+              Map.of("m1", CEILING / 2),
+              CEILING / 4,
+              0,
+              CEILING / 4,
+              Map.of(),
+              PipelineReading.ofBacklog(900_000),
+              1600),
           nowMs);
       gate.createReport(PipelineReading.ofBacklog(0), 630, nowMs);
       assertThat(gate.admit(Map.of("m1", BATCH_SIZE), nowMs).isPresent()).isEqualTo(nowMs > 2000);
@@ -175,45 +197,46 @@ class AdmissionGateTest {
     assertThat(gate.admit(Map.of("m1", 10_000), 251)).isPresent();
   }
 
-@ParameterizedTest
-@CsvSource({"3, 600000, 31000", "3, 3000, 31000", "20, 3000, 4000"})
-void pacesALargeBatchWithoutRefusingOtherMatches(int workerCount, double ceiling, long maxDurationMs) {
-AdmissionGate gate = createGate("b1");
-gate.setCeiling(ceiling);
-gate.createReport(PipelineReading.ofBacklog(0), workerCount, 0);
-int remainingCount = 60_000;
-assertThat(gate.isLargeBatch(remainingCount)).isTrue();
-assertThat(gate.admitLargeBatch(remainingCount, 0)).isEmpty();
+  @ParameterizedTest
+  @CsvSource({"3, 600000, 31000", "3, 3000, 31000", "20, 3000, 4000"})
+  void pacesALargeBatchWithoutRefusingOtherMatches(
+      int workerCount, double ceiling, long maxDurationMs) {
+    AdmissionGate gate = createGate("b1");
+    gate.setCeiling(ceiling);
+    gate.createReport(PipelineReading.ofBacklog(0), workerCount, 0);
+    int remainingCount = 60_000;
+    assertThat(gate.isLargeBatch(remainingCount)).isTrue();
+    assertThat(gate.admitLargeBatch(remainingCount, 0)).isEmpty();
 
-double backlogCount = 0;
-long nowMs = 0;
-for (; remainingCount > 0; nowMs += 50) {
-if (nowMs % 250 == 0) {
-gate.createReport(PipelineReading.ofBacklog(backlogCount), workerCount, nowMs);
-}
-int count = gate.admitPart(remainingCount, nowMs);
-remainingCount -= count;
-assertThat(gate.admit(Map.of("live", 50), nowMs)).isEmpty();
-backlogCount = Math.max(0, backlogCount + count + 50 - 50 * workerCount);
-assertThat(backlogCount).isLessThan(1000 * workerCount);
-}
+    double backlogCount = 0;
+    long nowMs = 0;
+    for (; remainingCount > 0; nowMs += 50) {
+      if (nowMs % 250 == 0) {
+        gate.createReport(PipelineReading.ofBacklog(backlogCount), workerCount, nowMs);
+      }
+      int count = gate.admitPart(remainingCount, nowMs);
+      remainingCount -= count;
+      assertThat(gate.admit(Map.of("live", 50), nowMs)).isEmpty();
+      backlogCount = Math.max(0, backlogCount + count + 50 - 50 * workerCount);
+      assertThat(backlogCount).isLessThan(1000 * workerCount);
+    }
 
-assertThat(nowMs).isLessThan(maxDurationMs);
-assertThat(gate.admitLargeBatch(60_000, nowMs)).isPresent();
-}
+    assertThat(nowMs).isLessThan(maxDurationMs);
+    assertThat(gate.admitLargeBatch(60_000, nowMs)).isPresent();
+  }
 
-@Test
-void derivesTheQueueBudgetFromLastingLatencyOnly() {
-AdmissionGate gate = createGate("b1");
-List<Long> maxWaitsMs = new ArrayList<>();
-long nowMs = 0;
-for (long[] phase : new long[][] {{30_000, 80}, {3000, 900}, {30_000, 480}}) {
-for (long endMs = nowMs + phase[0]; nowMs < endMs; nowMs += 250) {
-gate.createReport(new PipelineReading(2000, 0, 20, phase[1]), 40, nowMs);
-}
-maxWaitsMs.add(gate.getMaxWaitMs());
-}
+  @Test
+  void derivesTheQueueBudgetFromLastingLatencyOnly() {
+    AdmissionGate gate = createGate("b1");
+    List<Long> maxWaitsMs = new ArrayList<>();
+    long nowMs = 0;
+    for (long[] phase : new long[][] {{30_000, 80}, {3000, 900}, {30_000, 480}}) {
+      for (long endMs = nowMs + phase[0]; nowMs < endMs; nowMs += 250) {
+        gate.createReport(new PipelineReading(2000, 0, 20, phase[1]), 40, nowMs);
+      }
+      maxWaitsMs.add(gate.getMaxWaitMs());
+    }
 
-assertThat(maxWaitsMs).containsExactly(1700L, 1700L, 1300L);
-}
+    assertThat(maxWaitsMs).containsExactly(1700L, 1700L, 1300L);
+  }
 }

@@ -15,7 +15,7 @@ final class AcknowledgementMonitor {
 
   private long lastSaveId;
   private boolean hasDelayedResult;
-private long longestSaveMs;
+  private long longestSaveMs;
 
   /** Returns the id for {@link #endSave}. */
   synchronized long beginSave(long nowMs) {
@@ -27,14 +27,15 @@ private long longestSaveMs;
   synchronized void endSave(long saveId, boolean unavailable, long nowMs) {
     hasDelayedResult |= unavailable || isOldestSaveOverdue(nowMs);
     longestSaveMs = Math.max(longestSaveMs, getOldestSaveAgeMs(nowMs));
-startMsBySaveId.remove(saveId); }
+    startMsBySaveId.remove(saveId);
+  }
 
-/** Returns the longest duration that a save has reached since the previous call. */
-synchronized long pollLongestSaveMs(long nowMs) {
-long durationMs = Math.max(longestSaveMs, getOldestSaveAgeMs(nowMs));
-longestSaveMs = 0;
-return durationMs;
-}
+  /** Returns the longest duration that a save has reached since the previous call. */
+  synchronized long pollLongestSaveMs(long nowMs) {
+    long durationMs = Math.max(longestSaveMs, getOldestSaveAgeMs(nowMs));
+    longestSaveMs = 0;
+    return durationMs;
+  }
 
   /** Returns whether a producer was delayed at any time since the previous call. */
   synchronized boolean pollDelayed(long nowMs) {
@@ -45,9 +46,9 @@ return durationMs;
 
   private boolean isOldestSaveOverdue(long nowMs) {
     return getOldestSaveAgeMs(nowMs) > MAX_NORMAL_DELAY_MS;
-}
+  }
 
-private long getOldestSaveAgeMs(long nowMs) {
-return startMsBySaveId.isEmpty() ? 0 : nowMs - startMsBySaveId.values().iterator().next();
+  private long getOldestSaveAgeMs(long nowMs) {
+    return startMsBySaveId.isEmpty() ? 0 : nowMs - startMsBySaveId.values().iterator().next();
   }
 }

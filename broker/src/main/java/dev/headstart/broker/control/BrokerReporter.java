@@ -1,12 +1,12 @@
 package dev.headstart.broker.control;
 
-import dev.headstart.broker.dispatch.DispatchStatistics;
-import dev.headstart.autoscaler.admission.PipelineReading;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.admission.AdmissionReport;
+import dev.headstart.autoscaler.admission.PipelineReading;
 import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.control.controller.LoadReport;
+import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.broker.dispatch.WorkerStatistics;
 import dev.headstart.broker.shard.ShardStatistics;
 import java.util.List;
@@ -33,27 +33,36 @@ public final class BrokerReporter {
 
   public LoadReport createReport(
       List<ShardStatistics> shards,
-      DispatchStatistics dispatcher, boolean producersDelayed, long longestSaveMs, long nowMs) {
-List<ShardStatistics> ledShards = shards.stream().filter(shard -> shard.leaderId() == brokerId).toList();
-PipelineReading pipeline = new PipelineReading(
- (double) ledShards.stream().mapToLong(ShardStatistics::getBacklog).sum(),
- ledShards.stream().mapToLong(ShardStatistics::ageMs).min().orElse(0),
- longestSaveMs,
- ledShards.stream().mapToLong(ShardStatistics::latencyP99Ms).max().orElse(0));
-List<WorkerStatistics> workers = dispatcher.workers();
+      DispatchStatistics dispatcher,
+      boolean producersDelayed,
+      long longestSaveMs,
+      long nowMs) {
+    List<ShardStatistics> ledShards =
+        shards.stream().filter(shard -> shard.leaderId() == brokerId).toList();
+    PipelineReading pipeline =
+        new PipelineReading(
+            (double) ledShards.stream().mapToLong(ShardStatistics::getBacklog).sum(),
+            ledShards.stream().mapToLong(ShardStatistics::ageMs).min().orElse(0),
+            longestSaveMs,
+            ledShards.stream().mapToLong(ShardStatistics::latencyP99Ms).max().orElse(0));
+    List<WorkerStatistics> workers = dispatcher.workers();
     List<String> failingIds =
         workers.stream()
             .filter(WorkerStatistics::needsReplacement)
             .map(WorkerStatistics::workerId)
             .toList();
     AdmissionReport admissionReport =
-        admission.createReport(pipeline, (int) workers.stream().filter(WorkerStatistics::isHealthy).count(), nowMs);
+        admission.createReport(
+            pipeline, (int) workers.stream().filter(WorkerStatistics::isHealthy).count(), nowMs);
     LoadReport.Dispatch dispatch = null;
     if (nowMs - lastDispatchMs >= DISPATCH_INTERVAL_MS) {
       lastDispatchMs = nowMs;
       dispatch =
           new LoadReport.Dispatch(
-              workers.stream().map(this::measureThroughput).toList(), failingIds, dispatcher.getFailingScorerCount(), dispatcher.quarantinedTexts());
+              workers.stream().map(this::measureThroughput).toList(),
+              failingIds,
+              dispatcher.getFailingScorerCount(),
+              dispatcher.quarantinedTexts());
       previousWorkers =
           workers.stream()
               .collect(
@@ -74,14 +83,15 @@ List<WorkerStatistics> workers = dispatcher.workers();
     WorkerStatistics previous = previousWorkers.get(worker.workerId());
     long messageCount = worker.scoredMessages();
     long textBytes = worker.scoredTextBytes();
-long busyMicros = worker.busyMicros();
+    long busyMicros = worker.busyMicros();
     if (previous != null
         && previous.scoredMessages() <= messageCount
         && previous.busyMicros() <= busyMicros) {
       messageCount -= previous.scoredMessages();
       textBytes -= previous.scoredTextBytes();
-busyMicros -= previous.busyMicros();
+      busyMicros -= previous.busyMicros();
     }
-    return new WorkerThroughput(worker.workerId(), (double) messageCount, (double) textBytes, busyMicros / 1000.0);
+    return new WorkerThroughput(
+        worker.workerId(), (double) messageCount, (double) textBytes, busyMicros / 1000.0);
   }
 }

@@ -1,8 +1,8 @@
 package dev.headstart.broker.control;
 
-import dev.headstart.autoscaler.admission.AdmissionNotice;
 import static dev.headstart.core.net.TrafficClass.CONTROL;
 
+import dev.headstart.autoscaler.admission.AdmissionNotice;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.LoadReport;
 import dev.headstart.broker.control.state.ControlEntry.VersionedRequest;
@@ -23,7 +23,8 @@ final class ControlMethods {
   static final RpcMethod<Integer, ControlView> READ_VIEW =
       RpcMethod.ofJson(413, "read view", CONTROL, Integer.class, ControlView.class);
 
-  static final RpcMethod<AdmissionNotice, Boolean> ANNOUNCE_ADMISSION = RpcMethod.ofJson(419, "announce admission", CONTROL, AdmissionNotice.class, Boolean.class);
+  static final RpcMethod<AdmissionNotice, Boolean> ANNOUNCE_ADMISSION =
+      RpcMethod.ofJson(419, "announce admission", CONTROL, AdmissionNotice.class, Boolean.class);
 
-private ControlMethods() {}
+  private ControlMethods() {}
 }

@@ -1,6 +1,5 @@
 package dev.headstart.broker.control;
 
-import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.signal.TrafficDigest;
@@ -9,6 +8,7 @@ import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.LoadReport;
 import dev.headstart.broker.control.state.ControlStateMachine;
+import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.WorkerStatistics;
 import dev.headstart.broker.http.HttpRouter;
@@ -92,7 +92,11 @@ public final class ControlService implements AutoCloseable {
             diskTimer::executeTask);
     double initialCeiling = ceilingOverride.getCeiling();
     admission.setCeiling(initialCeiling);
-    gate = new SamplingGate(sampler, admission, notice -> context.rpc().broadcast(ControlMethods.ANNOUNCE_ADMISSION, notice));
+    gate =
+        new SamplingGate(
+            sampler,
+            admission,
+            notice -> context.rpc().broadcast(ControlMethods.ANNOUNCE_ADMISSION, notice));
     reporter = new BrokerReporter(brokerId, sampler, admission, nowMs);
     warnings = new StatusWarnings(config, agents);
     status = new StatusSource(config, initialCeiling, replication, shards::getStatistics, warnings);
@@ -175,8 +179,10 @@ public final class ControlService implements AutoCloseable {
           status.recordPid(report.brokerId(), report.pid());
           getRunner().ifPresent(local -> local.acceptBrokerReport(report));
         });
-    rpc.registerReceiver(ControlMethods.ANNOUNCE_ADMISSION, notice -> admission.acceptPeerNotice(notice, IntervalTimer.getNowMs()));
-rpc.registerReceiver(ControlMethods.PUBLISH_UPDATE, this::acceptUpdate);
+    rpc.registerReceiver(
+        ControlMethods.ANNOUNCE_ADMISSION,
+        notice -> admission.acceptPeerNotice(notice, IntervalTimer.getNowMs()));
+    rpc.registerReceiver(ControlMethods.PUBLISH_UPDATE, this::acceptUpdate);
     rpc.registerHandler(
         ControlMethods.APPEND_REQUEST,
         (sender, request) -> getLeadingRunner().appendRequest(request));
@@ -204,7 +210,11 @@ rpc.registerReceiver(ControlMethods.PUBLISH_UPDATE, this::acceptUpdate);
     DispatchStatistics dispatch = dispatcher.getStatistics();
     LoadReport report =
         reporter.createReport(
-            shards.getStatistics(), dispatch, gate.pollProducersDelayed(nowMs), gate.pollLongestSaveMs(nowMs), nowMs);
+            shards.getStatistics(),
+            dispatch,
+            gate.pollProducersDelayed(nowMs),
+            gate.pollLongestSaveMs(nowMs),
+            nowMs);
     workerConnected = !dispatch.workers().stream().allMatch(WorkerStatistics::needsReplacement);
     LoadReport admissionOnly =
         new LoadReport(

@@ -1,25 +1,24 @@
 package dev.headstart.broker.control;
 
-import java.util.Comparator;
-import dev.headstart.core.control.Refusal;
-import java.util.function.Consumer;
-import dev.headstart.autoscaler.admission.AdmissionNotice;
-import java.util.Map;
 import dev.headstart.autoscaler.admission.AdmissionGate;
+import dev.headstart.autoscaler.admission.AdmissionNotice;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.ingress.IngressGate;
 import dev.headstart.broker.ingress.OfferedBatch;
-
 import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.core.control.Refusal;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.Utf8Slice;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /** Connects ingress to the detectors' sampler and to the admission gate. Thread-safe. */
 final class SamplingGate implements IngressGate {
@@ -63,27 +62,29 @@ final class SamplingGate implements IngressGate {
 
   private final TrafficSampler sampler;
   private final AdmissionGate admission;
-private final Consumer<AdmissionNotice> noticeSender;
+  private final Consumer<AdmissionNotice> noticeSender;
   private final AcknowledgementMonitor acknowledgements = new AcknowledgementMonitor();
 
-  SamplingGate(TrafficSampler sampler, AdmissionGate admission, Consumer<AdmissionNotice> noticeSender) {
+  SamplingGate(
+      TrafficSampler sampler, AdmissionGate admission, Consumer<AdmissionNotice> noticeSender) {
     this.sampler = sampler;
     this.admission = admission;
-this.noticeSender = noticeSender;
+    this.noticeSender = noticeSender;
   }
 
   @Override
   public void sampleBatch(OfferedBatch batch) {
     List<MatchSelector> selectors = new ArrayList<>();
-    List<Map.Entry<String, Integer>> counts = new ArrayList<>(batch.getMessageCountsByMatch().entrySet());
-counts.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
-for (Map.Entry<String, Integer> count : counts) {
-  if (selectors.size() < TrafficSampler.MAX_MATCH_COUNT) {
-    selectors.add(new MatchSelector(count.getKey(), count.getValue()));
-  } else {
-    sampleCount(count.getKey(), count.getValue());
-  }
-}
+    List<Map.Entry<String, Integer>> counts =
+        new ArrayList<>(batch.getMessageCountsByMatch().entrySet());
+    counts.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
+    for (Map.Entry<String, Integer> count : counts) {
+      if (selectors.size() < TrafficSampler.MAX_MATCH_COUNT) {
+        selectors.add(new MatchSelector(count.getKey(), count.getValue()));
+      } else {
+        sampleCount(count.getKey(), count.getValue());
+      }
+    }
     for (byte[] block : batch.getMessageBlocks()) {
       MessageCursor cursor = new MessageCursor(block);
       while (cursor.next()) {
@@ -93,37 +94,39 @@ for (Map.Entry<String, Integer> count : counts) {
   }
 
   @Override
-public void sampleCount(String match, double messageCount) {
-  sampler.offerUnsampled(match, 0, messageCount);
-}
+  public void sampleCount(String match, double messageCount) {
+    sampler.offerUnsampled(match, 0, messageCount);
+  }
 
-@Override
-public Optional<Refusal> admitBatch(OfferedBatch batch) {
-  Optional<Refusal> refusal = admission.admit(batch.getMessageCountsByMatch(), IntervalTimer.getNowMs());
-  admission.pollNotice().ifPresent(noticeSender);
-  return refusal;
-}
+  @Override
+  public Optional<Refusal> admitBatch(OfferedBatch batch) {
+    Optional<Refusal> refusal =
+        admission.admit(batch.getMessageCountsByMatch(), IntervalTimer.getNowMs());
+    admission.pollNotice().ifPresent(noticeSender);
+    return refusal;
+  }
 
-@Override
-public boolean isLargeBatch(OfferedBatch batch) {
-return admission.isLargeBatch(batch.getMessageCount());
-}
+  @Override
+  public boolean isLargeBatch(OfferedBatch batch) {
+    return admission.isLargeBatch(batch.getMessageCount());
+  }
 
-@Override
-public Optional<Refusal> admitLargeBatch(OfferedBatch batch) {
-return admission.admitLargeBatch(batch.getMessageCount(), IntervalTimer.getNowMs());
-}
+  @Override
+  public Optional<Refusal> admitLargeBatch(OfferedBatch batch) {
+    return admission.admitLargeBatch(batch.getMessageCount(), IntervalTimer.getNowMs());
+  }
 
-@Override
-public int admitPart(int remainingCount) {
-int count = admission.admitPart(remainingCount, IntervalTimer.getNowMs());
-admission.pollNotice().ifPresent(noticeSender);
-return count;
-}
+  @Override
+  public int admitPart(int remainingCount) {
+    int count = admission.admitPart(remainingCount, IntervalTimer.getNowMs());
+    admission.pollNotice().ifPresent(noticeSender);
+    return count;
+  }
 
-@Override public void recordRefusal(Refusal.Reason reason, double messageCount) {
-  admission.recordRefusal(reason, messageCount);
-}
+  @Override
+  public void recordRefusal(Refusal.Reason reason, double messageCount) {
+    admission.recordRefusal(reason, messageCount);
+  }
 
   @Override
   public void observeSave(CompletableFuture<?> save) {
@@ -143,10 +146,10 @@ return count;
   }
 
   long pollLongestSaveMs(long nowMs) {
-return acknowledgements.pollLongestSaveMs(nowMs);
-}
+    return acknowledgements.pollLongestSaveMs(nowMs);
+  }
 
-private void sampleMessage(MessageCursor cursor, List<MatchSelector> selectors) {
+  private void sampleMessage(MessageCursor cursor, List<MatchSelector> selectors) {
     for (MatchSelector selector : selectors) {
       if (selector.matchesName(cursor.getMatch())) {
         if (selector.selectNext()) {

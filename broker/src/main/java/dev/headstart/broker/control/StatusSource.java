@@ -13,6 +13,7 @@ import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -128,9 +129,18 @@ final class StatusSource {
   }
 
   private List<ClusterStatus.Shard> describeShards() {
+    List<ShardStatistics> statistics = shardStatistics.get();
     Map<Integer, Long> backlogs =
-        shardStatistics.get().stream()
+        statistics.stream()
             .collect(Collectors.toMap(ShardStatistics::shard, ShardStatistics::getBacklog));
+    Map<Integer, Long> lateCounts =
+        statistics.stream()
+            .filter(
+                shard ->
+                    replication
+                        .getLeaderId(GroupId.ofShard(shard.shard()))
+                        .equals(Optional.of(shard.leaderId())))
+            .collect(Collectors.toMap(ShardStatistics::shard, ShardStatistics::lateCount));
     return IntStream.range(0, config.cluster().shards())
         .mapToObj(
             shard ->
@@ -138,7 +148,8 @@ final class StatusSource {
                     shard,
                     replication.getLeaderId(GroupId.ofShard(shard)).orElse(null),
                     replication.getReplicaIds(GroupId.ofShard(shard)),
-                    backlogs.getOrDefault(shard, 0L)))
+                    backlogs.getOrDefault(shard, 0L),
+                    lateCounts.getOrDefault(shard, 0L)))
         .toList();
   }
 }

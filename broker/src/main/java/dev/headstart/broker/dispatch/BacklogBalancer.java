@@ -2,6 +2,7 @@ package dev.headstart.broker.dispatch;
 
 import dev.headstart.core.task.TaskResult;
 import java.time.Duration;
+
 /**
  * Makes the dispatchers of a saturated fleet behave like one first-in, first-out queue.
  *
@@ -19,23 +20,27 @@ final class BacklogBalancer {
   private static final double MAX_COMPETING_AGE_OF_DEADLINE = 0.9;
 
   private static final long ESTIMATE_TIMEOUT_MS = 500;
-private static final long BUSY_WORKER_QUEUED_MICROS = 10_000;
+  private static final long BUSY_WORKER_QUEUED_MICROS = 10_000;
 
-  /** While deferring, one task for this many workers keeps the estimate fresh. It holds one message, or on a small fleet it would carry all of the broker's traffic. */
+  /**
+   * While deferring, one task for this many workers keeps the estimate fresh. It holds one message,
+   * or on a small fleet it would carry all of the broker's traffic.
+   */
   private static final int WORKERS_PER_SAMPLING_TASK = 32;
 
   private final double maxCompetingAgeMs;
-private double competingAgeMs; private long lastResultMs;
+  private double competingAgeMs;
+  private long lastResultMs;
 
-BacklogBalancer(Duration deadline) {
-maxCompetingAgeMs = MAX_COMPETING_AGE_OF_DEADLINE * deadline.toMillis();
-}
+  BacklogBalancer(Duration deadline) {
+    maxCompetingAgeMs = MAX_COMPETING_AGE_OF_DEADLINE * deadline.toMillis();
+  }
 
   void recordResult(TaskResult result, int workerCount, long nowMs) {
-long reportedAgeMs = result.load().competingAgeMs();
-if (reportedAgeMs == 0 && result.queuedMicros() >= BUSY_WORKER_QUEUED_MICROS) {
-return; // The next task of the broker that this one waited for may be on the network.
-}
+    long reportedAgeMs = result.load().competingAgeMs();
+    if (reportedAgeMs == 0 && result.queuedMicros() >= BUSY_WORKER_QUEUED_MICROS) {
+      return; // The next task of the broker that this one waited for may be on the network.
+    }
     double previousMs = getCompetingAgeMs(nowMs);
     double weight = 1.0 / (1 + getSamplingTaskCount(workerCount));
     competingAgeMs =
@@ -45,8 +50,8 @@ return; // The next task of the broker that this one waited for may be on the ne
 
   /** Returns whether messages that have been queued for {@code ageMs} must wait longer. */
   boolean shouldDefer(long ageMs, long nowMs) {
-return ageMs + TOLERANCE_MS < getCompetingAgeMs(nowMs);
-}
+    return ageMs + TOLERANCE_MS < getCompetingAgeMs(nowMs);
+  }
 
   private double getCompetingAgeMs(long nowMs) {
     return nowMs - lastResultMs > ESTIMATE_TIMEOUT_MS ? 0 : competingAgeMs;

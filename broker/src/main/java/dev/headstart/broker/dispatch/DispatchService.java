@@ -62,7 +62,8 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
 
   private DispatchService(BrokerContext context, Supplier<List<BrokerAddress>> membership) {
     this.context = context;
-scheduler = new TaskScheduler(context.config().admission().deadline(), this::broadcastQuarantine);
+    scheduler =
+        new TaskScheduler(context.config().admission().deadline(), this::broadcastQuarantine);
     this.membership = membership;
   }
 

@@ -1,12 +1,12 @@
 package dev.headstart.broker.dispatch;
 
-import java.time.Duration;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.task.ScorerState;
 import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.WorkerHello;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +40,7 @@ public final class TaskScheduler {
    * processes.
    */
   public TaskScheduler(Duration deadline, Consumer<String> quarantineListener) {
-balancer = new BacklogBalancer(deadline);
+    balancer = new BacklogBalancer(deadline);
     poison = new PoisonTracker(workers, retries, quarantineListener);
     attempts = new AttemptTracker(workers, retries, poison);
   }
@@ -171,13 +171,15 @@ balancer = new BacklogBalancer(deadline);
     WorkerSession worker;
     while ((feed = findOldestFeed()) != null
         && (worker = workers.findAvailable(Set.of())) != null) {
-boolean deferring = balancer.shouldDefer(feed.getHeadAgeMs(nowMs), nowMs);
-if (deferring && attempts.getTimedAttemptCount() >= BacklogBalancer.getSamplingTaskCount(workers.getWorkerCount())) {
-return;
-}
-int size = deferring ? 1 : sizer.getTaskSize(worker);
-attempts.startAttempt(Task.coverSegment(feed.cutSegment(size, nowMs)), worker, nowMs);
-}
+      boolean deferring = balancer.shouldDefer(feed.getHeadAgeMs(nowMs), nowMs);
+      if (deferring
+          && attempts.getTimedAttemptCount()
+              >= BacklogBalancer.getSamplingTaskCount(workers.getWorkerCount())) {
+        return;
+      }
+      int size = deferring ? 1 : sizer.getTaskSize(worker);
+      attempts.startAttempt(Task.coverSegment(feed.cutSegment(size, nowMs)), worker, nowMs);
+    }
   }
 
   private @Nullable FeedQueue findOldestFeed() {

@@ -29,7 +29,10 @@ public final class ApiException extends RuntimeException {
   public static ApiException ofRefusal(Refusal refusal, String detail) {
     return new ApiException(
         detail,
-        ApiResponse.ofProblem(429, detail, Map.of("reason", refusal.reason(), "retry_after_ms", refusal.retryAfterMs()))
+        ApiResponse.ofProblem(
+                429,
+                detail,
+                Map.of("reason", refusal.reason(), "retry_after_ms", refusal.retryAfterMs()))
             .withRetryAfter(Duration.ofMillis(refusal.retryAfterMs())));
   }
 

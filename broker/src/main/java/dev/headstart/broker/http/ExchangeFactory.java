@@ -35,12 +35,23 @@ record ExchangeFactory(
     accessControl.checkAccess(
         match.route().role(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
     Runnable refusalListener = createRefusalListener(match, queryParameters, request);
-return new Exchange(
-        match, queryParameters, request.headers(), new RequestBody(request, budget, maxBodyBytes, refusalListener)); }
+    return new Exchange(
+        match,
+        queryParameters,
+        request.headers(),
+        new RequestBody(request, budget, maxBodyBytes, refusalListener));
+  }
 
-private static Runnable createRefusalListener(RouteMatch match, Map<String, List<String>> queryParameters, HttpRequest request) {
-return () -> match.route().handler().onBodyRefused(new ApiRequest(match.pathParameters(), queryParameters, request.headers(), new byte[0]));
-}
+  private static Runnable createRefusalListener(
+      RouteMatch match, Map<String, List<String>> queryParameters, HttpRequest request) {
+    return () ->
+        match
+            .route()
+            .handler()
+            .onBodyRefused(
+                new ApiRequest(
+                    match.pathParameters(), queryParameters, request.headers(), new byte[0]));
+  }
 
   /** Without tokens, this is all that keeps a web page from writing to a loopback listener. */
   private static boolean isCrossOrigin(HttpRequest request) {

@@ -27,7 +27,7 @@ final class RequestBody {
 
   private final InFlightBudget budget;
   private final int maxBytes;
-private final Runnable refusalListener;
+  private final Runnable refusalListener;
   private final boolean gzipEncoded;
   private byte[] bytes = EMPTY;
   private int length;
@@ -37,7 +37,7 @@ private final Runnable refusalListener;
   RequestBody(HttpRequest request, InFlightBudget budget, int maxBytes, Runnable refusalListener) {
     this.budget = budget;
     this.maxBytes = maxBytes;
-this.refusalListener = refusalListener;
+    this.refusalListener = refusalListener;
     this.gzipEncoded = isGzipEncoded(request);
     ensureCapacity(HttpUtil.getContentLength(request, 0L));
   }
@@ -98,7 +98,7 @@ this.refusalListener = refusalListener;
     if (!budget.tryReserveBytes(addedBytes)) {
       String detail = "the request bodies in flight on this broker reach limits.max_in_flight_size";
       refusalListener.run();
-throw ApiException.ofRefusal(BUDGET_REFUSAL, detail);
+      throw ApiException.ofRefusal(BUDGET_REFUSAL, detail);
     }
     reservedBytes += addedBytes;
     bytes = Arrays.copyOf(bytes, capacity);

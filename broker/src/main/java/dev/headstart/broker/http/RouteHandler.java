@@ -14,6 +14,6 @@ import java.util.concurrent.CompletableFuture;
 public interface RouteHandler {
   CompletableFuture<ApiResponse> handleRequest(ApiRequest request);
 
-/** Called instead, with an empty body, before a 429 for {@code limits.max_in_flight_size}. */
-default void onBodyRefused(ApiRequest request) {}
+  /** Called instead, with an empty body, before a 429 for {@code limits.max_in_flight_size}. */
+  default void onBodyRefused(ApiRequest request) {}
 }

@@ -1,6 +1,5 @@
 package dev.headstart.broker.ingress;
 
-import dev.headstart.core.control.Refusal;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.shard.BatchId;
@@ -9,13 +8,10 @@ import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.StateUsage;
-import io.micrometer.core.instrument.Counter;
+import dev.headstart.core.control.Refusal;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -31,57 +27,66 @@ import java.util.function.Supplier;
 final class BatchWriter {
   private static final Refusal DISK_REFUSAL = new Refusal(Refusal.Reason.DISK, 5000);
 
-  private static final Refusal SECOND_LARGE_BATCH_REFUSAL = new Refusal(Refusal.Reason.CAPACITY, 1000);
+  private static final Refusal SECOND_LARGE_BATCH_REFUSAL =
+      new Refusal(Refusal.Reason.CAPACITY, 1000);
 
-private final ShardService shards;
-private final PacedAppender pacedAppender;
+  private final ShardService shards;
+  private final PacedAppender pacedAppender;
   private final IngressGate gate;
   private final RefusalCounter refusals;
-private final RecentBatches recentBatches = new RecentBatches();
+  private final RecentBatches recentBatches = new RecentBatches();
 
-BatchWriter(ShardService shards, IngressGate gate, MeterRegistry meters) {
-this.shards = shards;
-this.gate = gate;
-pacedAppender = new PacedAppender(shards, gate);
-refusals = new RefusalCounter(gate, meters);
-}
+  BatchWriter(ShardService shards, IngressGate gate, MeterRegistry meters) {
+    this.shards = shards;
+    this.gate = gate;
+    pacedAppender = new PacedAppender(shards, gate);
+    refusals = new RefusalCounter(gate, meters);
+  }
 
-/** Accounts for a batch that got a 429 because the broker could not hold its body. */
-void recordUnreadBatch(String producer, long sequence, Map<String, Double> countsByMatch) {
-if (recentBatches.recordAttempt(producer, sequence)) {
-countsByMatch.forEach(gate::sampleCount);
-}
-refusals.countMessages(Refusal.Reason.CAPACITY, countsByMatch.values().stream().mapToDouble(Double::doubleValue).sum());
-}
+  /** Accounts for a batch that got a 429 because the broker could not hold its body. */
+  void recordUnreadBatch(String producer, long sequence, Map<String, Double> countsByMatch) {
+    if (recentBatches.recordAttempt(producer, sequence)) {
+      countsByMatch.forEach(gate::sampleCount);
+    }
+    refusals.countMessages(
+        Refusal.Reason.CAPACITY,
+        countsByMatch.values().stream().mapToDouble(Double::doubleValue).sum());
+  }
 
   /** Completes when every message of {@code batch} is on the disks of two replicas. */
   CompletableFuture<Void> saveBatch(BatchId id, ParsedBatch batch) {
     boolean isLarge = gate.isLargeBatch(batch);
-if (isSequenceUsed(id, shards.findLatestBatchLocally(id.producer()))) {
-return registerAndAppend(id, batch.compressBlocks(), isLarge);
-}
+    if (isSequenceUsed(id, shards.findLatestBatchLocally(id.producer()))) {
+      return registerAndAppend(id, batch.compressBlocks(), isLarge);
+    }
     if (recentBatches.recordAttempt(id.producer(), id.sequence())) {
       gate.sampleBatch(batch);
     }
-    Optional<Refusal> refusal =
-        admitBatch(batch, isLarge);
+    Optional<Refusal> refusal = admitBatch(batch, isLarge);
     if (refusal.isEmpty()) {
       return saveAdmittedBatch(id, batch, isLarge);
     }
     return refuseUnlessRegistered(id, () -> countRefusal(refusal.get(), batch.getMessageCount()))
-        .thenCompose(unused -> registerAndAppend(id, batch.compressBlocks(), isLarge)); }
+        .thenCompose(unused -> registerAndAppend(id, batch.compressBlocks(), isLarge));
+  }
 
-private Optional<Refusal> admitBatch(ParsedBatch batch, boolean isLarge) {
-if (shards.isDiskFull()) {
-return Optional.of(DISK_REFUSAL);
-}
-if (!isLarge) {
-return gate.admitBatch(batch);
-}
-return gate.admitLargeBatch(batch).or(() -> pacedAppender.isIdle() ? Optional.empty() : Optional.of(SECOND_LARGE_BATCH_REFUSAL));
-}
+  private Optional<Refusal> admitBatch(ParsedBatch batch, boolean isLarge) {
+    if (shards.isDiskFull()) {
+      return Optional.of(DISK_REFUSAL);
+    }
+    if (!isLarge) {
+      return gate.admitBatch(batch);
+    }
+    return gate.admitLargeBatch(batch)
+        .or(
+            () ->
+                pacedAppender.isIdle()
+                    ? Optional.empty()
+                    : Optional.of(SECOND_LARGE_BATCH_REFUSAL));
+  }
 
-  private CompletableFuture<Void> saveAdmittedBatch(BatchId id, ParsedBatch batch, boolean isLarge) {
+  private CompletableFuture<Void> saveAdmittedBatch(
+      BatchId id, ParsedBatch batch, boolean isLarge) {
     List<ShardBlock> blocks = batch.compressBlocks();
     return shards
         .checkLimits(id.producer(), blocks)
@@ -105,13 +110,21 @@ return gate.admitLargeBatch(batch).or(() -> pacedAppender.isIdle() ? Optional.em
             });
   }
 
-  private CompletableFuture<Void> registerAndAppend(BatchId id, List<ShardBlock> blocks, boolean isLarge) {
-CompletableFuture<Void> registered = shards.register(id).thenAccept(registration -> requireAccepted(id, registration));
-if (isLarge) {
-return registered.thenCompose(unused -> pacedAppender.appendBlocks(id, blocks));
-}
-CompletableFuture<Void> save = registered.thenCompose(unused -> CompletableFuture.allOf(blocks.stream().map(block -> shards.append(id, block)).toArray(CompletableFuture<?>[]::new)));
-gate.observeSave(save);
+  private CompletableFuture<Void> registerAndAppend(
+      BatchId id, List<ShardBlock> blocks, boolean isLarge) {
+    CompletableFuture<Void> registered =
+        shards.register(id).thenAccept(registration -> requireAccepted(id, registration));
+    if (isLarge) {
+      return registered.thenCompose(unused -> pacedAppender.appendBlocks(id, blocks));
+    }
+    CompletableFuture<Void> save =
+        registered.thenCompose(
+            unused ->
+                CompletableFuture.allOf(
+                    blocks.stream()
+                        .map(block -> shards.append(id, block))
+                        .toArray(CompletableFuture<?>[]::new)));
+    gate.observeSave(save);
     return save;
   }
 
@@ -123,7 +136,8 @@ gate.observeSave(save);
           case CAPACITY -> "the workers could not score this batch within the deadline";
           case DISK -> "a broker has less free disk space than storage.min_free_disk";
         };
-    return ApiException.ofRefusal(refusal, detail); }
+    return ApiException.ofRefusal(refusal, detail);
+  }
 
   private static boolean isSequenceUsed(BatchId id, Optional<BatchId> latest) {
     return latest.isPresent() && latest.get().sequence() >= id.sequence();

@@ -12,8 +12,8 @@ public interface IngressGate {
   /** Feeds the detectors. Called before admission, for first attempts only. */
   void sampleBatch(OfferedBatch batch);
 
-/** Feeds the detectors with offered messages whose texts were not read. */
-void sampleCount(String match, double messageCount);
+  /** Feeds the detectors with offered messages whose texts were not read. */
+  void sampleCount(String match, double messageCount);
 
   /**
    * Admits the whole batch (empty) or refuses it. Called again for the retry of a refused batch,
@@ -22,17 +22,17 @@ void sampleCount(String match, double messageCount);
   Optional<Refusal> admitBatch(OfferedBatch batch);
 
   /** Returns whether {@code batch}, if saved at once, would get others refused or late. */
-boolean isLargeBatch(OfferedBatch batch);
+  boolean isLargeBatch(OfferedBatch batch);
 
-/** Replaces {@link #admitBatch} for a large batch, which {@link #admitPart} then paces. */
-Optional<Refusal> admitLargeBatch(OfferedBatch batch);
+  /** Replaces {@link #admitBatch} for a large batch, which {@link #admitPart} then paces. */
+  Optional<Refusal> admitLargeBatch(OfferedBatch batch);
 
-/** Returns how many of a large batch's {@code remainingCount} messages may be saved now. */
-int admitPart(int remainingCount);
+  /** Returns how many of a large batch's {@code remainingCount} messages may be saved now. */
+  int admitPart(int remainingCount);
 
-/** Called once for every 429, whichever check caused it. */
-void recordRefusal(Refusal.Reason reason, double messageCount);
+  /** Called once for every 429, whichever check caused it. */
+  void recordRefusal(Refusal.Reason reason, double messageCount);
 
-/** Observes a batch from its registration until {@code save} completes. */
+  /** Observes a batch from its registration until {@code save} completes. */
   void observeSave(CompletableFuture<?> save);
 }

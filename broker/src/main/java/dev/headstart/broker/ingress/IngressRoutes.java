@@ -1,6 +1,5 @@
 package dev.headstart.broker.ingress;
 
-import dev.headstart.broker.http.RouteHandler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.broker.http.AccessRole;
@@ -8,6 +7,7 @@ import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.HttpRouter;
+import dev.headstart.broker.http.RouteHandler;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.LimitsConfig;
@@ -26,7 +26,7 @@ public final class IngressRoutes implements RouteHandler {
   private final LimitsConfig limits;
   private final int shardCount;
   private final BatchWriter writer;
-private final UnreadBatchEstimator estimator = new UnreadBatchEstimator();
+  private final UnreadBatchEstimator estimator = new UnreadBatchEstimator();
 
   private IngressRoutes(LimitsConfig limits, int shardCount, BatchWriter writer) {
     this.limits = limits;
@@ -47,28 +47,29 @@ private final UnreadBatchEstimator estimator = new UnreadBatchEstimator();
   }
 
   @Override
-public CompletableFuture<ApiResponse> handleRequest(ApiRequest request) {
-String producer = getProducer(request);
-long sequence = getSequence(request);
+  public CompletableFuture<ApiResponse> handleRequest(ApiRequest request) {
+    String producer = getProducer(request);
+    long sequence = getSequence(request);
     byte[] body = request.getBody();
     ParsedBatch batch = ParsedBatch.parseBody(body, limits, shardCount);
     estimator.recordBatch(request, batch.getMessageCountsByMatch());
-BatchId id = new BatchId(producer, sequence, BODY_HASH.hash(body, 0, body.length, 0));
+    BatchId id = new BatchId(producer, sequence, BODY_HASH.hash(body, 0, body.length, 0));
     ApiResponse acknowledgement = ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()));
     return writer.saveBatch(id, batch).thenApply(saved -> acknowledgement);
   }
 
   @Override
-public void onBodyRefused(ApiRequest request) {
-writer.recordUnreadBatch(getProducer(request), getSequence(request), estimator.estimateCountsByMatch(request));
-}
+  public void onBodyRefused(ApiRequest request) {
+    writer.recordUnreadBatch(
+        getProducer(request), getSequence(request), estimator.estimateCountsByMatch(request));
+  }
 
-private static long getSequence(ApiRequest request) {
-return ApiRequest.parseWholeNumber("sequence", request.getPathParameter("sequence"));
-}
+  private static long getSequence(ApiRequest request) {
+    return ApiRequest.parseWholeNumber("sequence", request.getPathParameter("sequence"));
+  }
 
-private String getProducer(ApiRequest request) {
-String producer = request.getPathParameter("producer");
+  private String getProducer(ApiRequest request) {
+    String producer = request.getPathParameter("producer");
     // URL decoding replaces invalid UTF-8 with U+FFFD, which would merge distinct producers.
     if (producer.indexOf('\uFFFD') >= 0) {
       throw new ApiException(400, "producer is not valid UTF-8");

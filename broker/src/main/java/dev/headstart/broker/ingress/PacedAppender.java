@@ -1,15 +1,15 @@
 package dev.headstart.broker.ingress;
 
-import java.util.concurrent.TimeUnit;
-import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.http.ApiException;
-import dev.headstart.broker.shard.ShardService;
+import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.ShardBlock;
+import dev.headstart.broker.shard.ShardService;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.CompletableFuture;
-import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Saves a large batch in parts, each once the gate has room for it. Output is in log order, so a
@@ -18,7 +18,8 @@ import java.util.Arrays;
 final class PacedAppender {
   private static final long POLL_INTERVAL_MS = 50;
   private static final int MAX_POLLS_WITHOUT_PROGRESS = 200;
-  private static final Executor POLL_EXECUTOR = CompletableFuture.delayedExecutor(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  private static final Executor POLL_EXECUTOR =
+      CompletableFuture.delayedExecutor(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
 
   /** An attempt holds its body's share of {@code limits.max_in_flight_size} until it ends. */
   private static final int MAX_ATTEMPTS = 4;
@@ -48,21 +49,30 @@ final class PacedAppender {
   }
 
   /** Appends {@code share} of each block's unsaved messages, and then the further parts. */
-  private CompletableFuture<Void> appendPart(BatchId id, List<ShardBlock> blocks, int[] savedCounts, double share) {
+  private CompletableFuture<Void> appendPart(
+      BatchId id, List<ShardBlock> blocks, int[] savedCounts, double share) {
     CompletableFuture<?>[] appends = new CompletableFuture<?>[blocks.size()];
-    Arrays.setAll(appends, index -> {
-      ShardBlock block = blocks.get(index);
-      int firstIndex = savedCounts[index];
-      int endIndex = firstIndex + (int) Math.ceil(share * (block.getMessageCount() - firstIndex));
-      return shards.appendPart(id, block, firstIndex, endIndex).thenAccept(count -> savedCounts[index] = count);
-    });
+    Arrays.setAll(
+        appends,
+        index -> {
+          ShardBlock block = blocks.get(index);
+          int firstIndex = savedCounts[index];
+          int endIndex =
+              firstIndex + (int) Math.ceil(share * (block.getMessageCount() - firstIndex));
+          return shards
+              .appendPart(id, block, firstIndex, endIndex)
+              .thenAccept(count -> savedCounts[index] = count);
+        });
     CompletableFuture<Void> save = CompletableFuture.allOf(appends);
     gate.observeSave(save);
     return save.thenComposeAsync(unused -> appendNextPart(id, blocks, savedCounts, 0));
   }
 
-  private CompletableFuture<Void> appendNextPart(BatchId id, List<ShardBlock> blocks, int[] savedCounts, int pollCount) {
-    int remainingCount = blocks.stream().mapToInt(ShardBlock::getMessageCount).sum() - Arrays.stream(savedCounts).sum();
+  private CompletableFuture<Void> appendNextPart(
+      BatchId id, List<ShardBlock> blocks, int[] savedCounts, int pollCount) {
+    int remainingCount =
+        blocks.stream().mapToInt(ShardBlock::getMessageCount).sum()
+            - Arrays.stream(savedCounts).sum();
     if (remainingCount == 0) {
       return CompletableFuture.completedFuture(null);
     }
@@ -71,8 +81,12 @@ final class PacedAppender {
       return appendPart(id, blocks, savedCounts, (double) admittedCount / remainingCount);
     }
     if (pollCount == MAX_POLLS_WITHOUT_PROGRESS) {
-      throw ApiException.ofUnavailable("the workers have no spare capacity for the last " + remainingCount + " messages of this large batch; retry");
+      throw ApiException.ofUnavailable(
+          "the workers have no spare capacity for the last "
+              + remainingCount
+              + " messages of this large batch; retry");
     }
-    return CompletableFuture.completedFuture(pollCount + 1).thenComposeAsync(count -> appendNextPart(id, blocks, savedCounts, count), POLL_EXECUTOR);
+    return CompletableFuture.completedFuture(pollCount + 1)
+        .thenComposeAsync(count -> appendNextPart(id, blocks, savedCounts, count), POLL_EXECUTOR);
   }
 }

@@ -1,6 +1,5 @@
 package dev.headstart.broker.ingress;
 
-import dev.headstart.broker.shard.BatchId;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -14,9 +13,9 @@ final class RecentBatches {
   private final AtomicLongArray fingerprints = new AtomicLongArray(SLOT_COUNT);
 
   /** Records an attempt, and returns false if it repeats the producer's previous one. */
-boolean recordAttempt(String producer, long sequence) {
-int slot = producer.hashCode() & (SLOT_COUNT - 1);
-long fingerprint = ~sequence ^ ((long) producer.hashCode() << Integer.SIZE);
+  boolean recordAttempt(String producer, long sequence) {
+    int slot = producer.hashCode() & (SLOT_COUNT - 1);
+    long fingerprint = ~sequence ^ ((long) producer.hashCode() << Integer.SIZE);
     return fingerprints.getAndSet(slot, fingerprint) != fingerprint;
   }
 }

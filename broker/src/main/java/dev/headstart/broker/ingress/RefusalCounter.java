@@ -1,14 +1,16 @@
 package dev.headstart.broker.ingress;
 
-import java.util.EnumMap;
-import java.util.Locale;
+import dev.headstart.core.control.Refusal;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import dev.headstart.core.control.Refusal;
-import java.util.Objects;
+import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 
-/** Counts the messages of every 429, for the metrics, the status and the autoscaler. Thread-safe. */
+/**
+ * Counts the messages of every 429, for the metrics, the status and the autoscaler. Thread-safe.
+ */
 final class RefusalCounter {
   private final IngressGate gate;
   private final Map<Refusal.Reason, Counter> counters = new EnumMap<>(Refusal.Reason.class);
@@ -16,7 +18,12 @@ final class RefusalCounter {
   RefusalCounter(IngressGate gate, MeterRegistry meters) {
     this.gate = gate;
     for (Refusal.Reason reason : Refusal.Reason.values()) {
-      counters.put(reason, meters.counter("headstart.ingress.refused.messages", "reason", reason.name().toLowerCase(Locale.ROOT)));
+      counters.put(
+          reason,
+          meters.counter(
+              "headstart.ingress.refused.messages",
+              "reason",
+              reason.name().toLowerCase(Locale.ROOT)));
     }
   }
 

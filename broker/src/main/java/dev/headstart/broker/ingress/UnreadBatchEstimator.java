@@ -1,10 +1,10 @@
 package dev.headstart.broker.ingress;
 
+import dev.headstart.autoscaler.signal.TrafficSampler;
+import dev.headstart.broker.http.ApiRequest;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import dev.headstart.broker.http.ApiRequest;
-import dev.headstart.autoscaler.signal.TrafficSampler;
-import java.util.Map;
 
 /**
  * Estimates the messages of a batch that was refused before its body was read. It assumes the
@@ -12,12 +12,13 @@ import java.util.Map;
  */
 final class UnreadBatchEstimator {
   private static final long UNKNOWN_LENGTH = 0;
-private static final long TYPICAL_MESSAGE_BYTES = 150;
+  private static final long TYPICAL_MESSAGE_BYTES = 150;
 
   private record Example(Map<String, Integer> countsByMatch, long contentLength) {}
 
   private final Map<Boolean, Example> examplesByCompression = new ConcurrentHashMap<>();
-  private volatile Example latest = new Example(Map.of(TrafficSampler.OVERFLOW_MATCH, 1), TYPICAL_MESSAGE_BYTES);
+  private volatile Example latest =
+      new Example(Map.of(TrafficSampler.OVERFLOW_MATCH, 1), TYPICAL_MESSAGE_BYTES);
 
   void recordBatch(ApiRequest request, Map<String, Integer> countsByMatch) {
     if (!countsByMatch.isEmpty()) {
@@ -30,8 +31,12 @@ private static final long TYPICAL_MESSAGE_BYTES = 150;
   Map<String, Double> estimateCountsByMatch(ApiRequest request) {
     Example example = examplesByCompression.getOrDefault(isCompressed(request), latest);
     long contentLength = getContentLength(request);
-    double scale = contentLength == UNKNOWN_LENGTH || example.contentLength() == UNKNOWN_LENGTH ? 1 : (double) contentLength / example.contentLength();
-    return example.countsByMatch().entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, count -> scale * count.getValue()));
+    double scale =
+        contentLength == UNKNOWN_LENGTH || example.contentLength() == UNKNOWN_LENGTH
+            ? 1
+            : (double) contentLength / example.contentLength();
+    return example.countsByMatch().entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, count -> scale * count.getValue()));
   }
 
   private static boolean isCompressed(ApiRequest request) {

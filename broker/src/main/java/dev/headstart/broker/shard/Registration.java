@@ -17,13 +17,13 @@ public record Registration(Outcome outcome, long latestSequence, int savedCount)
     CONFLICT,
     /** The producer is unknown, and its home shard holds {@code max_producers_per_shard}. */
     PRODUCER_LIMIT,
-/** Only after an append: the shard does not have the batch's whole block yet. */
-INCOMPLETE
-}
+    /** Only after an append: the shard does not have the batch's whole block yet. */
+    INCOMPLETE
+  }
 
-public Registration(Outcome outcome, long latestSequence) {
-this(outcome, latestSequence, 0);
-}
+  public Registration(Outcome outcome, long latestSequence) {
+    this(outcome, latestSequence, 0);
+  }
 
   /** Returns whether the batch's blocks must now be appended. */
   public boolean isAccepted() {

@@ -51,37 +51,39 @@ public record ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys) {
   }
 
   /** Returns the messages from {@code firstIndex} up to, but excluding, {@code endIndex}. */
-public List<Chunk> sliceChunks(int firstIndex, int endIndex) {
-List<Chunk> slices = new ArrayList<>();
-int chunkIndex = 0;
-for (Chunk chunk : chunks) {
-int first = Math.max(0, firstIndex - chunkIndex);
-int end = Math.min(chunk.messageCount(), endIndex - chunkIndex);
-if (first < end) {
-slices.add(end - first == chunk.messageCount() ? chunk : sliceChunk(chunk, first, end));
-}
-chunkIndex += chunk.messageCount();
-}
-return slices;
-}
+  public List<Chunk> sliceChunks(int firstIndex, int endIndex) {
+    List<Chunk> slices = new ArrayList<>();
+    int chunkIndex = 0;
+    for (Chunk chunk : chunks) {
+      int first = Math.max(0, firstIndex - chunkIndex);
+      int end = Math.min(chunk.messageCount(), endIndex - chunkIndex);
+      if (first < end) {
+        slices.add(end - first == chunk.messageCount() ? chunk : sliceChunk(chunk, first, end));
+      }
+      chunkIndex += chunk.messageCount();
+    }
+    return slices;
+  }
 
-private static Chunk sliceChunk(Chunk chunk, int firstIndex, int endIndex) {
-byte[] messages = ZstdBlocks.decompress(chunk.compressedMessages());
-MessageCursor cursor = new MessageCursor(messages);
-int start = 0;
-for (int index = 0; index < endIndex && cursor.next(); index++) {
-if (index == firstIndex) {
-start = cursor.getMessageStart();
-}
-}
-return new Chunk(endIndex - firstIndex, ZstdBlocks.compress(messages, start, cursor.getMessageEnd() - start));
-}
+  private static Chunk sliceChunk(Chunk chunk, int firstIndex, int endIndex) {
+    byte[] messages = ZstdBlocks.decompress(chunk.compressedMessages());
+    MessageCursor cursor = new MessageCursor(messages);
+    int start = 0;
+    for (int index = 0; index < endIndex && cursor.next(); index++) {
+      if (index == firstIndex) {
+        start = cursor.getMessageStart();
+      }
+    }
+    return new Chunk(
+        endIndex - firstIndex,
+        ZstdBlocks.compress(messages, start, cursor.getMessageEnd() - start));
+  }
 
-public int getMessageCount() {
-return countMessages(chunks);
-}
+  public int getMessageCount() {
+    return countMessages(chunks);
+  }
 
-public static int countMessages(List<Chunk> chunks) {
+  public static int countMessages(List<Chunk> chunks) {
     return chunks.stream().mapToInt(Chunk::messageCount).sum();
   }
 }

@@ -41,13 +41,14 @@ public interface ShardService {
    */
   CompletableFuture<Void> append(BatchId batch, ShardBlock block);
 
-/**
- * Like {@link #append}, for the messages from {@code firstIndex} up to {@code endIndex}. They are
- * saved only if exactly {@code firstIndex} messages were saved before.
- *
- * @return how many of the block's messages are saved
- */
-CompletableFuture<Integer> appendPart(BatchId batch, ShardBlock block, int firstIndex, int endIndex);
+  /**
+   * Like {@link #append}, for the messages from {@code firstIndex} up to {@code endIndex}. They are
+   * saved only if exactly {@code firstIndex} messages were saved before.
+   *
+   * @return how many of the block's messages are saved
+   */
+  CompletableFuture<Integer> appendPart(
+      BatchId batch, ShardBlock block, int firstIndex, int endIndex);
 
   /**
    * Returns scored records from {@code offset}, up to about {@code maxBytes} of stored data, as

@@ -10,9 +10,9 @@ import java.util.List;
  * @param admittedCount the messages committed since the shard was created
  * @param scoredCount the scores committed since the shard was created
  * @param oldestUnscoredAgeMs the time since the oldest unscored message was admitted, or 0
- * @param latencyP50Ms the median time from admission to committed score, over the last 1 to 2 s; 0
- *     if nothing was scored
- * @param latencyP99Ms the 99th percentile of the same
+ * @param lateCount the messages that this leader has scored after the deadline, in its current term
+ * @param latencyP99Ms the 99th percentile from admission to committed score, over the last 1 to 2
+ *     s; 0 if nothing was scored
  * @param retention the shard's copy of the retention override
  */
 public record ShardStatistics(
@@ -23,7 +23,7 @@ public record ShardStatistics(
     long admittedCount,
     long scoredCount,
     long oldestUnscoredAgeMs,
-    long latencyP50Ms,
+    long lateCount,
     long latencyP99Ms,
     RetentionOverride retention,
     List<StateUsage> usage) {
@@ -41,7 +41,7 @@ public record ShardStatistics(
         admittedCount,
         scoredCount,
         oldestUnscoredAgeMs,
-        latencyP50Ms,
+        lateCount,
         latencyP99Ms,
         retention,
         usage);

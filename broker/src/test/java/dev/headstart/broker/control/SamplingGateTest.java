@@ -43,7 +43,8 @@ class SamplingGateTest {
     int totalCount = counts.stream().mapToInt(Integer::intValue).sum();
     TrafficSampler sampler = new TrafficSampler("0");
 
-    new SamplingGate(sampler, new AdmissionGate("0", AdmissionConfig.DEFAULTS, 1000, 0), notice -> {})
+    new SamplingGate(
+            sampler, new AdmissionGate("0", AdmissionConfig.DEFAULTS, 1000, 0), notice -> {})
         .sampleBatch(
             new Batch(
                 totalCount,

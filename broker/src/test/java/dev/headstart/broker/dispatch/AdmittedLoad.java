@@ -1,17 +1,17 @@
 package dev.headstart.broker.dispatch;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Optional;
-import dev.headstart.autoscaler.signal.TrafficDigest;
-import java.util.Random;
-import dev.headstart.autoscaler.admission.AdmissionReport;
 import dev.headstart.autoscaler.admission.AdmissionGate;
-import dev.headstart.core.config.AdmissionConfig;
-import java.util.function.Consumer;
+import dev.headstart.autoscaler.admission.AdmissionReport;
 import dev.headstart.autoscaler.admission.PipelineReading;
-import java.util.Map;
+import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.control.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
 
 /** Random batches that reach a {@link SharedFleet} through one admission gate per broker. */
 final class AdmittedLoad {
@@ -25,21 +25,29 @@ final class AdmittedLoad {
   private final Random random;
   private final List<AdmissionGate> gates = new ArrayList<>();
 
-  AdmittedLoad(SharedFleet fleet, int brokerCount, int workerCount, double assumedWorkerRate, Random random) {
+  AdmittedLoad(
+      SharedFleet fleet,
+      int brokerCount,
+      int workerCount,
+      double assumedWorkerRate,
+      Random random) {
     this.fleet = fleet;
     this.workerCount = workerCount;
     this.random = random;
     boolean clocksSynchronized = random.nextBoolean();
     for (int index = 0; index < brokerCount; index++) {
       gates.add(new AdmissionGate("b" + index, AdmissionConfig.DEFAULTS, assumedWorkerRate, 0));
-      scheduleReport(index, clocksSynchronized ? 0 : random.nextInt((int) TrafficDigest.INTERVAL_MS));
+      scheduleReport(
+          index, clocksSynchronized ? 0 : random.nextInt((int) TrafficDigest.INTERVAL_MS));
     }
   }
 
   void offerLoad(double messagesPerSecond, long durationMs) {
     int batchSize = Math.max(50, 2 * workerCount);
     double meanGapMs = 1000 * batchSize / messagesPerSecond;
-    for (double delayMs = 0; delayMs < durationMs; delayMs += meanGapMs * random.nextExponential()) {
+    for (double delayMs = 0;
+        delayMs < durationMs;
+        delayMs += meanGapMs * random.nextExponential()) {
       fleet.scheduleAction(delayMs, () -> offerBatch(batchSize));
     }
     fleet.runLoad(0, 0, durationMs);
@@ -54,16 +62,20 @@ final class AdmittedLoad {
     } else {
       admittedCount += count;
       fleet.scheduleAction(SAVE_MS, () -> fleet.offerBatch(count));
-      gate.pollNotice().ifPresent(notice -> sendToGates(peer -> peer.acceptPeerNotice(notice, fleet.getNowMs())));
+      gate.pollNotice()
+          .ifPresent(
+              notice -> sendToGates(peer -> peer.acceptPeerNotice(notice, fleet.getNowMs())));
     }
   }
 
   private void scheduleReport(int index, long extraDelayMs) {
     long ageMs = random.nextInt(MAX_READING_AGE_MS);
-    fleet.scheduleAction((double) (extraDelayMs + TrafficDigest.INTERVAL_MS - ageMs), () -> {
-      PipelineReading reading = fleet.readPipeline(index, ageMs, SAVE_MS);
-      fleet.scheduleAction((double) ageMs, () -> sendReport(index, reading));
-    });
+    fleet.scheduleAction(
+        (double) (extraDelayMs + TrafficDigest.INTERVAL_MS - ageMs),
+        () -> {
+          PipelineReading reading = fleet.readPipeline(index, ageMs, SAVE_MS);
+          fleet.scheduleAction((double) ageMs, () -> sendReport(index, reading));
+        });
   }
 
   private void sendReport(int index, PipelineReading reading) {

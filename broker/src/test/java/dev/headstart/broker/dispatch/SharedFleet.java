@@ -1,7 +1,7 @@
 package dev.headstart.broker.dispatch;
 
-import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.autoscaler.admission.PipelineReading;
+import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.task.WorkerHello;
@@ -21,13 +21,14 @@ final class SharedFleet {
   private record Action(double timeMs, long sequence, Runnable body) {}
 
   private final class Broker {
-    final TaskScheduler scheduler = new TaskScheduler(AdmissionConfig.DEFAULTS.deadline(), text -> {});
+    final TaskScheduler scheduler =
+        new TaskScheduler(AdmissionConfig.DEFAULTS.deadline(), text -> {});
     final FeedQueue feed = new FeedQueue(0, this::recordScores);
     final NavigableMap<Long, Long> offeredMsByOffset = new TreeMap<>();
     final double trafficShare;
     long endOffset;
-long scoredCount;
-long recentMaxLatencyMs;
+    long scoredCount;
+    long recentMaxLatencyMs;
 
     Broker(double trafficShare) {
       this.trafficShare = trafficShare;
@@ -48,9 +49,9 @@ long recentMaxLatencyMs;
     void recordScores(long firstOffset, float[] scores) {
       backlogCount -= scores.length;
       scoredCount += scores.length;
-long latencyMs = getNowMs() - offeredMsByOffset.floorEntry(firstOffset).getValue();
-recentMaxLatencyMs = Math.max(recentMaxLatencyMs, latencyMs);
-latenciesMs.recordValueWithCount(latencyMs, scores.length);
+      long latencyMs = getNowMs() - offeredMsByOffset.floorEntry(firstOffset).getValue();
+      recentMaxLatencyMs = Math.max(recentMaxLatencyMs, latencyMs);
+      latenciesMs.recordValueWithCount(latencyMs, scores.length);
     }
   }
 
@@ -105,25 +106,26 @@ latenciesMs.recordValueWithCount(latencyMs, scores.length);
   }
 
   /** Spreads {@code count} messages over the brokers by their shares of the traffic. */
-void offerBatch(int count) {
-double cumulativeShare = 0;
-int offeredCount = 0;
-for (Broker broker : brokers) {
-cumulativeShare += broker.trafficShare;
-int brokerCount = (int) Math.round(cumulativeShare * count) - offeredCount;
-broker.offerMessages(brokerCount);
-offeredCount += brokerCount;
-}
-}
+  void offerBatch(int count) {
+    double cumulativeShare = 0;
+    int offeredCount = 0;
+    for (Broker broker : brokers) {
+      cumulativeShare += broker.trafficShare;
+      int brokerCount = (int) Math.round(cumulativeShare * count) - offeredCount;
+      broker.offerMessages(brokerCount);
+      offeredCount += brokerCount;
+    }
+  }
 
-PipelineReading readPipeline(int brokerIndex, long ageMs, long saveMs) {
-Broker broker = brokers.get(brokerIndex);
-long latencyMs = broker.recentMaxLatencyMs;
-broker.recentMaxLatencyMs = 0;
-return new PipelineReading((double) (broker.endOffset - broker.scoredCount), ageMs, saveMs, latencyMs);
-}
+  PipelineReading readPipeline(int brokerIndex, long ageMs, long saveMs) {
+    Broker broker = brokers.get(brokerIndex);
+    long latencyMs = broker.recentMaxLatencyMs;
+    broker.recentMaxLatencyMs = 0;
+    return new PipelineReading(
+        (double) (broker.endOffset - broker.scoredCount), ageMs, saveMs, latencyMs);
+  }
 
-long countReissuedTasks() {
+  long countReissuedTasks() {
     return brokers.stream()
         .mapToLong(broker -> broker.scheduler.getStatistics().reissuedTasks())
         .sum();

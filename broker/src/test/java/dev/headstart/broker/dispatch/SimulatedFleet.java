@@ -1,8 +1,8 @@
 package dev.headstart.broker.dispatch;
 
-import dev.headstart.core.config.AdmissionConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.task.WorkerHello;
@@ -19,7 +19,8 @@ final class SimulatedFleet {
   private record Message(String text, long offeredMs) {}
 
   final List<String> broadcastTexts = new ArrayList<>();
-  final TaskScheduler scheduler = new TaskScheduler(AdmissionConfig.DEFAULTS.deadline(), broadcastTexts::add);
+  final TaskScheduler scheduler =
+      new TaskScheduler(AdmissionConfig.DEFAULTS.deadline(), broadcastTexts::add);
   final FeedQueue feed = new FeedQueue(100, this::checkScores);
   final List<SimulatedWorker> workers = new ArrayList<>();
   long nowMs;

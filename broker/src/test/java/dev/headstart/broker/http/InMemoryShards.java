@@ -95,14 +95,16 @@ public final class InMemoryShards implements ShardService {
   }
 
   @Override
-public CompletableFuture<Integer> appendPart(BatchId batch, ShardBlock block, int firstIndex, int endIndex) {
-BlockId id = new BlockId(batch, block.shard());
-savedCounts.putIfAbsent(id, 0);
-savedCounts.replace(id, firstIndex, endIndex);
-return completedFuture(savedCounts.get(id));
-}
+  public CompletableFuture<Integer> appendPart(
+      BatchId batch, ShardBlock block, int firstIndex, int endIndex) {
+    BlockId id = new BlockId(batch, block.shard());
+    savedCounts.putIfAbsent(id, 0);
+    savedCounts.replace(id, firstIndex, endIndex);
+    return completedFuture(savedCounts.get(id));
+  }
 
-@Override public CompletableFuture<ScoredRecords> read(
+  @Override
+  public CompletableFuture<ScoredRecords> read(
       int shard, long offset, int maxBytes, Duration maxWait) {
     highestReadOffset.accumulateAndGet(offset, Math::max);
     largestReadBytes.accumulateAndGet(maxBytes, Math::max);

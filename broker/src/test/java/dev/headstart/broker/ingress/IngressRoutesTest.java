@@ -1,26 +1,26 @@
 package dev.headstart.broker.ingress;
 
-import java.util.concurrent.FutureTask;
-import java.util.List;
-import dev.headstart.broker.http.RawConnection;
-import dev.headstart.core.control.Refusal;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.http.InMemoryShards;
+import dev.headstart.broker.http.RawConnection;
 import dev.headstart.broker.http.TestServer;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.LimitsConfig;
+import dev.headstart.core.control.Refusal;
 import dev.headstart.core.message.Utf8Slice;
 import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -41,8 +41,8 @@ class IngressRoutesTest implements IngressGate {
   private final AtomicInteger sampledCount = new AtomicInteger();
   private final AtomicInteger observedSaveCount = new AtomicInteger();
   private final Map<Refusal.Reason, Double> refusedCounts = new ConcurrentHashMap<>();
-private final AtomicInteger partRoom = new AtomicInteger();
-private volatile Optional<Refusal> refusal = Optional.empty();
+  private final AtomicInteger partRoom = new AtomicInteger();
+  private volatile Optional<Refusal> refusal = Optional.empty();
 
   @Override
   public void sampleBatch(OfferedBatch batch) {
@@ -55,31 +55,32 @@ private volatile Optional<Refusal> refusal = Optional.empty();
   }
 
   @Override
-public void sampleCount(String match, double messageCount) {
-sampledCount.addAndGet((int) messageCount);
-}
+  public void sampleCount(String match, double messageCount) {
+    sampledCount.addAndGet((int) messageCount);
+  }
 
-@Override
-public void recordRefusal(Refusal.Reason reason, double messageCount) {
-refusedCounts.merge(reason, messageCount, Double::sum);
-}
+  @Override
+  public void recordRefusal(Refusal.Reason reason, double messageCount) {
+    refusedCounts.merge(reason, messageCount, Double::sum);
+  }
 
-@Override
-public boolean isLargeBatch(OfferedBatch batch) {
-return batch.getMessageCount() >= 1000;
-}
+  @Override
+  public boolean isLargeBatch(OfferedBatch batch) {
+    return batch.getMessageCount() >= 1000;
+  }
 
-@Override
-public Optional<Refusal> admitLargeBatch(OfferedBatch batch) {
-return refusal;
-}
+  @Override
+  public Optional<Refusal> admitLargeBatch(OfferedBatch batch) {
+    return refusal;
+  }
 
-@Override
-public int admitPart(int remainingCount) {
-return Math.min(remainingCount, partRoom.getAndSet(0));
-}
+  @Override
+  public int admitPart(int remainingCount) {
+    return Math.min(remainingCount, partRoom.getAndSet(0));
+  }
 
-@Override public void observeSave(CompletableFuture<?> save) {
+  @Override
+  public void observeSave(CompletableFuture<?> save) {
     observedSaveCount.incrementAndGet();
   }
 
@@ -164,25 +165,27 @@ return Math.min(remainingCount, partRoom.getAndSet(0));
   }
 
   @Test
-void savesALargeBatchInPartsWhileSmallOnesPass() throws Exception {
-byte[] large = BODY.repeat(50).getBytes(UTF_8);
-partRoom.set(500);
-FutureTask<HttpResponse<String>> response = new FutureTask<>(() -> server.sendPut("/v1/producers/bulk/batches/1", large));
-new Thread(response).start();
-TestServer.waitUntil(() -> shards.countSavedMessages() >= 500);
+  void savesALargeBatchInPartsWhileSmallOnesPass() throws Exception {
+    byte[] large = BODY.repeat(50).getBytes(UTF_8);
+    partRoom.set(500);
+    FutureTask<HttpResponse<String>> response =
+        new FutureTask<>(() -> server.sendPut("/v1/producers/bulk/batches/1", large));
+    new Thread(response).start();
+    TestServer.waitUntil(() -> shards.countSavedMessages() >= 500);
 
-assertThat(putBatch(1, BODY).body()).isEqualTo(ACCEPTED);
-assertThat(server.sendPut("/v1/producers/other/batches/1", large).statusCode()).isEqualTo(429);
-assertThat(shards.countSavedMessages()).isEqualTo(520);
-assertThat(response.isDone()).isFalse();
+    assertThat(putBatch(1, BODY).body()).isEqualTo(ACCEPTED);
+    assertThat(server.sendPut("/v1/producers/other/batches/1", large).statusCode()).isEqualTo(429);
+    assertThat(shards.countSavedMessages()).isEqualTo(520);
+    assertThat(response.isDone()).isFalse();
 
-partRoom.set(500);
-assertThat(response.get().statusCode()).isEqualTo(200);
-assertThat(server.sendPut("/v1/producers/bulk/batches/1", large).statusCode()).isEqualTo(200);
-assertThat(shards.countSavedMessages()).isEqualTo(1020);
-}
+    partRoom.set(500);
+    assertThat(response.get().statusCode()).isEqualTo(200);
+    assertThat(server.sendPut("/v1/producers/bulk/batches/1", large).statusCode()).isEqualTo(200);
+    assertThat(shards.countSavedMessages()).isEqualTo(1020);
+  }
 
-@Test void refusesAtTheStorageLimits() throws Exception {
+  @Test
+  void refusesAtTheStorageLimits() throws Exception {
     shards.producerLimitReached = true;
     assertThat(putBatch(1, BODY).body()).contains("413", "max_producers_per_shard");
     shards.exceededLimit =
@@ -202,32 +205,49 @@ assertThat(shards.countSavedMessages()).isEqualTo(1020);
     assertThat(putBatch(1, BODY).body()).contains("413", "storage.max_keys_per_shard of 7");
     shards.diskFull = true;
     assertThat(putBatch(1, BODY).body()).contains("429", "\"reason\":\"disk\"");
-assertThat(refusedCounts).isEqualTo(Map.of(Refusal.Reason.DISK, 20.0));
+    assertThat(refusedCounts).isEqualTo(Map.of(Refusal.Reason.DISK, 20.0));
     assertThat(shards.countSavedMessages()).isZero();
   }
 
   @Test
-void countsAndSamplesABatchWhoseBodyDoesNotFitInMemory() throws Exception {
-HeadstartConfig config = HeadstartConfig.DEFAULTS.with("limits.max_body_size", "16KiB").with("limits.max_in_flight_size", "32KiB");
-try (TestServer small = new TestServer(config); RawConnection first = small.openConnection(); RawConnection second = small.openConnection()) {
-IngressRoutes.registerRoutes(small.router, config.limits(), shards, this, small.meters);
-small.sendPut("/v1/producers/p/batches/1", BODY.getBytes(UTF_8));
-for (RawConnection connection : List.of(first, second)) {
-connection.sendText("PUT /v1/producers/q/batches/1 HTTP/1.1\r\nContent-Length: 16384\r\n\r\n");
-}
-small.waitForGauge("headstart.http.in.flight.bytes", 32 << 10);
+  void countsAndSamplesABatchWhoseBodyDoesNotFitInMemory() throws Exception {
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS
+            .with("limits.max_body_size", "16KiB")
+            .with("limits.max_in_flight_size", "32KiB");
+    try (TestServer small = new TestServer(config);
+        RawConnection first = small.openConnection();
+        RawConnection second = small.openConnection()) {
+      IngressRoutes.registerRoutes(small.router, config.limits(), shards, this, small.meters);
+      small.sendPut("/v1/producers/p/batches/1", BODY.getBytes(UTF_8));
+      for (RawConnection connection : List.of(first, second)) {
+        connection.sendText(
+            "PUT /v1/producers/q/batches/1 HTTP/1.1\r\nContent-Length: 16384\r\n\r\n");
+      }
+      small.waitForGauge("headstart.http.in.flight.bytes", 32 << 10);
 
-for (int attempt = 0; attempt < 2; attempt++) {
-assertThat(small.sendPut("/v1/producers/p/batches/2", BODY.repeat(10).getBytes(UTF_8)).statusCode()).isEqualTo(429);
-}
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThat(
+                small
+                    .sendPut("/v1/producers/p/batches/2", BODY.repeat(10).getBytes(UTF_8))
+                    .statusCode())
+            .isEqualTo(429);
+      }
 
-assertThat(sampledCount).hasValue(20 + 200);
-assertThat(refusedCounts).isEqualTo(Map.of(Refusal.Reason.CAPACITY, 400.0));
-assertThat(small.meters.counter("headstart.ingress.refused.messages", "reason", "capacity").count()).isEqualTo(400);
-}
-}
+      assertThat(sampledCount).hasValue(20 + 200);
+      assertThat(refusedCounts).isEqualTo(Map.of(Refusal.Reason.CAPACITY, 400.0));
+      assertThat(
+              small
+                  .meters
+                  .counter("headstart.ingress.refused.messages", "reason", "capacity")
+                  .count())
+          .isEqualTo(400);
+    }
+  }
 
-@ParameterizedTest @ValueSource( strings = {"p/batches/-1", "p/batches/x", "p/batches/9223372036854775808", "%FF/batches/1"})
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"p/batches/-1", "p/batches/x", "p/batches/9223372036854775808", "%FF/batches/1"})
   void rejectsInvalidPathParameters(String path) throws Exception {
     assertThat(server.sendPut("/v1/producers/" + path, BODY.getBytes(UTF_8)).statusCode())
         .isEqualTo(400);

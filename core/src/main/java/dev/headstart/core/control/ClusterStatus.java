@@ -93,6 +93,11 @@ public record ClusterStatus(
     }
   }
 
-  /** One shard. {@code leader} and {@code replicas} are broker ids; the leader may be unknown. */
-  public record Shard(int id, @Nullable Integer leader, List<Integer> replicas, long backlog) {}
+  /**
+   * One shard. {@code leader} and {@code replicas} are broker ids; the leader may be unknown.
+   *
+   * @param lateMessages scored after the deadline since the leader's election
+   */
+  public record Shard(
+      int id, @Nullable Integer leader, List<Integer> replicas, long backlog, long lateMessages) {}
 }

@@ -11,17 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param forecast the rate for which the policy is providing hot capacity
  * @param backlog messages that are acknowledged and not yet scored
  * @param p99Ms the worst shard's 99th percentile from admission to score; null with no traffic
- * @param failingScorers the count of hot workers whose scorer fails on every text or does not return
+ * @param failingScorers the count of hot workers whose scorer fails on every text or does not
+ *     return
  * @param quarantinedTexts the most texts that one broker reports as errors without scoring them
  */
 public record LoadStatus(
     double offeredRate,
     double admittedRate,
-    double refusedRate, Map<Refusal.Reason, Double> refusedRateByReason,
+    double refusedRate,
+    Map<Refusal.Reason, Double> refusedRateByReason,
     double scoredRate,
     double capacity,
     double forecast,
     long backlog,
-    @Nullable Double p99Ms, int failingScorers, int quarantinedTexts) {
+    @Nullable Double p99Ms,
+    int failingScorers,
+    int quarantinedTexts) {
   public static final LoadStatus EMPTY = new LoadStatus(0, 0, 0, Map.of(), 0, 0, 0, 0, null, 0, 0);
 }

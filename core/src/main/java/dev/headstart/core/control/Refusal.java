@@ -1,6 +1,5 @@
 package dev.headstart.core.control;
 
-
 /** Why a batch gets 429, and when a retry may succeed. */
 public record Refusal(Reason reason, long retryAfterMs) {
   /** The {@code reason} member of the response, in lower case. */

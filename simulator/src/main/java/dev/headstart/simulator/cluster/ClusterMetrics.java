@@ -13,4 +13,5 @@ public record ClusterMetrics(
     double scoredCount,
     double scoredTextBytes,
     BacklogReading backlog,
-    double capacityRefusedCount, long maxWaitMs) {}
+    double capacityRefusedCount,
+    long maxWaitMs) {}

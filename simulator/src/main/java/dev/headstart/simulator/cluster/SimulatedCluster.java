@@ -1,22 +1,22 @@
 package dev.headstart.simulator.cluster;
 
-import dev.headstart.autoscaler.admission.AdmissionReport;
-import dev.headstart.core.control.Refusal;
-import dev.headstart.autoscaler.admission.PipelineReading;
-import java.util.Optional;
 import dev.headstart.autoscaler.admission.AdmissionGate;
+import dev.headstart.autoscaler.admission.AdmissionReport;
+import dev.headstart.autoscaler.admission.PipelineReading;
 import dev.headstart.autoscaler.feedback.BacklogReading;
 import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.Refusal;
 import dev.headstart.simulator.traffic.Interval;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.Names;
 import dev.headstart.workload.report.Report;
 import dev.headstart.workload.report.ReportBuilder;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * One run in virtual time: the production admission gate in front of a fluid queue and a fleet that
@@ -74,10 +74,14 @@ public final class SimulatedCluster {
     BacklogReading backlog =
         queue.readBacklog(1000.0 * scored.messageCount / Interval.DURATION_MS, endMs);
     double capacityRefusedCount = 0;
-if (endMs <= gatedUntilMs) {
-AdmissionReport admission = gate.createReport(new PipelineReading(backlog.messageCount(), 0, 0, backlog.oldestMessageAgeMs()), fleet.getPools().getCount(PoolState.HOT), endMs);
-capacityRefusedCount = admission.getRefusedCount(Refusal.Reason.CAPACITY);
-}
+    if (endMs <= gatedUntilMs) {
+      AdmissionReport admission =
+          gate.createReport(
+              new PipelineReading(backlog.messageCount(), 0, 0, backlog.oldestMessageAgeMs()),
+              fleet.getPools().getCount(PoolState.HOT),
+              endMs);
+      capacityRefusedCount = admission.getRefusedCount(Refusal.Reason.CAPACITY);
+    }
     runPolicy(
         interval,
         new ClusterMetrics(
@@ -86,7 +90,8 @@ capacityRefusedCount = admission.getRefusedCount(Refusal.Reason.CAPACITY);
             (double) scored.messageCount,
             scored.textByteCount,
             backlog,
-            capacityRefusedCount, gate.getMaxWaitMs()),
+            capacityRefusedCount,
+            gate.getMaxWaitMs()),
         endMs);
   }
 
@@ -115,9 +120,10 @@ capacityRefusedCount = admission.getRefusedCount(Refusal.Reason.CAPACITY);
     }
     int second = (int) (nowMs / 1000);
     report.addOffered(match, second, count);
-    Optional<Refusal> refusal = nowMs < gatedUntilMs ? gate.admit(Map.of(match, count), nowMs) : Optional.empty();
-if (refusal.isPresent()) {
-gate.recordRefusal(refusal.get().reason(), (double) count);
+    Optional<Refusal> refusal =
+        nowMs < gatedUntilMs ? gate.admit(Map.of(match, count), nowMs) : Optional.empty();
+    if (refusal.isPresent()) {
+      gate.recordRefusal(refusal.get().reason(), (double) count);
       report.addRefused(match, second, count);
     } else {
       queue.addMessages(match, count, meanTextBytes, nowMs);

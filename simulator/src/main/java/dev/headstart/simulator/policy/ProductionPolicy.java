@@ -6,7 +6,6 @@ import dev.headstart.autoscaler.Decision;
 import dev.headstart.autoscaler.FleetSizing;
 import dev.headstart.autoscaler.Observation;
 import dev.headstart.autoscaler.RuntimeSettings;
-import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
@@ -49,7 +48,7 @@ final class ProductionPolicy implements ScalingPolicy {
 
   private final Autoscaler autoscaler;
   private final FleetSizing sizing;
-  
+
   private double unreportedBusyMs;
   private double unreportedMessageCount;
   private double unreportedTextBytes;
@@ -72,7 +71,7 @@ final class ProductionPolicy implements ScalingPolicy {
               Parameter.formatValue(entry.getValue()) + unit);
     }
     autoscaler = new Autoscaler(config, AutoscalerState.INITIAL);
-    
+
     sizing = FleetSizing.compute(config, context.workload().getOpeningRate());
   }
 
@@ -104,7 +103,8 @@ final class ProductionPolicy implements ScalingPolicy {
             fleet.getColdSlotCount(),
             throughput,
             metrics.backlog(),
-            metrics.capacityRefusedCount(), metrics.maxWaitMs(),
+            metrics.capacityRefusedCount(),
+            metrics.maxWaitMs(),
             RuntimeSettings.NONE,
             nowMs);
     Decision decision = autoscaler.decide(observation, nowMs);

@@ -1,6 +1,5 @@
 package dev.headstart.system.simulation;
 
-import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.signal.TrafficDigest;
@@ -18,6 +17,7 @@ import dev.headstart.broker.dispatch.FeedQueue;
 import dev.headstart.broker.dispatch.TaskScheduler;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
@@ -31,7 +31,8 @@ final class SimulatedBroker implements ControllerOutput {
   private static final long CYCLE_INTERVAL_MS = 50;
 
   final SimulatedProcess process;
-  final TaskScheduler scheduler = new TaskScheduler(AdmissionConfig.DEFAULTS.deadline(), text -> {});
+  final TaskScheduler scheduler =
+      new TaskScheduler(AdmissionConfig.DEFAULTS.deadline(), text -> {});
   long wallClockOffsetMs;
   private final ClusterSimulation cluster;
   private final VirtualClock clock;
@@ -156,7 +157,9 @@ final class SimulatedBroker implements ControllerOutput {
     LoadReport report =
         reporter.createReport(
             statistics,
-            scheduler.getStatistics(), /* producersDelayed= */ false, /* longestSaveMs= */ 0,
+            scheduler.getStatistics(),
+            /* producersDelayed= */ false,
+            /* longestSaveMs= */ 0,
             clock.getNowMs());
     for (SimulatedBroker peer : cluster.brokers) {
       cluster.network.sendMessage(

@@ -1,16 +1,16 @@
 package dev.headstart.worker.process;
 
-import java.util.List;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.SocketDialer;
 import dev.headstart.core.task.RelayMessage;
 import dev.headstart.core.task.TaskProtocol;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,18 +25,18 @@ public final class RemoteWorker implements AgentChannel {
   private static final int MAX_UNANSWERED_STATUSES = 115;
 
   private static final long POLL_INTERVAL_MS = 50;
-private static final long MIN_PAUSE_MS = 5000;
+  private static final long MIN_PAUSE_MS = 5000;
 
-private final InstanceId id;
+  private final InstanceId id;
   private final Supplier<List<Connection>> connections;
-private final LongSupplier wallClockMs;
+  private final LongSupplier wallClockMs;
   private final BlockingQueue<String> lines = new ArrayBlockingQueue<>(64);
   private final AtomicInteger unansweredStatuses = new AtomicInteger();
 
   RemoteWorker(InstanceId id, Supplier<List<Connection>> connections, LongSupplier wallClockMs) {
-this.id = id;
-this.connections = connections;
-this.wallClockMs = wallClockMs;
+    this.id = id;
+    this.connections = connections;
+    this.wallClockMs = wallClockMs;
   }
 
   /** Never returns. */
@@ -56,13 +56,16 @@ this.wallClockMs = wallClockMs;
     String line = null;
     while (line == null && unansweredStatuses.get() < MAX_UNANSWERED_STATUSES) {
       long startNs = System.nanoTime();
-long startMs = wallClockMs.getAsLong();
-line = lines.poll(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
-// The monotonic clock stops during hibernation, and the wall clock may be corrected late.
-long elapsedMs = Math.max(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs), wallClockMs.getAsLong() - startMs);
-if (elapsedMs >= MIN_PAUSE_MS) {
-connections.get().forEach(Connection::close);
-}
+      long startMs = wallClockMs.getAsLong();
+      line = lines.poll(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      // The monotonic clock stops during hibernation, and the wall clock may be corrected late.
+      long elapsedMs =
+          Math.max(
+              TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs),
+              wallClockMs.getAsLong() - startMs);
+      if (elapsedMs >= MIN_PAUSE_MS) {
+        connections.get().forEach(Connection::close);
+      }
     }
     return line;
   }
@@ -71,7 +74,7 @@ connections.get().forEach(Connection::close);
   public void writeLine(String line) {
     unansweredStatuses.incrementAndGet();
     byte[] payload = new RelayMessage(id.format(), id.agentId(), line).encode();
-connections.get().forEach(connection -> connection.send(TaskProtocol.RELAY, payload));
+    connections.get().forEach(connection -> connection.send(TaskProtocol.RELAY, payload));
   }
 
   void receiveMessage(RelayMessage message) {

@@ -84,7 +84,7 @@ public final class Worker {
             TaskProtocol.TASK,
             (connection, payload) -> queue.addTask(connection, TaskRequest.decode(payload)));
     brokers.addConnectListener(this::sendHello);
-brokers.addConnectListener(connection -> reportStatus());
+    brokers.addConnectListener(connection -> reportStatus());
     brokers.start(settings.brokers());
     new Thread(() -> runThenHalt(this::watchScorer), "watchdog").start();
     while (true) {

@@ -26,6 +26,7 @@ final class ClusterSampler {
   private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(60);
 
   private final ReplayContext context;
+  private final LateScoreCounter lateScores = new LateScoreCounter();
   private volatile ClusterStatus latest;
   private ClusterStatus opening;
   private long openingTimeMs;
@@ -100,8 +101,13 @@ final class ClusterSampler {
     return latest.cost().minus(opening.cost()).plus(CostStatus.of(0, openingCost, 0, 0));
   }
 
+  long countLateScores() {
+    return context.settings().isFirstPart() ? lateScores.getLateCount() : 0;
+  }
+
   private void recordStatus(ClusterStatus status, int second) {
     latest = status;
+    status.shards().forEach(lateScores::recordShard);
     if (second != currentSecond) {
       currentSecond = second;
       coldStartsBeforeSecond = coldStarts;

@@ -29,7 +29,10 @@ sealed interface Measurement {
       Map<String, Object> parameters,
       @Nullable GroundTruth truth)
       implements Measurement {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
+
+    /** Version 1 lacks {@link End#lateScores}. */
+    static final int MIN_VERSION = 1;
   }
 
   enum Outcome {
@@ -51,6 +54,11 @@ sealed interface Measurement {
 
   record Decision(Report.Decision decision) implements Measurement {}
 
-  record End(CostStatus cost, AuditResult audit, long failedAttempts, @Nullable String failure)
+  record End(
+      CostStatus cost,
+      AuditResult audit,
+      long failedAttempts,
+      @Nullable Long lateScores,
+      @Nullable String failure)
       implements Measurement {}
 }

@@ -58,7 +58,8 @@ public final class MeasurementLog implements Closeable {
           MappingIterator<Measurement> lines = READER.readValues(new GZIPInputStream(input))) {
         if (!lines.hasNextValue()
             || !(lines.nextValue() instanceof Measurement.Start start)
-            || start.version() != Measurement.Start.VERSION) {
+            || start.version() < Measurement.Start.MIN_VERSION
+            || start.version() > Measurement.Start.VERSION) {
           throw new IOException("not a measurement log of version " + Measurement.Start.VERSION);
         }
         checkPart(file, start, starts, files.size());

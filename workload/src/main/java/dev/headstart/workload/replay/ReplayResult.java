@@ -5,6 +5,7 @@ import dev.headstart.workload.report.Report;
 import dev.headstart.workload.report.ReportSummary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.TreeMap;
 
 /**
@@ -13,6 +14,8 @@ import java.util.TreeMap;
  * @param failures why the replay stopped early; empty if it ran to its end
  */
 public record ReplayResult(Report report, AuditResult audit, List<String> failures) {
+  static final String LATE_SCORES_PARAMETER = "scored_late_by_cluster";
+
   public boolean isSuccess() {
     return report.contractHeld() && failures.isEmpty();
   }
@@ -30,6 +33,13 @@ public record ReplayResult(Report report, AuditResult audit, List<String> failur
     lines.add(
         "Longest output stall per shard, in ms: "
             + new TreeMap<>(audit.longestStallsMs()).values());
+    if (report.parameters().get(LATE_SCORES_PARAMETER) instanceof Long lateScores) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "Scored late inside the cluster, without the time in producers and consumers: %,d",
+              lateScores));
+    }
     lines.add(ReportSummary.formatSummary(report));
     return String.join("\n", lines);
   }

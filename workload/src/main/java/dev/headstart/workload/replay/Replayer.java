@@ -150,6 +150,7 @@ public final class Replayer {
                 sampler.computeCost(),
                 finishAudit(),
                 context.client().getFailedAttemptCount(),
+                sampler.countLateScores(),
                 failure == null ? null : String.valueOf(failure.getMessage())));
   }
 

@@ -57,6 +57,10 @@ final class ResultAssembler {
         "longest_stall_ms_by_shard", List.copyOf(new TreeMap<>(audit.longestStallsMs()).values()));
     report.setParameter(
         "failed_attempts", ends.stream().mapToLong(Measurement.End::failedAttempts).sum());
+    ends.stream()
+        .flatMap(end -> Stream.ofNullable(end.lateScores()))
+        .reduce(Long::sum)
+        .ifPresent(count -> report.setParameter(ReplayResult.LATE_SCORES_PARAMETER, count));
     report.setParameter("rechecked_records", audit.recheckedRecords());
     report.setParameter("unknown_outcome_messages", audit.unknownOutcome());
     if (!audit.examples().isEmpty()) {

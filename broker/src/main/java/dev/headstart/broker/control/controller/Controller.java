@@ -1,6 +1,5 @@
 package dev.headstart.broker.control.controller;
 
-import dev.headstart.core.control.Refusal;
 import dev.headstart.autoscaler.Autoscaler;
 import dev.headstart.autoscaler.AutoscalerState;
 import dev.headstart.autoscaler.Decision;
@@ -15,6 +14,7 @@ import dev.headstart.core.config.WarmTier;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.FleetStatus;
 import dev.headstart.core.control.LoadStatus;
+import dev.headstart.core.control.Refusal;
 import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.message.MatchEvent;
 import java.util.ArrayList;
@@ -229,8 +229,13 @@ public final class Controller {
       handledEventCount = state.events().totalCount();
     }
     int allowedLaunchCount = Math.max(0, maxWorkers - fleet.existingCount());
-    maxWaitMs = newReports.stream().mapToLong(report -> report.admission().maxWaitMs()).min().orElse(maxWaitMs);
-Observation observation = new Observation(
+    maxWaitMs =
+        newReports.stream()
+            .mapToLong(report -> report.admission().maxWaitMs())
+            .min()
+            .orElse(maxWaitMs);
+    Observation observation =
+        new Observation(
             newReports.stream().map(LoadReport::digest).filter(Objects::nonNull).toList(),
             events,
             fleet.workers(),

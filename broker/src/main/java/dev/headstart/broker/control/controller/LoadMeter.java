@@ -1,19 +1,19 @@
 package dev.headstart.broker.control.controller;
 
-import java.util.EnumMap;
-import dev.headstart.core.control.Refusal;
-import java.util.function.ToIntFunction;
 import dev.headstart.autoscaler.DecisionInputs;
 import dev.headstart.autoscaler.admission.AdmissionReport;
 import dev.headstart.autoscaler.feedback.BacklogReading;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.control.LoadStatus;
+import dev.headstart.core.control.Refusal;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 
 /** Measures cluster-wide rates from the brokers' reports and the shards' counters. */
 final class LoadMeter {
@@ -26,12 +26,12 @@ final class LoadMeter {
 
   private record DispatchSample(LoadReport.Dispatch report, long receivedMs) {}
 
-private record ScoredSample(long timeMs, long scoredCount) {}
+  private record ScoredSample(long timeMs, long scoredCount) {}
 
   private final Deque<Interval> intervals = new ArrayDeque<>();
   private final Map<Integer, Deque<ScoredSample>> samplesByShard = new HashMap<>();
   private final Map<Integer, DispatchSample> dispatchByBroker = new HashMap<>();
-private long producersDelayedUntilMs = Long.MIN_VALUE;
+  private long producersDelayedUntilMs = Long.MIN_VALUE;
 
   /**
    * Returns the backlog. It is unknown until each of {@code shardCount} shards has reported, and
@@ -49,9 +49,9 @@ private long producersDelayedUntilMs = Long.MIN_VALUE;
   void acceptReport(LoadReport report, long nowMs) {
     intervals.addLast(new Interval(report.admission(), nowMs));
     if (report.dispatch() != null) {
-dispatchByBroker.put(report.brokerId(), new DispatchSample(report.dispatch(), nowMs));
-}
-if (report.producersDelayed()) {
+      dispatchByBroker.put(report.brokerId(), new DispatchSample(report.dispatch(), nowMs));
+    }
+    if (report.producersDelayed()) {
       producersDelayedUntilMs = nowMs + PRODUCER_DELAY_HOLD_MS;
     }
   }
@@ -60,23 +60,31 @@ if (report.producersDelayed()) {
     intervals.removeIf(interval -> nowMs - interval.receivedMs() > WINDOW_MS);
     long p99Ms = shards.stream().mapToLong(ShardStatistics::latencyP99Ms).max().orElse(0);
     dispatchByBroker.values().removeIf(sample -> nowMs - sample.receivedMs() > 2 * WINDOW_MS);
-Map<Refusal.Reason, Double> refusedRates = new EnumMap<>(Refusal.Reason.class);
-for (Refusal.Reason reason : Refusal.Reason.values()) {
-refusedRates.put(reason, sumRates(report -> report.getRefusedCount(reason)));
-}
-return new LoadStatus(
+    Map<Refusal.Reason, Double> refusedRates = new EnumMap<>(Refusal.Reason.class);
+    for (Refusal.Reason reason : Refusal.Reason.values()) {
+      refusedRates.put(reason, sumRates(report -> report.getRefusedCount(reason)));
+    }
+    return new LoadStatus(
         inputs.offeredRate(),
         sumRates(AdmissionReport::admittedCount),
-        refusedRates.values().stream().mapToDouble(Double::doubleValue).sum(), refusedRates,
+        refusedRates.values().stream().mapToDouble(Double::doubleValue).sum(),
+        refusedRates,
         shards.stream().mapToDouble(shard -> measureScoredRate(shard, nowMs)).sum(),
         inputs.hotCapacity(),
         inputs.targetHotCapacity(),
         Math.round(inputs.backlogCount()),
-        p99Ms == 0 ? null : Double.valueOf((double) p99Ms), getHighestCount(LoadReport.Dispatch::failingScorers), getHighestCount(LoadReport.Dispatch::quarantinedTexts)); }
+        p99Ms == 0 ? null : Double.valueOf((double) p99Ms),
+        getHighestCount(LoadReport.Dispatch::failingScorers),
+        getHighestCount(LoadReport.Dispatch::quarantinedTexts));
+  }
 
-private int getHighestCount(ToIntFunction<LoadReport.Dispatch> count) {
-return dispatchByBroker.values().stream().map(DispatchSample::report).mapToInt(count).max().orElse(0);
-}
+  private int getHighestCount(ToIntFunction<LoadReport.Dispatch> count) {
+    return dispatchByBroker.values().stream()
+        .map(DispatchSample::report)
+        .mapToInt(count)
+        .max()
+        .orElse(0);
+  }
 
   private double sumRates(ToDoubleFunction<AdmissionReport> count) {
     Map<String, Long> durationsMs = new HashMap<>();

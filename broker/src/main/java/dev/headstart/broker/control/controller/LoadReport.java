@@ -27,5 +27,9 @@ public record LoadReport(
    * @param failingWorkerIds workers that are unresponsive, keep failing or are far too slow
    * @param failingScorers the count of workers whose scorer is in an outage
    */
-  public record Dispatch(List<WorkerThroughput> workers, List<String> failingWorkerIds, int failingScorers, int quarantinedTexts) {}
+  public record Dispatch(
+      List<WorkerThroughput> workers,
+      List<String> failingWorkerIds,
+      int failingScorers,
+      int quarantinedTexts) {}
 }

@@ -17,7 +17,17 @@ final class LatencyTracker {
   private final Deque<Admission> unscored = new ArrayDeque<>();
   private Histogram previousWindow = new Histogram(SIGNIFICANT_DIGITS);
   private Histogram currentWindow = new Histogram(SIGNIFICANT_DIGITS);
+  private final LatencyMeters meters;
   private long currentWindowIndex;
+  private long lateCount;
+
+  LatencyTracker(LatencyMeters meters) {
+    this.meters = meters;
+  }
+
+  synchronized long getLateCount() {
+    return lateCount;
+  }
 
   synchronized void addAdmission(long endOffset, int messageCount, long clockMs) {
     unscored.add(new Admission(endOffset, messageCount, clockMs));
@@ -27,8 +37,10 @@ final class LatencyTracker {
     rotateWindows(clockMs);
     while (!unscored.isEmpty() && unscored.element().endOffset() <= scoredCount) {
       Admission admission = unscored.remove();
-      currentWindow.recordValueWithCount(
-          Math.max(0, clockMs - admission.clockMs()), admission.messageCount());
+      long latencyMs = Math.max(0, clockMs - admission.clockMs());
+      currentWindow.recordValueWithCount(latencyMs, admission.messageCount());
+      meters.recordMessages(latencyMs, admission.messageCount());
+      lateCount += meters.isOnTime(latencyMs) ? 0 : admission.messageCount();
     }
   }
 

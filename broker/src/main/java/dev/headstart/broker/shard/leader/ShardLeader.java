@@ -26,7 +26,7 @@ public final class ShardLeader implements AutoCloseable {
   private final ShardState state;
   private final StorageConfig config;
   private final LongSupplier clockMs;
-  private final LatencyTracker latency = new LatencyTracker();
+  private final LatencyTracker latency;
   private final KeyReservations reservations;
   private final EntryBatcher batcher;
   private final FeedWriter feedWriter;
@@ -45,11 +45,13 @@ public final class ShardLeader implements AutoCloseable {
       StorageConfig config,
       Dispatcher dispatcher,
       FileRepairer repairer,
+      LatencyMeters latencyMeters,
       LongSupplier oldestCommitAgeMs,
       long lastApplyNs) {
     this.group = group;
     this.state = state;
     this.config = config;
+    latency = new LatencyTracker(latencyMeters);
     long lastClockMs = state.getClockMs();
     clockMs = () -> lastClockMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastApplyNs);
     reservations = new KeyReservations(state.getKeys(), config);
@@ -102,7 +104,7 @@ public final class ShardLeader implements AutoCloseable {
         state.getAdmittedCount(),
         scoredCount,
         Math.max(0, nowMs - state.getOldestUnscoredClockMs()),
-        latencies.getValueAtPercentile(50),
+        latency.getLateCount(),
         latencies.getValueAtPercentile(99),
         state.getRetentionOverride(),
         List.of(

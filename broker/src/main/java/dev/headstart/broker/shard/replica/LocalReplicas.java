@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.replica;
 
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.shard.leader.LatencyMeters;
 import dev.headstart.broker.shard.leader.ShardLeader;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.state.ShardState;
@@ -44,6 +45,7 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
             dispatcher,
             new ReadExecutors(),
             repairCounter,
+            LatencyMeters.registerMeters(meters, context.config().admission().deadline()),
             oldestCommitAgeMs);
     registerGauges("keys", "Keys in this broker's replica", state -> state.getKeys().getKeyCount());
     registerGauges(

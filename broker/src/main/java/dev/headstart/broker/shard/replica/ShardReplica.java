@@ -8,6 +8,7 @@ import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.broker.shard.leader.LatencyMeters;
 import dev.headstart.broker.shard.leader.ShardLeader;
 import dev.headstart.broker.shard.state.BatchCodec;
 import dev.headstart.broker.shard.state.FileRepairer;
@@ -49,6 +50,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
       Dispatcher dispatcher,
       ReadExecutors executors,
       Counter repairCounter,
+      LatencyMeters latencyMeters,
       LongSupplier oldestCommitAgeMs) {}
 
   ShardReplica(
@@ -93,6 +95,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
             dependencies.config(),
             dependencies.dispatcher(),
             repairer,
+            dependencies.latencyMeters(),
             dependencies.oldestCommitAgeMs(),
             lastApplyNs);
   }

@@ -127,30 +127,43 @@ public final class ShardRouter implements ShardService, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> append(BatchId batch, ShardBlock block) {
-    return submitAppend(batch, block, new ShardCommand.Append(batch, block.chunks())).thenCompose(savedCount -> appendRemainder(batch, block, savedCount));
-}
+    return submitAppend(batch, block, new ShardCommand.Append(batch, block.chunks()))
+        .thenCompose(savedCount -> appendRemainder(batch, block, savedCount));
+  }
 
-@Override
-public CompletableFuture<Integer> appendPart(BatchId batch, ShardBlock block, int firstIndex, int endIndex) {
-return submitAppend(batch, block, new ShardCommand.AppendPart(firstIndex, block.getMessageCount(), batch, block.sliceChunks(firstIndex, endIndex)));
-}
+  @Override
+  public CompletableFuture<Integer> appendPart(
+      BatchId batch, ShardBlock block, int firstIndex, int endIndex) {
+    return submitAppend(
+        batch,
+        block,
+        new ShardCommand.AppendPart(
+            firstIndex, block.getMessageCount(), batch, block.sliceChunks(firstIndex, endIndex)));
+  }
 
-/** Completes a block of which another attempt has saved a part. */
-private CompletableFuture<Void> appendRemainder(BatchId batch, ShardBlock block, int savedCount) {
-return savedCount == block.getMessageCount()
- ? CompletableFuture.completedFuture(null)
- : appendPart(batch, block, savedCount, block.getMessageCount()).thenCompose(newCount -> appendRemainder(batch, block, newCount));
-}
+  /** Completes a block of which another attempt has saved a part. */
+  private CompletableFuture<Void> appendRemainder(BatchId batch, ShardBlock block, int savedCount) {
+    return savedCount == block.getMessageCount()
+        ? CompletableFuture.completedFuture(null)
+        : appendPart(batch, block, savedCount, block.getMessageCount())
+            .thenCompose(newCount -> appendRemainder(batch, block, newCount));
+  }
 
-private CompletableFuture<Integer> submitAppend(BatchId batch, ShardBlock block, ShardCommand command) {
-return leaders.call(LeaderOperation.SUBMIT, block.shard(), command).thenApply(result -> {
-if (result.outcome() == Registration.Outcome.CONFLICT) {
-// The shard cannot tell whether it saved this batch before the later one.
-throw new ShardUnavailableException("sequence %d was superseded on shard %d by a batch with sequence %d".formatted(batch.sequence(), block.shard(), result.latestSequence()));
-}
-return result.isAccepted() ? block.getMessageCount() : result.savedCount();
-});
-}
+  private CompletableFuture<Integer> submitAppend(
+      BatchId batch, ShardBlock block, ShardCommand command) {
+    return leaders
+        .call(LeaderOperation.SUBMIT, block.shard(), command)
+        .thenApply(
+            result -> {
+              if (result.outcome() == Registration.Outcome.CONFLICT) {
+                // The shard cannot tell whether it saved this batch before the later one.
+                throw new ShardUnavailableException(
+                    "sequence %d was superseded on shard %d by a batch with sequence %d"
+                        .formatted(batch.sequence(), block.shard(), result.latestSequence()));
+              }
+              return result.isAccepted() ? block.getMessageCount() : result.savedCount();
+            });
+  }
 
   @Override
   public CompletableFuture<ScoredRecords> read(

@@ -17,7 +17,8 @@ public final class BatchCodec {
           Registration.Outcome.NEW,
           Registration.Outcome.RETRY,
           Registration.Outcome.CONFLICT,
-          Registration.Outcome.PRODUCER_LIMIT, Registration.Outcome.INCOMPLETE);
+          Registration.Outcome.PRODUCER_LIMIT,
+          Registration.Outcome.INCOMPLETE);
 
   private BatchCodec() {}
 
@@ -38,7 +39,7 @@ public final class BatchCodec {
   public static void writeRegistration(Registration registration, BinaryWriter writer) {
     writer.writeByte(OUTCOMES.indexOf(registration.outcome()));
     writer.writeLong(registration.latestSequence());
-writer.writeInt(registration.savedCount());
+    writer.writeInt(registration.savedCount());
   }
 
   public static Registration readRegistration(BinaryReader reader) {

@@ -1,15 +1,15 @@
 package dev.headstart.broker.shard.state;
 
-import java.io.IOException;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Registration;
-import dev.headstart.broker.shard.codec.BinaryWriter;
-import java.util.List;
-import java.util.Iterator;
-import java.util.Map;
 import dev.headstart.broker.shard.ShardBlock;
-import java.util.LinkedHashMap;
 import dev.headstart.broker.shard.codec.BinaryReader;
+import dev.headstart.broker.shard.codec.BinaryWriter;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Appends each message of a batch's block once, whether the block arrives whole or in parts.
@@ -46,7 +46,8 @@ final class BlockAppender {
     this.completeBatches = completeBatches;
   }
 
-  Registration appendPart(ShardCommand.AppendPart part, long clockMs, ChunkSink sink) throws IOException {
+  Registration appendPart(ShardCommand.AppendPart part, long clockMs, ChunkSink sink)
+      throws IOException {
     BatchId batch = part.batch();
     Row row = rowsByProducer.get(batch.producer());
     boolean continuesRow = row != null && row.batch().equals(batch);
@@ -91,6 +92,9 @@ final class BlockAppender {
   }
 
   private boolean isSequenceComplete(BatchId batch) throws IOException {
-    return completeBatches.readLatestBatch(batch.producer()).filter(latest -> latest.sequence() >= batch.sequence()).isPresent();
+    return completeBatches
+        .readLatestBatch(batch.producer())
+        .filter(latest -> latest.sequence() >= batch.sequence())
+        .isPresent();
   }
 }

@@ -16,7 +16,9 @@ record Checkpoint(
     long producerClockMs,
     RetentionOverride retention,
     List<ProducerTable.Row> registeredBatches,
-    List<ProducerTable.Row> appendedBatches, List<BlockAppender.Row> incompleteBlocks, List<KeyTable.Row> keys,
+    List<ProducerTable.Row> appendedBatches,
+    List<BlockAppender.Row> incompleteBlocks,
+    List<KeyTable.Row> keys,
     List<byte[]> logIndexes) {
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 3;
@@ -33,7 +35,8 @@ record Checkpoint(
             : RetentionOverride.readFrom(reader),
         reader.readList(ProducerTable.Row::readFrom),
         reader.readList(ProducerTable.Row::readFrom),
-        version == 2 ? List.of() : reader.readList(BlockAppender.Row::readFrom), reader.readList(KeyTable.Row::readFrom),
+        version == 2 ? List.of() : reader.readList(BlockAppender.Row::readFrom),
+        reader.readList(KeyTable.Row::readFrom),
         version == 2
             ? List.of(reader.readBytes(), reader.readBytes())
             : reader.readList(BinaryReader::readBytes));
@@ -48,7 +51,7 @@ record Checkpoint(
     writer.writeList(registeredBatches, ProducerTable.Row::writeTo);
     writer.writeList(appendedBatches, ProducerTable.Row::writeTo);
     writer.writeList(incompleteBlocks, BlockAppender.Row::writeTo);
-writer.writeList(keys, KeyTable.Row::writeTo);
+    writer.writeList(keys, KeyTable.Row::writeTo);
     writer.writeList(logIndexes, (index, output) -> output.writeBytes(index));
     return writer.toByteArray();
   }

@@ -21,8 +21,13 @@ public sealed interface ShardCommand {
       case Register.TYPE -> new Register(BatchCodec.readBatch(reader));
       case Append.TYPE ->
           new Append(BatchCodec.readBatch(reader), reader.readList(Append::readChunk));
-      case AppendPart.TYPE -> new AppendPart(reader.readInt(), reader.readInt(), BatchCodec.readBatch(reader), reader.readList(Append::readChunk));
-case Scores.TYPE -> new Scores(reader.readLong(), reader.readFloats());
+      case AppendPart.TYPE ->
+          new AppendPart(
+              reader.readInt(),
+              reader.readInt(),
+              BatchCodec.readBatch(reader),
+              reader.readList(Append::readChunk));
+      case Scores.TYPE -> new Scores(reader.readLong(), reader.readFloats());
       case SetRetention.UNVERSIONED_TYPE ->
           new SetRetention(RetentionOverride.readUnversioned(reader));
       case SetRetention.TYPE -> new SetRetention(RetentionOverride.readFrom(reader));
@@ -81,28 +86,29 @@ case Scores.TYPE -> new Scores(reader.readLong(), reader.readFloats());
   }
 
   /**
- * Like {@link Append}, for the messages from {@code firstIndex} on of a block of {@code totalCount}.
- * It takes effect only if the shard has exactly the messages before them.
- */
-record AppendPart(int firstIndex, int totalCount, BatchId batch, List<ShardBlock.Chunk> chunks) implements ShardCommand {
-private static final int TYPE = 6;
+   * Like {@link Append}, for the messages from {@code firstIndex} on of a block of {@code
+   * totalCount}. It takes effect only if the shard has exactly the messages before them.
+   */
+  record AppendPart(int firstIndex, int totalCount, BatchId batch, List<ShardBlock.Chunk> chunks)
+      implements ShardCommand {
+    private static final int TYPE = 6;
 
-@Override
-public void writeTo(BinaryWriter writer) {
-writer.writeByte(TYPE);
-writer.writeInt(firstIndex);
-writer.writeInt(totalCount);
-BatchCodec.writeBatch(batch, writer);
-writer.writeList(chunks, Append::writeChunk);
-}
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeInt(firstIndex);
+      writer.writeInt(totalCount);
+      BatchCodec.writeBatch(batch, writer);
+      writer.writeList(chunks, Append::writeChunk);
+    }
 
-@Override
-public int getEncodedBytes() {
-return 2 * Integer.BYTES + new Append(batch, chunks).getEncodedBytes();
-}
-}
+    @Override
+    public int getEncodedBytes() {
+      return 2 * Integer.BYTES + new Append(batch, chunks).getEncodedBytes();
+    }
+  }
 
-/** Scores consecutive offsets, with NaN for an error. An offset keeps its first score. */
+  /** Scores consecutive offsets, with NaN for an error. An offset keeps its first score. */
   @SuppressWarnings("ArrayRecordComponent")
   record Scores(long firstOffset, float[] scores) implements ShardCommand {
     private static final int TYPE = 3;

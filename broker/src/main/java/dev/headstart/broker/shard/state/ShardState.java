@@ -33,7 +33,7 @@ public final class ShardState {
   private final ProducerTable appendedBatches;
 
   private final BlockAppender appender;
-private final KeyTable keys = new KeyTable();
+  private final KeyTable keys = new KeyTable();
   private final SegmentLog messages;
   private final SegmentLog scores;
   private final List<SegmentLog> logs;
@@ -56,7 +56,7 @@ private final KeyTable keys = new KeyTable();
     registeredBatches = new ProducerTable(new ProducerArchive(registered, repairer));
     appendedBatches = new ProducerTable(new ProducerArchive(appended, repairer));
     appender = new BlockAppender(appendedBatches);
-if (snapshot.isPresent()) {
+    if (snapshot.isPresent()) {
       Checkpoint checkpoint = Checkpoint.decode(snapshot.get().checkpoint());
       clockMs = checkpoint.clockMs();
       producerClockMs = checkpoint.producerClockMs();
@@ -64,7 +64,7 @@ if (snapshot.isPresent()) {
       checkpoint.registeredBatches().forEach(registeredBatches::putRow);
       checkpoint.appendedBatches().forEach(appendedBatches::putRow);
       checkpoint.incompleteBlocks().forEach(appender::putRow);
-checkpoint.keys().forEach(keys::putRow);
+      checkpoint.keys().forEach(keys::putRow);
       for (int index = 0; index < checkpoint.logIndexes().size(); index++) {
         logs.get(index).restoreIndex(checkpoint.logIndexes().get(index));
       }
@@ -103,7 +103,8 @@ checkpoint.keys().forEach(keys::putRow);
             producerClockMs,
             retention,
             registeredBatches.copyRows(),
-            appendedBatches.copyRows(), appender.copyRows(),
+            appendedBatches.copyRows(),
+            appender.copyRows(),
             keys.copyRows(),
             logs.stream().map(SegmentLog::encodeIndex).toList());
     List<StateSnapshot.FilePrefix> files =
@@ -174,9 +175,16 @@ checkpoint.keys().forEach(keys::putRow);
     if (command instanceof ShardCommand.Register register) {
       return registeredBatches.register(register.batch(), producerClockMs, settings.maxProducers());
     } else if (command instanceof ShardCommand.Append append) {
-      return applyCommand(new ShardCommand.AppendPart(0, ShardBlock.countMessages(append.chunks()), append.batch(), append.chunks()), settings);
-} else if (command instanceof ShardCommand.AppendPart part) {
-return appender.appendPart(part, producerClockMs, chunk -> messages.append(chunk.messageCount(), clockMs, chunk.compressedMessages(), policy));
+      return applyCommand(
+          new ShardCommand.AppendPart(
+              0, ShardBlock.countMessages(append.chunks()), append.batch(), append.chunks()),
+          settings);
+    } else if (command instanceof ShardCommand.AppendPart part) {
+      return appender.appendPart(
+          part,
+          producerClockMs,
+          chunk ->
+              messages.append(chunk.messageCount(), clockMs, chunk.compressedMessages(), policy));
     } else if (command instanceof ShardCommand.Scores newScores
         && newScores.getEndOffset() <= getAdmittedCount()) {
       scoreApplier.applyScores(newScores, clockMs, policy);
@@ -204,6 +212,6 @@ return appender.appendPart(part, producerClockMs, chunk -> messages.append(chunk
           settings.maxResidentProducers(), createRollPolicy(settings, stateRetentionMs));
     }
     appender.expireRows(producerClockMs - stateRetentionMs);
-keys.expireRows(clockMs - stateRetentionMs, earliestOffset);
+    keys.expireRows(clockMs - stateRetentionMs, earliestOffset);
   }
 }

@@ -1,7 +1,7 @@
 package dev.headstart.broker.control.controller;
 
-import dev.headstart.autoscaler.admission.PipelineReading;
 import dev.headstart.autoscaler.admission.AdmissionReport;
+import dev.headstart.autoscaler.admission.PipelineReading;
 import dev.headstart.autoscaler.signal.MatchDigest;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.broker.control.state.ControlEntry;
@@ -88,7 +88,15 @@ final class ControllerHarness implements ControllerOutput {
               0,
               1,
               new AdmissionReport(
-                  "0", 250, Map.of("m1", offeredPerInterval), offeredPerInterval, 0, 0, Map.of(), PipelineReading.ofBacklog(0), 1600),
+                  "0",
+                  250,
+                  Map.of("m1", offeredPerInterval),
+                  offeredPerInterval,
+                  0,
+                  0,
+                  Map.of(),
+                  PipelineReading.ofBacklog(0),
+                  1600),
               producersDelayed,
               new TrafficDigest(
                   "0",

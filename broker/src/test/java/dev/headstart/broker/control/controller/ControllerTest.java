@@ -315,7 +315,9 @@ class ControllerTest {
             harness.commands.get("b").workers().stream()
                 .map(intent -> new WorkerThroughput(intent.workerId(), 0, 0))
                 .toList(),
-            List.of(), 0, 0);
+            List.of(),
+            0,
+            0);
     harness.advanceTime(2000);
     assertThat(harness.update.fleet().agents()).isEqualTo(2);
   }

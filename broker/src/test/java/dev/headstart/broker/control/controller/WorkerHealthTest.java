@@ -77,6 +77,9 @@ class WorkerHealthTest {
     return new LoadReport.Dispatch(
         connectedIds.stream()
             .map(id -> new WorkerThroughput(id, scoredCount, scoredCount))
-            .toList(), failingIds, 0, 0);
+            .toList(),
+        failingIds,
+        0,
+        0);
   }
 }

@@ -2,13 +2,21 @@ package dev.headstart.broker.shard.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 
 class LatencyTrackerTest {
+  private final PrometheusMeterRegistry meters =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final LatencyTracker tracker =
+      new LatencyTracker(LatencyMeters.registerMeters(meters, Duration.ofSeconds(2)));
+
   @Test
   void countsScoredMessagesForTwoWindows() {
-    LatencyTracker tracker = new LatencyTracker();
+
     tracker.addAdmission(10, 10, 0);
     tracker.addAdmission(100, 90, 80);
     tracker.addAdmission(200, 100, 90);
@@ -19,5 +27,23 @@ class LatencyTrackerTest {
     assertThat(latencies.getValueAtPercentile(50)).isEqualTo(20);
     assertThat(latencies.getValueAtPercentile(99)).isEqualTo(100);
     assertThat(tracker.getRecentLatencies(2000).getTotalCount()).isZero();
+  }
+
+  @Test
+  void publishesAHistogramAndCountsMessagesAgainstTheDeadline() {
+    tracker.addAdmission(10, 10, 0);
+    tracker.addAdmission(100, 90, 500);
+
+    tracker.recordScored(100, 2500);
+
+    assertThat(tracker.getLateCount()).isEqualTo(10);
+    assertThat(meters.scrape().lines())
+        .contains(
+            "# TYPE headstart_scoring_latency_seconds histogram",
+            "headstart_scoring_latency_seconds_bucket{le=\"1.5\"} 0",
+            "headstart_scoring_latency_seconds_bucket{le=\"2.0\"} 90",
+            "headstart_scoring_latency_seconds_count 100",
+            "headstart_scoring_latency_seconds_sum 205.0",
+            "headstart_scoring_on_time_messages_total 90.0");
   }
 }

@@ -90,31 +90,36 @@ class ShardRouterTest {
   }
 
   @Test
-void concurrentAttemptsInDifferentPartsAppearOnceThroughRestarts() throws Exception {
-for (int sequence = 0; sequence < 12; sequence++) {
-BatchId batch = new BatchId("producer", sequence, sequence);
-List<ShardFixtures.Message> messages = ShardFixtures.createMessages(random, sequence == 0 ? 10_000 : 1 + random.nextInt(300), 5);
-ShardBlock block = ShardFixtures.encodeBlock(0, messages);
-int savedCount = 0;
-for (int round = 0; round < 3; round++) {
-int firstEnd = savedCount + random.nextInt(messages.size() - savedCount + 1);
-int secondEnd = savedCount + random.nextInt(messages.size() - savedCount + 1);
-CompletableFuture<Integer> first = cluster.leader.appendPart(batch, block, savedCount, firstEnd);
-savedCount = Math.max(cluster.remote.appendPart(batch, block, savedCount, secondEnd).get(), first.get());
-assertThat(savedCount).isIn(firstEnd, secondEnd);
-if (random.nextBoolean()) {
-cluster.getGroup(0).takeSnapshot();
-} else {
-cluster.getGroup(0).restart();
-}
-}
-saveBatch(cluster.remote, batch, messages).get();
-assertThat(cluster.leader.appendPart(batch, block, 0, 1).get()).isEqualTo(messages.size());
-}
-assertOutputFollowsModel(cluster.leader);
-}
+  void concurrentAttemptsInDifferentPartsAppearOnceThroughRestarts() throws Exception {
+    for (int sequence = 0; sequence < 12; sequence++) {
+      BatchId batch = new BatchId("producer", sequence, sequence);
+      List<ShardFixtures.Message> messages =
+          ShardFixtures.createMessages(random, sequence == 0 ? 10_000 : 1 + random.nextInt(300), 5);
+      ShardBlock block = ShardFixtures.encodeBlock(0, messages);
+      int savedCount = 0;
+      for (int round = 0; round < 3; round++) {
+        int firstEnd = savedCount + random.nextInt(messages.size() - savedCount + 1);
+        int secondEnd = savedCount + random.nextInt(messages.size() - savedCount + 1);
+        CompletableFuture<Integer> first =
+            cluster.leader.appendPart(batch, block, savedCount, firstEnd);
+        savedCount =
+            Math.max(
+                cluster.remote.appendPart(batch, block, savedCount, secondEnd).get(), first.get());
+        assertThat(savedCount).isIn(firstEnd, secondEnd);
+        if (random.nextBoolean()) {
+          cluster.getGroup(0).takeSnapshot();
+        } else {
+          cluster.getGroup(0).restart();
+        }
+      }
+      saveBatch(cluster.remote, batch, messages).get();
+      assertThat(cluster.leader.appendPart(batch, block, 0, 1).get()).isEqualTo(messages.size());
+    }
+    assertOutputFollowsModel(cluster.leader);
+  }
 
-@Test void newLeaderResumesScoringInsideABlock() throws Exception {
+  @Test
+  void newLeaderResumesScoringInsideABlock() throws Exception {
     cluster.dispatcher.setLimitOffset(30);
     saveMessages(1, 100);
     waitUntil(

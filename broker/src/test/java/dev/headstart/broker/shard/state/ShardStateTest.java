@@ -1,6 +1,5 @@
 package dev.headstart.broker.shard.state;
 
-import dev.headstart.broker.shard.ShardBlock;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.SettingVersion;
+import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
@@ -89,20 +89,25 @@ class ShardStateTest {
   }
 
   @Test
-void aLaterBatchEndsAnIncompleteOne() throws IOException {
-List<ShardBlock.Chunk> chunks = ShardFixtures.encodeBlock(0, List.of(GOAL)).chunks();
-List<Registration> results = apply(0,
- new ShardCommand.AppendPart(0, 3, new BatchId("a", 1, 1), chunks),
- new ShardCommand.AppendPart(0, 3, new BatchId("a", 2, 1), chunks),
- new ShardCommand.AppendPart(1, 3, new BatchId("a", 1, 1), chunks),
- createAppend("a", 3, List.of(GOAL)),
- new ShardCommand.AppendPart(0, 3, new BatchId("a", 2, 1), chunks));
+  void aLaterBatchEndsAnIncompleteOne() throws IOException {
+    List<ShardBlock.Chunk> chunks = ShardFixtures.encodeBlock(0, List.of(GOAL)).chunks();
+    List<Registration> results =
+        apply(
+            0,
+            new ShardCommand.AppendPart(0, 3, new BatchId("a", 1, 1), chunks),
+            new ShardCommand.AppendPart(0, 3, new BatchId("a", 2, 1), chunks),
+            new ShardCommand.AppendPart(1, 3, new BatchId("a", 1, 1), chunks),
+            createAppend("a", 3, List.of(GOAL)),
+            new ShardCommand.AppendPart(0, 3, new BatchId("a", 2, 1), chunks));
 
-assertThat(results).map(result -> result.outcome().name()).containsExactly("INCOMPLETE", "INCOMPLETE", "CONFLICT", "NEW", "CONFLICT");
-assertThat(replica.getState().getAdmittedCount()).isEqualTo(3);
-}
+    assertThat(results)
+        .map(result -> result.outcome().name())
+        .containsExactly("INCOMPLETE", "INCOMPLETE", "CONFLICT", "NEW", "CONFLICT");
+    assertThat(replica.getState().getAdmittedCount()).isEqualTo(3);
+  }
 
-@Test void unscoredMessagesOutlastTheRetention() throws IOException {
+  @Test
+  void unscoredMessagesOutlastTheRetention() throws IOException {
     apply(0, createAppend("a", 1, List.of(GOAL, GOAL)), createScores(0, 0.5f));
     apply(100 * RETENTION_MS);
     replica.takeSnapshot();
