@@ -17,8 +17,12 @@ import java.util.Set;
  * cheaper one that holds the recorded nights, and misses the next.
  */
 public final class Calibrator {
+  private static final double MIN_SAVING = 0.01;
+
   private final CoverSearch search;
   private final List<Candidate> candidates = new ArrayList<>();
+  private List<Cover> standingCovers =
+      List.of(Cover.UNWARNED_RISE, Cover.STANDING_HEDGE, Cover.MIN_WORKERS);
   private Candidate best;
 
   private Calibrator(List<Workload> nights, HeadstartConfig base, int threadCount) {
@@ -61,11 +65,13 @@ public final class Calibrator {
     if (!signalsFirst) {
       tryFeedback(config);
     }
-    trySignals("signals", config, signals, bursts);
     Set<String> events = new LinkedHashSet<>(signals);
-    if (events.removeIf(RecordedWarning::isTextSignal)) {
-      trySignals("events", config, events, evidence.listBursts(events));
+    boolean usesTexts = events.removeIf(RecordedWarning::isTextSignal);
+    List<WarnedBurst> eventBursts = evidence.listBursts(events);
+    if (usesTexts && (signalsFirst || !eventBursts.equals(bursts))) {
+      trySignals("signals", config, signals, bursts);
     }
+    trySignals("events", config, events, eventBursts);
     SignalEvidence lenient = new SignalEvidence(recorded, config.autoscaler(), true);
     Set<String> lenientSignals = lenient.selectSignals();
     List<WarnedBurst> lenientBursts = lenient.listBursts(lenientSignals);
@@ -87,35 +93,40 @@ public final class Calibrator {
     boolean allWarned = countWarned(bursts) == bursts.size();
     if (allWarned) {
       Candidate measured = search.simulateConfig(name, config);
-      addCandidate(measured);
+      addCandidate(measured, MIN_SAVING);
       if (measured.holdsEveryNight()) {
         return;
       }
       tryCover(name, config, Cover.ALERT_HEDGE);
     }
-    Candidate uncovered = search.simulateConfig(name, Cover.UNWARNED_RISE.applyLevel(config, 0));
-    if (!best.holdsEveryNight() || uncovered.sumCoreSeconds() < best.sumCoreSeconds()) {
-      tryStandingCovers(name, config);
-    }
+    tryStandingCovers(name, config);
   }
 
   private void tryFeedback(HeadstartConfig config) {
     tryStandingCovers("feedback", config.with("autoscaler.policy", "feedback"));
   }
 
+  /** A cover that has won is the only one tried for the remaining policies, which saves time. */
   private void tryStandingCovers(String name, HeadstartConfig config) {
-    for (Cover cover : List.of(Cover.UNWARNED_RISE, Cover.STANDING_HEDGE, Cover.MIN_WORKERS)) {
+    if (search.isTooExpensive(Cover.UNWARNED_RISE.applyLevel(config, 0), best)) {
+      return;
+    }
+    for (Cover cover : standingCovers) {
+      Candidate previousBest = best;
       tryCover(name, config, cover);
+      if (!best.equals(previousBest) && best.holdsEveryNight()) {
+        standingCovers = List.of(cover);
+      }
     }
   }
 
   private void tryCover(String name, HeadstartConfig config, Cover cover) {
-    search.findCover(name, config, cover, best).ifPresent(this::addCandidate);
+    search.findCover(name, config, cover, best).ifPresent(candidate -> addCandidate(candidate, CoverSearch.MIN_SAVING));
   }
 
-  private void addCandidate(Candidate candidate) {
+  private void addCandidate(Candidate candidate, double minSaving) {
     candidates.add(candidate);
-    best = best.selectBetter(candidate);
+    best = best.selectBetter(candidate, minSaving);
   }
 
   private static long countWarned(List<WarnedBurst> bursts) {

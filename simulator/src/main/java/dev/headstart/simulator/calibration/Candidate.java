@@ -11,9 +11,6 @@ import java.util.List;
  * @param outcomes in the order of the nights
  */
 record Candidate(String name, HeadstartConfig config, List<Outcome> outcomes) {
-  // A smaller saving on a few nights is noise.
-  private static final double MIN_SAVING = 0.01;
-
   long countHeldNights() {
     return outcomes.stream().filter(Outcome::contractHeld).count();
   }
@@ -26,12 +23,12 @@ record Candidate(String name, HeadstartConfig config, List<Outcome> outcomes) {
     return outcomes.stream().mapToDouble(Outcome::getCoreSeconds).sum();
   }
 
-  /** Returns {@code other} only if it holds more nights, or as many for clearly less. */
-  Candidate selectBetter(Candidate other) {
+  /** Returns {@code other} only if it holds more nights, or as many for {@code minSaving} less. */
+  Candidate selectBetter(Candidate other, double minSaving) {
     if (other.countHeldNights() != countHeldNights()) {
       return other.countHeldNights() > countHeldNights() ? other : this;
     }
-    boolean cheaper = other.sumCoreSeconds() < (1 - MIN_SAVING) * sumCoreSeconds();
+    boolean cheaper = other.sumCoreSeconds() < (1 - minSaving) * sumCoreSeconds();
     return cheaper && (holdsEveryNight() || other.countLateMessages() <= countLateMessages())
         ? other
         : this;

@@ -9,16 +9,24 @@ import dev.headstart.simulator.traffic.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** Simulates the recorded nights to find the least cover that holds them. Not thread-safe. */
 final class CoverSearch {
+  /** The cheapest of several similar fits is usually the one that fits these nights by chance. */
+  static final double MIN_SAVING = 0.03;
+
   private static final int MAX_STEP = 63;
   private static final double STEP_RATIO = 1.06;
-  private static final double MIN_MARGIN = 0.05;
-  private static final double SINGLE_NIGHT_MARGIN = 0.3;
+  private static final double MIN_MARGIN = 0.03;
+  private static final double SINGLE_NIGHT_MARGIN = 0.15;
+
+  private static final double OUTLIER_MARGIN = 0.25;
+  private static final int OUTLIER_STEP_COUNT = 4;
 
   private record RunKey(Workload night, HeadstartConfig config) {}
 
@@ -29,11 +37,6 @@ final class CoverSearch {
   CoverSearch(List<Workload> nights, int threadCount) {
     this.nights = nights;
     this.threadCount = threadCount;
-  }
-
-  /** Returns the fraction by which a cover exceeds the least one that holds the nights. */
-  double getMargin() {
-    return MIN_MARGIN + SINGLE_NIGHT_MARGIN / nights.size();
   }
 
   Candidate simulateConfig(String name, HeadstartConfig config) {
@@ -56,25 +59,45 @@ final class CoverSearch {
     if (openNights.isEmpty()) {
       return Optional.empty();
     }
-    int missedStep = -1;
+    NavigableMap<Integer, List<Workload>> missedNightsByStep = new TreeMap<>(Map.of(-1, openNights));
     int heldStep = MAX_STEP;
-    while (heldStep - missedStep > 1) {
-      int step = (missedStep + heldStep) / 2;
+    while (heldStep - missedNightsByStep.lastKey() > 1) {
+      int step = (missedNightsByStep.lastKey() + heldStep) / 2;
       HeadstartConfig tried = cover.applyLevel(config, getLevel(step));
       List<Workload> missedNights = selectNights(openNights, tried, false);
       if (missedNights.isEmpty()) {
         heldStep = step;
-      } else if (incumbent.holdsEveryNight()
-          && sumCoreSeconds(openNights, tried) >= sumCoreSeconds(openNights, incumbent.config())) {
+      } else if (isTooExpensive(openNights, tried, incumbent)) {
         return Optional.empty();
       } else {
-        missedStep = step;
+        missedNightsByStep.put(step, missedNights);
         openNights = missedNights;
       }
     }
-    double level = Math.min(1, (1 + getMargin()) * getLevel(heldStep));
+    // Where most nights need far less than the hardest, the next one may need far more.
+    int lowerStep = Math.max(0, heldStep - OUTLIER_STEP_COUNT);
+    List<Workload> hardNights =
+        selectNights(
+            missedNightsByStep.floorEntry(lowerStep).getValue(),
+            cover.applyLevel(config, getLevel(lowerStep)),
+            false);
+    double margin =
+        MIN_MARGIN
+            + (SINGLE_NIGHT_MARGIN + OUTLIER_MARGIN * (nights.size() - hardNights.size()))
+                / nights.size();
+    double level = Math.min(1, (1 + margin) * getLevel(heldStep));
     return Optional.of(
         simulateConfig(name + " and " + cover.getKey(), cover.applyLevel(config, level)));
+  }
+
+  /** Returns whether {@code config} costs too much to replace {@code incumbent}. */
+  boolean isTooExpensive(HeadstartConfig config, Candidate incumbent) {
+    return isTooExpensive(nights, config, incumbent);
+  }
+
+  private boolean isTooExpensive(List<Workload> tried, HeadstartConfig config, Candidate incumbent) {
+    return incumbent.holdsEveryNight()
+        && sumCoreSeconds(tried, config) >= (1 - MIN_SAVING) * sumCoreSeconds(tried, incumbent.config());
   }
 
   private static double getLevel(int step) {
