@@ -28,9 +28,13 @@ final class KeywordDetector {
   private static final double MEASURABLE_ORDINARY_SHARE = 0.7;
   private static final double MIN_ORDINARY_SHARE = 0.1;
   private static final double MIN_EXPECTED_EXCESS = 0.003;
-  // A short baseline alone causes this noise floor.
-  private static final double TOLERATED_NOISE_FLOOR = 0.013;
+  // Chance alone, at 25 texts a second, causes this noise floor.
+  private static final double TOLERATED_NOISE_FLOOR = 0.018;
   private static final double MAX_NOISE_MARGIN = 0.25;
+  // Evidence that takes minutes to accumulate is no warning.
+  private static final double LEAK_PER_INTERVAL = 0.125;
+  // A diluted warning has few observations, and the lower threshold applies only for a minute.
+  private static final double DILUTED_SENSITIVITY_GAIN = 0.6;
   private static final double TOPIC_ADOPTION_DECAY = 1.05;
   private static final int REPORTED_KEYWORD_COUNT = 5;
 
@@ -44,7 +48,7 @@ final class KeywordDetector {
   private final SurgingTokens surgingTokens = new SurgingTokens(table);
   private final Deque<UnlearnedInterval> unlearnedIntervals = new ArrayDeque<>();
   private final NoiseFloorEstimator noiseFloor = new NoiseFloorEstimator();
-  private final ShareCusum cusum = new ShareCusum(8, 0.5);
+  private final ShareCusum cusum = new ShareCusum(8);
   // Spans 1 to 3 s, depending on the number of observations.
   private final MovingAverage excessShare = new MovingAverage(100);
   private @Nullable ReactionModel reactions;
@@ -66,7 +70,7 @@ final class KeywordDetector {
     List<TokenizedText> texts = tokenizeSamples(samples);
     table.addInterval(texts, Window.RECENT);
     table.addInterval(texts, Window.REACTIONS);
-    testShare(0, TokenTable.sumWeights(texts), 0);
+    cusum.resetSum();
   }
 
   /**
@@ -111,8 +115,11 @@ final class KeywordDetector {
     if (reactions == null) {
       return cusum.getStrength();
     }
+    double sensitivity = 1 + DILUTED_SENSITIVITY_GAIN * reactions.getExpectedShare();
     // New tokens and additional reactions are separate evidence of the same warning.
-    return isTraining() ? 0 : Math.hypot(cusum.getStrength(), reactions.getStrength());
+    return isTraining()
+        ? 0
+        : Math.hypot(sensitivity * cusum.getStrength(), reactions.getStrength());
   }
 
   /** Returns the recent share of ordinary texts that a new topic has replaced. */
@@ -185,6 +192,7 @@ final class KeywordDetector {
             0.5,
             Math.max(MIN_EXPECTED_EXCESS, minShare / 3) + noiseFloor.getShare() + getNoiseMargin());
     double raisedExcess = Math.min(0.95, 1.5 * expectedExcess + 2 * minShare);
+    cusum.leakEvidence(LEAK_PER_INTERVAL * getOrdinaryShare());
     cusum.addInterval(
         flaggedCount,
         observationCount,

@@ -41,7 +41,7 @@ final class ReactionModel {
   private final MovingAverage recentShare = new MovingAverage(16);
   private final MovingAverage excessShare = new MovingAverage(6);
   private final LinearFit fit = new LinearFit();
-  private final ShareCusum cusum = new ShareCusum(7, 0.05);
+  private final ShareCusum cusum = new ShareCusum(7);
   private double expectedShare = 1;
   private long ageMs;
   private long measurableDecayMs;

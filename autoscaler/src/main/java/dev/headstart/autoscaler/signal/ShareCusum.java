@@ -5,19 +5,16 @@ package dev.headstart.autoscaler.signal;
  *
  * <p>It sums the log-likelihood ratio of a raised share against the expected share. A fixed window
  * would be too slow for strong signals or too noisy for weak ones; the sum fires after as many
- * observations as the signal's strength requires. It also loses {@code leakPerSecond}, because
- * evidence that takes minutes to accumulate is no warning.
+ * observations as the signal's strength requires.
  */
 final class ShareCusum {
   private static final double MAX_STRENGTH = 1.5;
 
   private final double threshold;
-  private final double leakPerInterval;
   private double sum;
 
-  ShareCusum(double threshold, double leakPerSecond) {
+  ShareCusum(double threshold) {
     this.threshold = threshold;
-    this.leakPerInterval = leakPerSecond * TrafficDigest.INTERVAL_MS / 1000;
   }
 
   void addInterval(
@@ -25,7 +22,16 @@ final class ShareCusum {
     sum +=
         flaggedCount * Math.log(raisedShare / expectedShare)
             + (observationCount - flaggedCount) * Math.log((1 - raisedShare) / (1 - expectedShare));
-    sum = Math.max(0, Math.min(sum - leakPerInterval, MAX_STRENGTH * threshold));
+    sum = Math.max(0, Math.min(sum, MAX_STRENGTH * threshold));
+  }
+
+  /** Subtracts {@code evidence} from the next interval's log-likelihood ratio. */
+  void leakEvidence(double evidence) {
+    sum -= evidence;
+  }
+
+  void resetSum() {
+    sum = 0;
   }
 
   /** Returns the sum, normalized so that the test fires at 1. */

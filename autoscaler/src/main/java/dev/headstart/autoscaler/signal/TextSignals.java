@@ -16,6 +16,8 @@ import java.util.Optional;
 public final class TextSignals {
   static final int LEARNING_LAG_INTERVALS = 16;
   private static final long MAX_SAMPLE_AGE_MS = 5000;
+  // Reactions in the same words make a warning look smaller and shorter than it is.
+  private static final double GAIN_AMID_REACTIONS = 1.35;
   private static final double STRONG_SENTIMENT_STRENGTH = 1.25;
   private static final double REPEATED_TEXT_FRACTION = 0.3;
   private static final double REPEATED_TEXT_DURATION_WEIGHT = 0.25;
@@ -94,7 +96,9 @@ public final class TextSignals {
         normalizer.getRepeatedShare() > REPEATED_TEXT_FRACTION * Math.max(share, strongShare)
             ? REPEATED_TEXT_DURATION_WEIGHT
             : 1;
-    keywordTracker.addInterval(getKeywordStrength(), share / strongShare, durationWeight, nowMs);
+    double gain = keywords.hasReactions() ? GAIN_AMID_REACTIONS : 1;
+    keywordTracker.addInterval(
+        getKeywordStrength(), gain * share / strongShare, gain * durationWeight, nowMs);
     double sentimentStrength = getSentimentStrength();
     sentimentTracker.addInterval(
         sentimentStrength, sentimentStrength / STRONG_SENTIMENT_STRENGTH, durationWeight, nowMs);

@@ -48,7 +48,7 @@ public record SignalsConfig(
           List.of("goal", "gol", "golazo", "penalty", "penal", "red", "roja", "foul", "scores"),
           0.04,
           0.1,
-          8,
+          14,
           0.1,
           Duration.ofSeconds(6),
           Optional.empty());

@@ -121,7 +121,9 @@ public final class Calibrator {
   }
 
   private void tryCover(String name, HeadstartConfig config, Cover cover) {
-    search.findCover(name, config, cover, best).ifPresent(candidate -> addCandidate(candidate, CoverSearch.MIN_SAVING));
+    search
+        .findCover(name, config, cover, best)
+        .ifPresent(candidate -> addCandidate(candidate, CoverSearch.MIN_SAVING));
   }
 
   private void addCandidate(Candidate candidate, double minSaving) {

@@ -59,7 +59,8 @@ final class CoverSearch {
     if (openNights.isEmpty()) {
       return Optional.empty();
     }
-    NavigableMap<Integer, List<Workload>> missedNightsByStep = new TreeMap<>(Map.of(-1, openNights));
+    NavigableMap<Integer, List<Workload>> missedNightsByStep =
+        new TreeMap<>(Map.of(-1, openNights));
     int heldStep = MAX_STEP;
     while (heldStep - missedNightsByStep.lastKey() > 1) {
       int step = (missedNightsByStep.lastKey() + heldStep) / 2;
@@ -95,9 +96,11 @@ final class CoverSearch {
     return isTooExpensive(nights, config, incumbent);
   }
 
-  private boolean isTooExpensive(List<Workload> tried, HeadstartConfig config, Candidate incumbent) {
+  private boolean isTooExpensive(
+      List<Workload> tried, HeadstartConfig config, Candidate incumbent) {
     return incumbent.holdsEveryNight()
-        && sumCoreSeconds(tried, config) >= (1 - MIN_SAVING) * sumCoreSeconds(tried, incumbent.config());
+        && sumCoreSeconds(tried, config)
+            >= (1 - MIN_SAVING) * sumCoreSeconds(tried, incumbent.config());
   }
 
   private static double getLevel(int step) {
