@@ -42,3 +42,32 @@ A false hang costs one worker, and a wrong result needs three on the same text.
 
 Copies that are dispatched before the first is identified each end a worker, and many different fatal texts cost four
 workers each. Restarting a worker in place, without a cold start, would bound that damage. It was not built.
+
+## Outages (supersedes the exit on a timeout, the exit on calibration texts, the small-fleet rule and the 6 hours)
+
+A 3 s outage of a model server broke the rules above. If every call threw, every worker exited. If half of the calls threw, a good text
+failed on three workers with probability 1/8, and "GOAL!" was quarantined for six hours without a log line. Three workers are no
+evidence when they share a dependency.
+
+| Option | Verdict |
+|---|---|
+| Only an exception type for temporary failures | Built, but existing scorers do not throw it, and a hang throws nothing. |
+| The broker waits some seconds before a verdict | Not built: output is ordered, so each bad text would make its shard late. |
+| One control call after each failure | Not built: with half of the calls failing, a quarter of the good texts look guilty. |
+| Alternate the text and a control | Not built: a balancer over one live and one dead server always blames the text. |
+| Calibration texts as controls, unchanged | Not built: a cache in front of the server answers them during an outage. They now get a random word. |
+| **Six calls with the text and six controls, in random order, three times** | A false trial has probability at most 1/924 for any pattern that does not depend on the text, and a false verdict 1.3e-9 (calculated). |
+
+A verdict costs about 50 calls instead of 6. A scorer that returns NaN for a fifth of all texts would lose most of its rate, so trials
+shrink to one round while many in a row are consistent. Such a scorer is less protected in the first trial of an outage.
+
+For hangs, interrupting the thread would close an old scorer's channels, and a second instance would double the worker's memory. So the
+worker waits, and repeats its hello with the scorer's state. A timeout counts against a text only after six controls have returned in time,
+except the first of its three. `DRAIN` was no use for this state: the controller replaces a hot worker that no dispatcher lists.
+
+The exit had one use: it reopened a connection that a scorer opens only in `create`. The worker now recreates the scorer instead.
+
+Live, six workers, one run each of a 3 s outage (half of the calls throw; all throw; all hang): 0 errors in 3,370, 3,500 and 3,350 messages.
+
+The price: a text that hangs at least half of the fleet looks like an outage, and holds those workers for 30 s instead of up to 5 s.
+An outage of a dependency that only some texts need still gives those texts errors, unless the scorer reports it as temporary.
