@@ -88,3 +88,8 @@ A model that did not write these changes checked each of them.
 | `RejoinGuardTest.replacementNeedsOnlyAMajorityOfTheMembers` no longer expects an empty replica outside the group to have rejoined. | The old assertion was wrong: a wiped former member gives the guard the same inputs, and rejoining drops the floor. With the old rule restored, seeds 16421 and 25405 violate `OneLeaderPerTerm`, and 56342 `CommittedEntriesNeverChange`. The replacement still requires that two intact reports suffice, but had left the result of `updateFloor` unchecked. It now requires false below the floor and true at it, and fails under the old rule. |
 | `InterruptedMoveTest` repeats a command until its refusal has the expected reason. | As strict about the outcome: any attempt that succeeds fails the test. Only the reason may be late. |
 | `GuardSimulation` moved to the shared model. | Its seeds, step limits, fault rates and invariants are unchanged, and it still detects each removed check. |
+
+## Superseded
+
+[One simulation of the production core](cluster-core.md) replaced both simulations. The exemption of the chosen log's holders was
+[wrong](recovery-protocol.md). An uninitialized replica without a leader now copies the most recent log outside a move too.

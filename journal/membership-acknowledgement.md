@@ -25,3 +25,7 @@ The price: two sides of a partition, each with two machines, can both acknowledg
 wins. No message is at risk, because each group's log decides who votes.
 
 A 503 now leaves the outcome unknown, so a repeated removal had to succeed; it used to answer "no such broker".
+
+## Superseded
+
+The two rounds are now [ordinary polls](cluster-core.md), and an unreachable member no longer delays them.

@@ -65,3 +65,8 @@ only when every configured broker answers that it knows none, so two wiped broke
 
 Agents that are unreachable cannot be asked for their epoch. Using the wall clock as the term needs no state, but trusts
 the clock. We add 1,000,000 to the highest known term or epoch; with pre-voting, terms do not rise without a majority.
+
+## Superseded
+
+`GuardSimulation` is now part of [the core's simulation](cluster-core.md), and "blank" is now "uninitialized". The exemption of a replica
+that takes part in a recovery was [wrong](recovery-protocol.md).

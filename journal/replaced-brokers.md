@@ -61,3 +61,7 @@ from its polls, and not from the group's log.
 
 From reading the code: if a partition lets two processes with one id each reach a different peer, they keep superseding each other until it
 ends or one stops. Neither stays caught up meanwhile.
+
+## Superseded
+
+[The core's simulation](cluster-core.md) has incarnations. They are now sent once per connection.

@@ -25,8 +25,10 @@ final class BrokerDisk implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerDisk.class);
   private static final long WRITE_PROBE_INTERVAL_NS = SECONDS.toNanos(1);
 
+  private static final long HANG_TIMEOUT_NS = SECONDS.toNanos(20);
+
   /** {@code sinceNs} is when {@code state} last changed. */
-  record Measurement(DiskState state, long sinceNs, long freeBytes) {}
+  record Measurement(DiskState state, long sinceNs, long freeBytes, long measuredAtNs) {}
 
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("cluster-disk", true));
@@ -34,7 +36,7 @@ final class BrokerDisk implements AutoCloseable {
   private final Path topologyFile;
   private final ByteSize minFreeDisk;
   private volatile Measurement measurement =
-      new Measurement(DiskState.WRITABLE, System.nanoTime(), 0);
+      new Measurement(DiskState.WRITABLE, System.nanoTime(), 0, 0);
   private long nextWriteProbeNs = System.nanoTime();
   private String lastSaveFailure = "";
 
@@ -46,8 +48,12 @@ final class BrokerDisk implements AutoCloseable {
     LoopGuard.scheduleRepeating(executor, ClusterCore.TICK_INTERVAL_MS, this::measureDisk);
   }
 
-  Measurement getMeasurement() {
-    return measurement;
+  /** A disk that blocks the probe counts as failed. */
+  Measurement getMeasurement(long nowNs) {
+    Measurement latest = measurement;
+    return nowNs - latest.measuredAtNs() < HANG_TIMEOUT_NS
+        ? latest
+        : new Measurement(DiskState.FAILED, latest.measuredAtNs(), latest.freeBytes(), nowNs);
   }
 
   CompletableFuture<Topology> saveTopology(Topology topology) {
@@ -110,8 +116,9 @@ final class BrokerDisk implements AutoCloseable {
     if (state != previous.state()) {
       LOG.warn(description);
     }
+    long nowNs = System.nanoTime();
     measurement =
         new Measurement(
-            state, state == previous.state() ? previous.sinceNs() : System.nanoTime(), freeBytes);
+            state, state == previous.state() ? previous.sinceNs() : nowNs, freeBytes, nowNs);
   }
 }

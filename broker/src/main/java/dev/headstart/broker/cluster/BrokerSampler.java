@@ -63,11 +63,12 @@ public final class BrokerSampler {
   BrokerSample takeSample() {
     Map<GroupId.Kind, Integer> counts = new EnumMap<>(GroupId.Kind.class);
     reachableCounts.forEach((kind, count) -> counts.put(kind, count.getAsInt()));
-    BrokerDisk.Measurement measurement = disk.getMeasurement();
+    long nowNs = System.nanoTime();
+    BrokerDisk.Measurement measurement = disk.getMeasurement(nowNs);
     BrokerHealth health =
         new BrokerHealth(
             measurement.state(),
-            NANOSECONDS.toMillis(System.nanoTime() - measurement.sinceNs()),
+            NANOSECONDS.toMillis(nowNs - measurement.sinceNs()),
             leadershipVeto.get().orElse(null),
             replicas.getNodes().stream().anyMatch(node -> node.wasSlowWithin(SLOW_BROKER_PERIOD)),
             counts,

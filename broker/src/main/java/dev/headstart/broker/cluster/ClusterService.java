@@ -71,7 +71,8 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
     loop = resources.add(new ClusterLoop(core, view, rpc, replicas, sampler, disk));
     admin = new ClusterAdmin(config.replication(), this::getView, loop, rpc);
 
-    Gauge.builder("headstart.disk.free.bytes", () -> disk.getMeasurement().freeBytes())
+    Gauge.builder(
+            "headstart.disk.free.bytes", () -> disk.getMeasurement(System.nanoTime()).freeBytes())
         .description("Free space in the data directory")
         .register(meters);
     registerGauges(meters, GroupId.CONTROL);

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class WorkerSession {
   private static final long MAX_HEARTBEAT_GAP_MS = 2500;
 
-  /** By this time a worker has sent a task's result, or reported that its scorer stalls. */
-  private static final long MAX_ANSWER_DELAY_MS = 1300;
+  /**
+   * Lets a cut-off leader hand over within 2 s. The hand-over waits another 500 ms, by which time a
+   * worker has reported that its scorer stalls.
+   */
+  private static final long MAX_ANSWER_DELAY_MS = 800;
 
   private static final long SPURIOUS_FAILURE_GAP_MS = 10_000;
 

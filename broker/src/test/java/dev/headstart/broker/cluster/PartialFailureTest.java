@@ -1,12 +1,18 @@
 package dev.headstart.broker.cluster;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.broker.cluster.core.BrokerHealth;
+import dev.headstart.core.config.ByteSize;
 import dev.headstart.replication.GroupId;
+import dev.headstart.replication.ReplicatedGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +94,42 @@ class PartialFailureTest extends ClusterTestBase {
           () -> cluster.describeGroup(0, group).isLedBy(fitId));
     }
     cluster.assertConsistent(0, 1, 2);
+  }
+
+  /** Workers that answer heartbeats and no task look like this. */
+  @Test
+  void faultThatShowsOnlyOnTheLeaderMovesTheShardAtMostTwice() throws Exception {
+    cluster.setOption("replication.election_timeout", "500ms");
+    cluster.startAll(3);
+    Set<Integer> leaderIds = new HashSet<>(Set.of(cluster.awaitLeader()));
+    for (int id = 0; id < 3; id++) {
+      ReplicatedGroup group = cluster.getShard(id).getGroup();
+      cluster
+          .getBroker(id)
+          .getSampler()
+          .setReachableCountSource(SHARD.kind(), () -> group.isLeader() ? 0 : 1);
+    }
+    cluster.waitUntil(
+        "each broker has led", () -> leaderIds.add(cluster.awaitLeader()) && leaderIds.size() == 3);
+
+    long term =
+        leaderIds.stream()
+            .mapToLong(id -> cluster.getShard(id).getGroup().getTerm())
+            .max()
+            .orElseThrow();
+    Thread.sleep(3000); // Several hand-overs. A slow machine can only make this test weaker.
+    assertThat(cluster.describeGroup(0, SHARD).term()).isEqualTo(term);
+  }
+
+  @Test
+  void diskThatBlocksItsProbeCountsAsFailed() {
+    try (BrokerDisk disk =
+        new BrokerDisk(directory, directory.resolve("topology"), new ByteSize(0))) {
+      assertThat(disk.getMeasurement(System.nanoTime()).state())
+          .isEqualTo(BrokerHealth.DiskState.WRITABLE);
+      assertThat(disk.getMeasurement(System.nanoTime() + SECONDS.toNanos(60)).state())
+          .isEqualTo(BrokerHealth.DiskState.FAILED);
+    }
   }
 
   @Test

@@ -59,7 +59,7 @@ class RandomFaultTest extends ClusterTestBase {
         .toArray();
   }
 
-  private void injectFault(FaultyNetwork network, int victimId) throws Exception {
+  private void injectFault(FaultyNetwork network, int targetId) throws Exception {
     int kind = random.nextInt(6);
     int durationMs = random.nextInt(1200);
     System.out.println(
@@ -67,7 +67,7 @@ class RandomFaultTest extends ClusterTestBase {
             + " fault "
             + kind
             + " on broker "
-            + victimId
+            + targetId
             + " for "
             + durationMs
             + " ms");
@@ -75,16 +75,16 @@ class RandomFaultTest extends ClusterTestBase {
       cluster.close();
       cluster.startAll(BROKER_COUNT);
     } else if (kind <= 2) {
-      network.setBlocked((senderId, receiverId) -> (kind == 1 ? senderId : receiverId) == victimId);
+      network.setBlocked((senderId, receiverId) -> (kind == 1 ? senderId : receiverId) == targetId);
       Thread.sleep(durationMs);
       network.setBlocked((senderId, receiverId) -> false);
     } else {
-      cluster.stopBroker(victimId);
+      cluster.stopBroker(targetId);
       if (kind == 3) {
-        FileTrees.deleteRecursively(cluster.getDataDirectory(victimId));
+        FileTrees.deleteRecursively(cluster.getDataDirectory(targetId));
       }
       Thread.sleep(durationMs);
-      cluster.startBroker(victimId);
+      cluster.startBroker(targetId);
     }
   }
 }

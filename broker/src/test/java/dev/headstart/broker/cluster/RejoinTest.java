@@ -135,12 +135,7 @@ class RejoinTest extends ClusterTestBase {
     Path lostDirectory = recoverWithoutLastEntries();
     assertAbandonsOnStart(0);
     cluster.awaitReady();
-    cluster.stopBroker(1);
-    FileTrees.deleteRecursively(cluster.getDataDirectory(1));
-    Files.move(lostDirectory, cluster.getDataDirectory(1));
-
-    assertAbandonsOnStart(1);
-    cluster.assertConsistent(0, 1, 2);
+    assertAbandonsReturnedDisk(1, lostDirectory);
   }
 
   @Test
@@ -164,11 +159,7 @@ class RejoinTest extends ClusterTestBase {
     cluster.startBroker(2);
     cluster.awaitReady();
 
-    cluster.stopBroker(0);
-    FileTrees.deleteRecursively(cluster.getDataDirectory(0));
-    Files.move(directory.resolve("original-0"), cluster.getDataDirectory(0));
-    assertAbandonsOnStart(0);
-    cluster.assertConsistent(0, 1, 2);
+    assertAbandonsReturnedDisk(0, directory.resolve("original-0"));
   }
 
   /** Broker 2 is the only one that saves the recovery, and then the missing broker returns. */
@@ -234,6 +225,14 @@ class RejoinTest extends ClusterTestBase {
     cluster.keepAcknowledged(1);
     cluster.assertConsistent(1, 2);
     return lostDirectory;
+  }
+
+  private void assertAbandonsReturnedDisk(int brokerId, Path disk) throws IOException {
+    cluster.stopBroker(brokerId);
+    FileTrees.deleteRecursively(cluster.getDataDirectory(brokerId));
+    Files.move(disk, cluster.getDataDirectory(brokerId));
+    assertAbandonsOnStart(brokerId);
+    cluster.assertConsistent(0, 1, 2);
   }
 
   private void assertAbandonsOnStart(int brokerId) throws IOException {

@@ -58,7 +58,7 @@ public final class ClusterCore {
   private final PeerTracker peers;
   private final Map<GroupId, ReplicaLifecycle> replicas = new LinkedHashMap<>();
   private final MoveCoordinator moves;
-  private final OperatorCommands commands;
+  private final ClusterCommandQueue commands;
 
   /** A sender's next poll replaces one that has timed out, which bounds this map. */
   private final Map<BrokerAddress, PendingPoll> waitingPolls = new LinkedHashMap<>();
@@ -86,7 +86,7 @@ public final class ClusterCore {
     topology = new TopologyTracker(clusterConfig.shards(), savedTopology, actions::add);
     peers = new PeerTracker(self, clusterConfig.brokers(), actions::add);
     moves = new MoveCoordinator(config, actions::add, nowNs);
-    commands = new OperatorCommands(topology, actions::add);
+    commands = new ClusterCommandQueue(topology, actions::add);
     incarnation = Incarnation.createUnclaimed(selfId);
     warnAtNs = nowNs + WARNING_INTERVAL_NS;
     view = createView(nowNs);
@@ -270,6 +270,7 @@ public final class ClusterCore {
         conflictingAddress,
         own,
         moves.listMoves(),
+        moves.getResignedKinds(),
         commands.getRecoverySteps());
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * broker has missed, and after it. It requires two machines and no majority, which lost brokers
  * could deny to their own replacement.
  */
-final class MemberCommand implements OperatorCommand {
+final class MemberCommand implements ClusterCommand {
   private static final int MIN_MACHINE_COUNT = 2;
 
   /** A change takes two rounds, and the command line waits 8 s for one attempt. */

@@ -9,10 +9,12 @@ import dev.headstart.replication.GroupId;
 import dev.headstart.replication.replica.ReplicaCommand;
 import dev.headstart.replication.replica.ReplicaReport;
 import java.io.IOException;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ final class MoveCoordinator {
   /** Covers the age of the reports, in which a new worker reaches one broker before another. */
   private static final long UNFIT_DELAY_NS = MILLISECONDS.toNanos(500);
 
+  /** Some faults show only on a leader, so a broker that has just handed over may look fit. */
+  private static final long RESIGNATION_PERIOD_NS = SECONDS.toNanos(30);
+
   /** Lets a new voter apply the log that it has, which would otherwise lengthen the pause. */
   private static final long FOLLOW_UP_DELAY_NS = SECONDS.toNanos(1);
 
@@ -42,6 +47,7 @@ final class MoveCoordinator {
   private final Consumer<ClusterAction> actions;
   private final Map<GroupId, RunningMove> runningMoves = new LinkedHashMap<>();
   private final Map<Move, Long> followUpTimesNs = new LinkedHashMap<>();
+  private final Map<GroupId.Kind, Long> resignationTimesNs = new EnumMap<>(GroupId.Kind.class);
   private Map<GroupId, Long> handoverTimesNs = Map.of();
   private long idleAtNs;
 
@@ -55,8 +61,13 @@ final class MoveCoordinator {
     return runningMoves.values().stream().map(RunningMove::move).toList();
   }
 
+  Set<GroupId.Kind> getResignedKinds() {
+    return Set.copyOf(resignationTimesNs.keySet());
+  }
+
   /** Runs at each tick. {@code own} is this broker's latest sample. */
   void advanceMoves(ClusterView view, BrokerSample own) {
+    resignationTimesNs.values().removeIf(timeNs -> view.nowNs - timeNs > RESIGNATION_PERIOD_NS);
     for (Move move : List.copyOf(followUpTimesNs.keySet())) {
       if (view.nowNs - requireNonNull(followUpTimesNs.get(move)) >= 0) {
         followUpTimesNs.remove(move);
@@ -122,8 +133,8 @@ final class MoveCoordinator {
         handoverTimesNs.put(move.group(), dueAtNs);
       } else if (running != null && running.move().kind() == Move.Kind.REPLICA) {
         actions.accept(new ClusterAction.CommandReplica(move.group(), new ReplicaCommand.Resign()));
-      } else {
-        startMove(view, move, null);
+      } else if (startMove(view, move, null)) {
+        resignationTimesNs.put(move.group().kind(), view.nowNs);
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.headstart.broker.cluster.core;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.core.membership.ClusterLayout;
@@ -38,7 +40,7 @@ public final class MovePlanner {
     List<Move> handovers = new ArrayList<>();
     for (GroupView group : getLedGroups().filter(led -> led.isLedBy(selfId)).toList()) {
       getHosts(group)
-          .filter(host -> isCaughtUp(group, host) && isFittest(group, host))
+          .filter(host -> canTakeOver(group, host) && isFittest(group, host))
           .sorted(
               Comparator.comparing(
                       (BrokerView host) -> host.draining() || !host.acceptsLeadership())
@@ -170,8 +172,16 @@ public final class MovePlanner {
   /** True if {@code candidate} would keep the leadership, because no other replica is fitter. */
   private boolean isFittest(GroupView group, BrokerView candidate) {
     return getHosts(group)
-        .filter(host -> isCaughtUp(group, host))
+        .filter(host -> canTakeOver(group, host))
         .allMatch(host -> findDeficiency(group, candidate.id(), host.id()).isEmpty());
+  }
+
+  private boolean canTakeOver(GroupView group, BrokerView host) {
+    return isCaughtUp(group, host)
+        && !requireNonNull(view.peers.get(host.id()))
+            .response()
+            .resignedKinds()
+            .contains(GroupId.parseName(group.name()).kind());
   }
 
   private Optional<String> findDeficiency(GroupView group, int brokerId, int otherId) {
@@ -258,7 +268,8 @@ public final class MovePlanner {
   private Optional<Move> planHandover(GroupView group, BrokerView from, String reason) {
     return getHosts(group)
         .filter(host -> host.id() != from.id() && host.acceptsLeadership() && canLead(group, host))
-        .filter(host -> isFittest(group, host))
+        .filter(
+            host -> isFittest(group, host) && findDeficiency(group, host.id(), from.id()).isEmpty())
         .min(Comparator.comparingLong(host -> countShardLeaders(host.id())))
         .map(to -> createMove(group, Move.Kind.LEADERSHIP, from.id(), to.id(), reason));
   }

@@ -5,6 +5,7 @@ import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Incarnation;
 import dev.headstart.replication.GroupId;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param conflictingAddress the address of another process that the broker accepts for the id of
  *     the poll's sender
  * @param moves those that the broker is carrying out
+ * @param resignedKinds the kinds of group that the broker has recently been unfit to lead
  * @param recoverySteps those that the broker asks the named replicas to carry out
  */
 public record PollResponse(
@@ -24,6 +26,7 @@ public record PollResponse(
     @Nullable BrokerAddress conflictingAddress,
     BrokerSample sample,
     List<Move> moves,
+    Set<GroupId.Kind> resignedKinds,
     List<RecoveryStep> recoverySteps) {
   /** Returns the broker that is being added to {@code group}. Reporting it starts its replica. */
   @Nullable Integer findIncomingId(GroupId group) {

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * is always safe. Only then does the {@link Recovery} enter the topology, where it makes them stop
  * waiting and makes longer logs be abandoned. A crash in between discards nothing.
  */
-final class RecoveryCommand implements OperatorCommand {
+final class RecoveryCommand implements ClusterCommand {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryCommand.class);
   private static final long SETTLING_TIME_NS = MILLISECONDS.toNanos(1500);
   private static final long STAGE_TIMEOUT_NS = SECONDS.toNanos(5);

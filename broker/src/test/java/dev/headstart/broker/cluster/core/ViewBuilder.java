@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -113,6 +114,7 @@ final class ViewBuilder {
               null,
               sample,
               List.of(),
+              Set.of(),
               List.of());
       peers.put(
           peers.size(),

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** An operator's command that takes several rounds of polls. */
-interface OperatorCommand {
+interface ClusterCommand {
   /**
    * Runs at each tick, and returns the reply once the command has ended.
    *

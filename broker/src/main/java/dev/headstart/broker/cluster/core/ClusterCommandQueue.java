@@ -8,20 +8,20 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The operator's commands that are in progress on this broker. */
-final class OperatorCommands {
+final class ClusterCommandQueue {
   private static final int MAX_COMMAND_COUNT = 64;
 
   private final TopologyTracker topology;
   private final Consumer<ClusterAction> actions;
-  private final List<OperatorCommand> commands = new ArrayList<>();
+  private final List<ClusterCommand> commands = new ArrayList<>();
 
-  OperatorCommands(TopologyTracker topology, Consumer<ClusterAction> actions) {
+  ClusterCommandQueue(TopologyTracker topology, Consumer<ClusterAction> actions) {
     this.topology = topology;
     this.actions = actions;
   }
 
   /** Commands run one at a time, in the order of their arrival. */
-  void submitCommand(OperatorCommand command) {
+  void submitCommand(ClusterCommand command) {
     if (topology.getCurrent() == null) {
       rejectCommand(command, new IOException("this broker has not joined a cluster yet"));
     } else if (commands.size() == MAX_COMMAND_COUNT) {
@@ -52,7 +52,7 @@ final class OperatorCommands {
         : List.of();
   }
 
-  private void rejectCommand(OperatorCommand command, Exception failure) {
+  private void rejectCommand(ClusterCommand command, Exception failure) {
     actions.accept(new ClusterAction.Reject(command.getReply(), failure));
   }
 }

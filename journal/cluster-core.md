@@ -1,0 +1,59 @@
+# One coordinator per broker
+
+## Problem
+
+Liveness, incarnations, guards, moves and recovery ran on the poll timer, the report thread, the membership loop, the admin thread and each
+replica's thread. Safety depended on comments such as "read before the logs" and "last, because an answer can supersede". A second loop
+polled the same brokers for disk state and statistics. The simulation shared three classes with production and imitated the rest; it had no
+snapshots, no `recover` and no incarnations, and both faults in [recover](recovery-protocol.md) were in what it left out.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One lock around the existing classes | Not built. Reading a log can block, and the simulation would still imitate the protocol. |
+| Brokers push reports, with an echo of what they last heard | Not built. A reply to a poll reaches a broker whose address is not known yet, which a replacement needs. |
+| The core serves polls from its last periodic sample | Rejected on paper: the sample can predate an acknowledgement that the rejoining replica has forgotten. |
+| **One core; a sample is an action, and answers only the polls that preceded it** | Chosen. |
+
+Two requests disappeared. "Save this topology" became one bit in the poll's response, which also tells the guard that its incarnation is saved.
+"Recover this group" became a field of the response, so it needs no retry.
+
+## Size
+
+The target was fewer lines, and it was missed. The replaced main sources had 3,536 lines, and their successors about 4,650. The additions
+are the event and action types, the second phase of `recover`, the hand-over, the disk probe and the migration of the topology file. The code that runs
+the actions also costs more than calls between threads did.
+
+## The simulation
+
+Three to five brokers, two groups, 60 s of faults per seed in virtual time. Every action takes effect after its own random delay. A planted bug is a
+duty that the simulated broker neglects, so production code has no switch for it.
+
+| Planted bug | Failing seeds of 1,000, independent faults | Of 200, after the changes below |
+|---|---|---|
+| Follows a leader below the floor | 0 | 38 |
+| Follows the leader of an unknown recovery | 0 | 16 |
+| Votes in a forgotten term | 1 | 6 |
+| Votes for a log below the floor | 413 | not counted |
+| Ignores incarnations | 2 | 20 |
+| Keeps an abandoned log | 28 | 34 |
+
+The first version passed 1,000 seeds and could not see half of the bugs. Three changes, not measured separately, made it useful: a cut-off leader no longer steps
+down by a timeout, the length of a term varies by seed, and one compound fault lets two replicas commit, makes one of them lose its data and cuts
+the third off from the other. The code without a planted bug then failed 8 of 1,500 seeds; [seven were real](recovery-protocol.md). The model had two
+gaps of its own: a rejected append carried no term, and a former leader never synced its last entry.
+
+The simulation replaces `GuardSimulation` and `MembershipSimulation`, whose pinned seeds mean nothing in the new model. `RejoinGuardTest` keeps their cases.
+
+## Two copies on one machine
+
+Only the first placement and planned moves compared machines. A replacement that started on another replica's machine formed a majority with it.
+
+| Option | Verdict |
+|---|---|
+| The rejoin guard blocks one of the two | Not built. It needs a tie-break, an exception for a move within one machine, and stops the group if the blocked replica has the longest log. |
+| The leader counts machines instead of voters | Not built: Ratis computes the commit index. |
+| **Brokers on one machine exchange no Raft message** | Chosen. A leader commits only what it has synced itself, so every commit spans two machines. The check has no state. |
+
+The layout reports the shared machine, and the planner moves that replica like a lost one.

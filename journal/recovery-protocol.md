@@ -1,0 +1,41 @@
+# Recovering without divergence
+
+## Problem
+
+1. A recovery exempted the ids of the brokers that held the chosen log. If that log came from a backup, the broker's original disk was exempt too, and served
+   abandoned records.
+2. The recovery was saved before any term rose. After a crash in between, the group continued in its old terms, so every new entry looked abandoned and
+   intact replicas discarded themselves.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Exempt a disk by an id stored on it | A backup has the same id. |
+| Keep one phase, and let any replica raise its term when it sees the record | A record that only a crashed broker holds can surface an hour later, and discard that hour. |
+| Discard every log that is not provably a prefix of the chosen one | Safe, but it copies a whole replica whenever one had missed an election. |
+| **Raise a majority's term, verify, then record; judge logs by content** | Chosen. |
+
+The first three were rejected on paper. A log is abandoned if it ends before the recovery's term and after the chosen log. It is also abandoned if it ends in an
+earlier term than the chosen log while its replica knew a later one: that leader may have committed older entries that the chosen log lacks.
+
+## What the simulation found in the new protocol
+
+| Failing seeds of 1,500 | Fault | Fix |
+|---|---|---|
+| 1 | The lost replica returned between the phases and won an election above the recovery's term, which exempted its log. A participant then overwrote entries that it had applied. | A participant handles no message until the record is saved, and then supports no candidate whose log the recovery excludes. |
+| 2 | After such an election, a follower that had received only part of the leader's log abandoned it, again and again. | Only the log with which a run starts is judged. Learning of a recovery starts a new run. |
+| 4 | A replaced process and the missing replica picked up the new term from a pre-vote, elected a leader, and overwrote entries from after the recovery. | Votes have an upper bound on the term, as leaders had. A replica above it passes a new guard. |
+| 1, after those fixes | Only one replica had stored the term, exceeded that bound, and restarted for ever. | The floor includes the replica's own term at its start. |
+
+## Found by reading
+
+- If all three replicas were wiped and a fourth broker kept the topology, the group restarted empty without `recover`. It now reports three lost disks.
+- Two recoveries from one backup get the same term, so neither abandons the other's disks. Each now has a random id, and such topologies do not merge.
+  Taking the term from the wall clock would also order them, but trusts the clock.
+- Version 2 of the topology file can hold a recovery that never took effect. Reading it keeps only those after which the group had committed.
+
+## Limits
+
+A crash between the record and the first new entry can need a second `recover`. A lost broker that runs during `recover` can have its term raised before it is
+judged; only the rule about a later term then misses it. No seed has shown that.
