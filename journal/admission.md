@@ -108,6 +108,9 @@ row's p99 on five workers is 1,882 ms.
 | 5 | 29.0%, 2.54 s | 0.0%, 1.94 s | 0.0%, 1.58 s |
 | 2 hot, and 18 that resume in 10 s; share of the first 10 s | 27.0%, 3.18 s | 0.9%, 2.15 s | 0.0%, 1.81 s |
 
+On 40 workers that Python consumer read only half of the output, so its 82% late says nothing about the cluster. `replay` of an unwarned
+burst from 8,000 to 120,000 messages/s had none of 1,859,447 acknowledged messages late, with a p99 of 1,471 ms.
+
 The budget is a median over 30 s of samples from periods with a steady queue. The latest p99 would shrink the queue during a failover,
 when it has a backlog to absorb. The queue is counted in messages at the measured rate. Charging each text by its length was rejected,
 because a scorer with a flat cost would then be overfilled by a burst's short texts.

@@ -93,3 +93,12 @@ their I/O threads used 0.17 cores, about 210 µs per task, with a wake-up for ne
 tasks/s over 630 workers they used 0.48 cores, about 63 µs per task, of which 17 µs on the scheduler thread. That
 extrapolates to 0.75 cores over all brokers at 12,000 tasks/s, and a limit near 58,000 tasks/s per scheduler thread.
 Dispatch was therefore not optimized further. (Shared machine, single runs; task rates are message rates over 50.)
+
+## Connections after hibernation
+
+A machine can wake with connections that died without a reset. The heartbeat took about 4 s to find that. A shorter timeout after a pause
+would still add itself to the resume, and would fail on a busy broker. So a remote worker closes its connections when either clock has jumped by
+5 s, and reports its status on each new one. Local frozen workers keep theirs, because the kernel maintains them. Through a proxy that drops
+old flows, the time from wake-up to hot was at most 0.1 s with live and with dead connections (one run of two workers each, shared machine).
+
+The balancer's rule that one task is never deferred is superseded in [admission.md](admission.md).
