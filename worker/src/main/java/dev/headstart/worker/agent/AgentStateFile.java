@@ -10,7 +10,10 @@ import java.util.UUID;
 
 /** Keeps the agent's generated id and its fence in one checksummed file. Not thread-safe. */
 final class AgentStateFile implements FenceStore {
-  private static final int FORMAT_VERSION = 1;
+  /** Version 1 lacks the fence's cluster id. */
+ private static final int OLDEST_FORMAT_VERSION = 1;
+
+ private static final int FORMAT_VERSION = 2;
 
   record State(String generatedId, Fence fence) {}
 
@@ -21,7 +24,7 @@ final class AgentStateFile implements FenceStore {
     file = dataDirectory.resolve("agent.state");
     try {
       state =
-          DurableFiles.read(file, FORMAT_VERSION)
+          DurableFiles.read(file, OLDEST_FORMAT_VERSION, FORMAT_VERSION)
               .map(json -> Json.decode(json, State.class))
               .orElseGet(
                   () ->
