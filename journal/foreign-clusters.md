@@ -56,3 +56,5 @@ address when an agent starts; that agent stays with it until its next restart. O
 ## Superseded
 
 The cluster id is now checked once per connection: see [peer-rpc.md](peer-rpc.md).
+
+An agent keeps its fence per cluster, so it also obeys recreated brokers ([cloud-faults.md](cloud-faults.md#recreated-brokers)).

@@ -11,9 +11,9 @@ import java.util.UUID;
 /** Keeps the agent's generated id and its fence in one checksummed file. Not thread-safe. */
 final class AgentStateFile implements FenceStore {
   /** Version 1 lacks the fence's cluster id. */
- private static final int OLDEST_FORMAT_VERSION = 1;
+  private static final int OLDEST_FORMAT_VERSION = 1;
 
- private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 2;
 
   record State(String generatedId, Fence fence) {}
 
