@@ -10,6 +10,7 @@ import java.util.Arrays;
 public final class TrafficHistory {
   private static final int LAG_S = 10;
   private static final int WINDOW_S = 5;
+  private static final int EARLY_WINDOW_S = 2;
   private static final int MEAN_WINDOW_S = 1800;
   private static final int VOLATILITY_WINDOW_S = 600;
   private static final int MIN_VOLATILITY_SAMPLE_COUNT = 20;
@@ -70,9 +71,15 @@ public final class TrafficHistory {
       largestRise = Math.max(largestRise, episodeRise);
       episodeRise = 0;
     }
-    if (usable && ++usableSeconds > rates.length) {
+    // The first second may be partial.
+    if (usable && ++usableSeconds > 2 * EARLY_WINDOW_S + 1) {
       meanRate.addValue(rate);
-      measureChanges();
+      if (usableSeconds > rates.length) {
+        measureChanges();
+      }
+      if (changeCount < MIN_VOLATILITY_SAMPLE_COUNT) {
+        estimateEarlyVolatility();
+      }
     }
   }
 
@@ -102,6 +109,14 @@ public final class TrafficHistory {
     if (changeCount >= MIN_VOLATILITY_SAMPLE_COUNT && changeCount % WINDOW_S == 0) {
       volatility = Math.max(0, getMedian(slowChanges) - NOISE_RATIO * getMedian(fastChanges));
     }
+  }
+
+  /** Until the medians have enough samples, any change of the rate counts as volatility. */
+  private void estimateEarlyVolatility() {
+    int oldestAgeS = (int) Math.min(usableSeconds - 1, LAG_S + EARLY_WINDOW_S);
+    double latest = Arrays.stream(rates, 0, EARLY_WINDOW_S).sum();
+    double oldest = Arrays.stream(rates, oldestAgeS - EARLY_WINDOW_S, oldestAgeS).sum();
+    volatility = Math.max(volatility, Math.abs(latest - oldest) / (latest + oldest));
   }
 
   private static double computeCurvature(double first, double second, double third) {

@@ -46,6 +46,11 @@ class TrafficHistoryTest {
   }
 
   @Test
+  void coversTrafficThatChangesInItsFirstSeconds() {
+    assertThat(addRates(10, true, second -> 40_000 + 1000.0 * second)).isEqualTo(MAX_RISE);
+  }
+
+  @Test
   void scalesTheCoverOfTrafficFarBelowTheCeiling() {
     assertThat(addRates(60, true, second -> computeVolatileRate(second) / 100))
         .isBetween(3000.0, 3500.0);

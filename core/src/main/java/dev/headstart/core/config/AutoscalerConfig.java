@@ -67,7 +67,7 @@ public record AutoscalerConfig(
           0.05,
           1,
           0,
-          0.27,
+          0.25,
           Optional.empty(),
           Duration.ofSeconds(10),
           Duration.ofSeconds(20),
