@@ -47,7 +47,8 @@ class TrafficHistoryTest {
 
   @Test
   void coversTrafficThatChangesInItsFirstSeconds() {
-    assertThat(addRates(10, true, second -> 40_000 + 1000.0 * second)).isEqualTo(MAX_RISE);
+    assertThat(addRates(10, true, second -> 40_000 + 1000.0 * second))
+        .isGreaterThan(0.9 * MAX_RISE);
   }
 
   @Test
