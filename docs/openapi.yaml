@@ -445,7 +445,7 @@ components:
         status: {enum: [ok, ready]}
     Status:
       type: object
-      required: [time_ms, brokers, workers, policy, phase, ceiling, load, fleet, cost, matches, events, signal_records, parameters, shards, replicas_share_machine, warnings]
+      required: [time_ms, brokers, workers, policy, phase, ceiling, load, fleet, cost, matches, events, signal_records, parameters, shards, replicas_share_machine, readiness, warnings]
       properties:
         time_ms: {type: integer}
         age_ms: {type: integer}
@@ -471,6 +471,8 @@ components:
             agents: {type: integer}
             slots: {type: integer}
             worker_rate: {type: number}
+            reserve_capacity: {type: number}
+            reserve_released: {type: boolean}
             reserve_complete: {type: boolean}
             ceiling_reachable: {type: boolean}
             cold_starts: {type: integer}
@@ -533,6 +535,19 @@ components:
               backlog: {type: integer}
               late_messages: {type: integer}
         replicas_share_machine: {type: boolean}
+        readiness:
+          type: object
+          required: [verdict, reasons]
+          properties:
+            verdict: {enum: [ready, idle, degraded, not_ready]}
+            reasons:
+              type: array
+              items:
+                type: object
+                required: [code, message]
+                properties:
+                  code: {type: string}
+                  message: {type: string}
         warnings: {type: array, items: {type: string}}
     Broker:
       type: object

@@ -51,3 +51,15 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: The p99 from admission to score is above 2 s.
+  - name: the readiness verdict fires with its reason
+    interval: 10s
+    input_series:
+      - {series: 'headstart_cluster_readiness_reasons{code="disk_full", verdict="not_ready"}', values: 1x10}
+      - {series: 'headstart_cluster_readiness_reasons{code="no_agent", verdict="not_ready"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 100s
+        alertname: HeadstartNotReady
+        exp_alerts:
+          - exp_labels: {severity: critical, code: disk_full}
+            exp_annotations:
+              summary: "The cluster cannot hold its contract: disk_full."

@@ -3,6 +3,24 @@
 groups:
   - name: headstart
     rules:
+      - alert: HeadstartNotReady
+        expr: max by (code) (headstart_cluster_readiness_reasons{verdict="not_ready"}) > 0
+        for: 90s
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster cannot hold its contract: {{ $labels.code }}."
+      - alert: HeadstartDegraded
+        expr: max by (code) (headstart_cluster_readiness_reasons{verdict="degraded"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster is degraded: {{ $labels.code }}."
+      - alert: HeadstartIdle
+        expr: max by (code) (headstart_cluster_readiness_reasons{verdict="idle"}) > 0
+        for: 1m
+        labels: {severity: info}
+        annotations:
+          summary: "The cluster is not ready for a kickoff: {{ $labels.code }}."
       - alert: HeadstartBrokerDown
         expr: up{job="headstart"} == 0
         for: 30s
@@ -52,7 +70,7 @@ groups:
         annotations:
           summary: The usable worker slots cannot score the ceiling.
       - alert: HeadstartReserveIncomplete
-        expr: max(headstart_cluster_reserve_complete) == 0
+        expr: max(headstart_cluster_readiness_reasons{code="reserve_incomplete"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -20,6 +20,7 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.NotLeaderException;
 import dev.headstart.replication.ReplicatedGroup;
@@ -28,6 +29,7 @@ import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +54,7 @@ public final class ControlService implements AutoCloseable {
   private final AdmissionGate admission;
   private final SamplingGate gate;
   private final BrokerReporter reporter;
-  private final StatusWarnings warnings;
+  private final ReadinessLogger readinessLogger = new ReadinessLogger();
   private final StatusSource status;
   private final ControlClient client;
   private final RetentionReconciler retention;
@@ -62,7 +64,11 @@ public final class ControlService implements AutoCloseable {
   private long intervalCount;
 
   private ControlService(
-      BrokerContext context, Replication replication, ShardService shards, Dispatcher dispatcher)
+      BrokerContext context,
+      Replication replication,
+      Supplier<ClusterLayout> layout,
+      ShardService shards,
+      Dispatcher dispatcher)
       throws IOException {
     this.context = context;
     this.replication = replication;
@@ -98,20 +104,21 @@ public final class ControlService implements AutoCloseable {
             admission,
             notice -> context.rpc().broadcast(ControlMethods.ANNOUNCE_ADMISSION, notice));
     reporter = new BrokerReporter(brokerId, sampler, admission, nowMs);
-    warnings = new StatusWarnings(config, agents);
-    status = new StatusSource(config, initialCeiling, replication, shards::getStatistics, warnings);
+
+    status = new StatusSource(config, initialCeiling, replication, shards, layout, agents);
     status.recordPid(brokerId, ProcessHandle.current().pid());
   }
 
   public static ControlService start(
       BrokerContext context,
       Replication replication,
+      Supplier<ClusterLayout> layout,
       ShardService shards,
       Dispatcher dispatcher,
       HttpRouter router)
       throws IOException {
-    ControlService service = new ControlService(context, replication, shards, dispatcher);
-    service.warnings.checkConfiguredCeiling();
+    ControlService service = new ControlService(context, replication, layout, shards, dispatcher);
+    ReadinessLogger.checkConfiguredCeiling(context.config());
     service.registerHandlers(context.rpc());
     ControlClient client = service.client;
     StatusRoutes.registerRoutes(router, service.status, service.history, client);
@@ -198,7 +205,9 @@ public final class ControlService implements AutoCloseable {
       ceilingOverride.recordCeiling(update.ceiling());
       admission.acceptOutlook(update.outlook(), nowMs);
       status.acceptUpdate(update, nowMs);
-      if (update.fleet().reserveComplete() || update.phase() != Phase.QUIET) {
+      if (update.fleet().reserveComplete()
+          || update.fleet().reserveReleased()
+          || update.phase() != Phase.QUIET) {
         startUpFinished = true;
       }
     }
@@ -239,7 +248,7 @@ public final class ControlService implements AutoCloseable {
           .filter(ControllerRunner::isLeader)
           .ifPresent(leader -> retention.reconcileCopies(leader.getState().getRetention()));
       ClusterStatus current = status.getStatus();
-      warnings.logLastingWarnings(current.warnings());
+      readinessLogger.logPersistentReasons(current.readiness());
       if (current.controller() != null) {
         history.addSample(current);
       }

@@ -3,12 +3,15 @@ package dev.headstart.broker.control;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.StatusCalculator;
+import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.FleetStatus;
 import dev.headstart.core.control.LoadStatus;
+import dev.headstart.core.control.Readiness;
+import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
 import java.util.List;
@@ -33,8 +36,9 @@ final class StatusSource {
   private final HeadstartConfig config;
   private final double initialCeiling;
   private final Replication replication;
-  private final Supplier<List<ShardStatistics>> shardStatistics;
-  private final StatusWarnings warnings;
+  private final ShardService shardService;
+  private final Supplier<ClusterLayout> layout;
+  private final AgentConnections agents;
   private final Map<Integer, Long> pidsByBroker = new ConcurrentHashMap<>();
   private volatile @Nullable ReceivedUpdate latest;
 
@@ -42,13 +46,15 @@ final class StatusSource {
       HeadstartConfig config,
       double initialCeiling,
       Replication replication,
-      Supplier<List<ShardStatistics>> shardStatistics,
-      StatusWarnings warnings) {
+      ShardService shardService,
+      Supplier<ClusterLayout> layout,
+      AgentConnections agents) {
     this.config = config;
     this.initialCeiling = initialCeiling;
     this.replication = replication;
-    this.shardStatistics = shardStatistics;
-    this.warnings = warnings;
+    this.shardService = shardService;
+    this.layout = layout;
+    this.agents = agents;
   }
 
   void acceptUpdate(ControllerUpdate update, long nowMs) {
@@ -70,7 +76,15 @@ final class StatusSource {
     long nowMs = IntervalTimer.getNowMs();
     String policy = StatusCalculator.formatName(config.autoscaler().policy());
     List<ClusterStatus.Broker> brokers = describeBrokers();
-    List<ClusterStatus.Shard> shards = describeShards();
+    Map<Integer, ShardStatistics> statistics =
+        shardService.getStatistics().stream()
+            .collect(Collectors.toMap(ShardStatistics::shard, shard -> shard));
+    List<ClusterStatus.Shard> shards = describeShards(statistics);
+    ControllerUpdate current =
+        received != null && nowMs - received.receivedMs() <= UPDATE_TIMEOUT_MS
+            ? received.update()
+            : null;
+    Readiness readiness = checkReadiness(current, shards, statistics, nowMs);
     if (received == null) {
       return new ClusterStatus(
           System.currentTimeMillis(),
@@ -90,15 +104,16 @@ final class StatusSource {
           shards,
           ClusterStatus.Parameters.fromConfig(config),
           config.cluster().singleMachine(),
-          warnings.findWarnings(null, brokers, shards, nowMs));
+          readiness,
+          readiness.listMessages());
     }
     ControllerUpdate update = received.update();
     long ageMs = nowMs - received.receivedMs();
-    boolean acting = ageMs <= UPDATE_TIMEOUT_MS;
+
     return new ClusterStatus(
         System.currentTimeMillis(),
         ageMs,
-        acting ? update.controller() : null,
+        current == null ? null : current.controller(),
         brokers,
         update.workers(),
         policy,
@@ -113,7 +128,8 @@ final class StatusSource {
         shards,
         ClusterStatus.Parameters.fromConfig(config),
         config.cluster().singleMachine(),
-        warnings.findWarnings(acting ? update : null, brokers, shards, nowMs));
+        readiness,
+        readiness.listMessages());
   }
 
   List<ClusterStatus.Broker> describeBrokers() {
@@ -128,13 +144,51 @@ final class StatusSource {
         .toList();
   }
 
-  private List<ClusterStatus.Shard> describeShards() {
-    List<ShardStatistics> statistics = shardStatistics.get();
-    Map<Integer, Long> backlogs =
-        statistics.stream()
-            .collect(Collectors.toMap(ShardStatistics::shard, ShardStatistics::getBacklog));
+  /** {@code update} is null while no controller is acting. */
+  private Readiness checkReadiness(
+      @Nullable ControllerUpdate update,
+      List<ClusterStatus.Shard> shards,
+      Map<Integer, ShardStatistics> statistics,
+      long nowMs) {
+    ReadinessCheck check = new ReadinessCheck(config);
+    if (update == null) {
+      check.addReason(
+          Readiness.Code.NO_CONTROLLER,
+          "No controller is acting: the fleet does not scale, and the figures are not current.");
+    } else {
+      check.checkLoad(update.load(), update.workers().hot());
+      check.checkFleet(update.fleet(), update.ceiling());
+      long epoch = update.controller().epoch();
+      agents
+          .findHighestFence()
+          .filter(agent -> agent.epoch() > epoch)
+          .ifPresent(
+              agent ->
+                  check.addReason(
+                      Readiness.Code.AGENT_UNUSABLE,
+                      "Agent %s has seen epoch %s and rejects the controller of epoch %s."
+                          .formatted(agent.agentId(), agent.epoch(), epoch)));
+    }
+    agents
+        .findDuplicateId(nowMs)
+        .ifPresent(
+            agentId ->
+                check.addReason(
+                    Readiness.Code.AGENT_UNUSABLE,
+                    "Two agents have the id " + agentId + "; only one of them is used."));
+    if (shardService.isDiskFull()) {
+      check.addReason(
+          Readiness.Code.DISK_FULL,
+          "New batches get 429, because brokers have less free space than storage.min_free_disk.");
+    }
+    check.checkLayout(layout.get());
+    shards.forEach(shard -> check.checkShard(shard, statistics.get(shard.id())));
+    return check.getReadiness();
+  }
+
+  private List<ClusterStatus.Shard> describeShards(Map<Integer, ShardStatistics> statistics) {
     Map<Integer, Long> lateCounts =
-        statistics.stream()
+        statistics.values().stream()
             .filter(
                 shard ->
                     replication
@@ -148,7 +202,7 @@ final class StatusSource {
                     shard,
                     replication.getLeaderId(GroupId.ofShard(shard)).orElse(null),
                     replication.getReplicaIds(GroupId.ofShard(shard)),
-                    backlogs.getOrDefault(shard, 0L),
+                    statistics.containsKey(shard) ? statistics.get(shard).getBacklog() : 0,
                     lateCounts.getOrDefault(shard, 0L)))
         .toList();
   }

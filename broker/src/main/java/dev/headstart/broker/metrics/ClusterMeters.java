@@ -7,6 +7,7 @@ import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.FleetStatus;
 import dev.headstart.core.control.LoadStatus;
+import dev.headstart.core.control.Readiness;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -35,6 +36,7 @@ final class ClusterMeters {
     registerLoad();
     registerFleet();
     registerController();
+    registerReadiness();
   }
 
   /** Sets the status that the meters read, so that one scrape is consistent. */
@@ -142,7 +144,7 @@ final class ClusterMeters {
         status -> status.fleet().workerRate());
     addGauge(
         "reserve.complete",
-        "1 if the planned pools are built",
+        "1 if the reserve is held and the planned pools are built",
         status -> status.fleet().reserveComplete() ? 1 : 0);
     addGauge(
         "ceiling.reachable",
@@ -158,6 +160,27 @@ final class ClusterMeters {
         "rejected.commands",
         "Stale commands that the running agents have rejected",
         status -> (double) status.fleet().rejectedCommands());
+  }
+
+  private void registerReadiness() {
+    addLocalGauge(
+        "ready",
+        "1 if the readiness verdict is ready",
+        status -> status.readiness().verdict() == Readiness.Verdict.READY ? 1 : 0);
+    for (Readiness.Code code : Readiness.Code.values()) {
+      addLocalGauge(
+          "readiness.reasons",
+          "Current reasons why the verdict is not ready",
+          status ->
+              (double)
+                  status.readiness().reasons().stream()
+                      .filter(reason -> reason.code() == code)
+                      .count(),
+          "code",
+          code.getWireName(),
+          "verdict",
+          code.getVerdict().getWireName());
+    }
   }
 
   private void registerController() {

@@ -73,7 +73,14 @@ public final class Broker implements AutoCloseable {
     ShardRouter shards =
         resources.add(ShardRouter.start(context, replication, replication, dispatcher));
     ControlService control =
-        resources.add(ControlService.start(context, replication, shards, dispatcher, router));
+        resources.add(
+            ControlService.start(
+                context,
+                replication,
+                () -> replication.getView().describeLayout(),
+                shards,
+                dispatcher,
+                router));
     resources.add(replication); // State machines close before the services that they call.
     IngressRoutes.registerRoutes(router, config.limits(), shards, control.getIngressGate(), meters);
     OutputRoutes.registerRoutes(router, config.limits(), shards, meters);

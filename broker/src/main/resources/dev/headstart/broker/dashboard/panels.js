@@ -88,7 +88,7 @@ function renderBrokers({ brokers, shards, controller }) {
 }
 
 export function renderStatus(status) {
-  const { phase, policy, controller, fleet, parameters, warnings } = status;
+  const { phase, policy, controller, fleet, parameters, readiness, warnings } = status;
   Object.assign(document.getElementById("phase"), { textContent: phase, className: `badge ${phase}` });
   document.getElementById("summary").textContent = [
     `policy ${policy}`,
@@ -98,6 +98,8 @@ export function renderStatus(status) {
     controller ? `epoch ${controller.epoch}` : "no controller",
   ].join(" · ");
   document.getElementById("shared-machine").hidden = !status.replicas_share_machine;
+  document.getElementById("readiness").className = readiness.verdict;
+  document.getElementById("verdict").textContent = formatName(readiness.verdict);
   updateChildren("warnings", warnings.map((warning) => createElement("li", {}, warning)));
   renderTiles(status);
   renderMatches(status);

@@ -29,9 +29,11 @@ import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.Readiness;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.Transport;
@@ -68,6 +70,7 @@ class ControlServiceTest {
   private ControlService control;
   private InMemoryReplication replication;
   private ShardService shards;
+  private volatile ClusterLayout layout = new ClusterLayout(List.of(), List.of());
 
   @BeforeEach
   void startBroker(@TempDir Path directory) throws Exception {
@@ -88,7 +91,9 @@ class ControlServiceTest {
     Dispatcher dispatcher = resources.add(DispatchService.start(context, replication::getBrokers));
     shards = resources.add(DirectShardReports.startRouter(context, replication, dispatcher));
     server = resources.add(HttpServer.start(config, 0, router, meters));
-    control = resources.add(ControlService.start(context, replication, shards, dispatcher, router));
+    control =
+        resources.add(
+            ControlService.start(context, replication, () -> layout, shards, dispatcher, router));
     IngressRoutes.registerRoutes(router, config.limits(), shards, control.getIngressGate(), meters);
     resources.add(MetricsRoute.start(router, meters, control::getStatus));
     // Not started: it only adds its gauges.
@@ -285,7 +290,8 @@ class ControlServiceTest {
     ShardService shards =
         resources.add(DirectShardReports.startRouter(context, replication, dispatcher));
     HttpRouter routes = new HttpRouter();
-    resources.add(ControlService.start(context, replication, shards, dispatcher, routes));
+    resources.add(
+        ControlService.start(context, replication, () -> layout, shards, dispatcher, routes));
     return resources.add(HttpServer.start(config, 0, routes, context.meters()));
   }
 
@@ -367,5 +373,26 @@ class ControlServiceTest {
   private static JsonNode parseResponse(HttpResponse<String> response) throws IOException {
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     return Json.MAPPER.readTree(response.body());
+  }
+
+  @Test
+  void statusNamesAReplicaThatIsNotCaughtUp() {
+    layout =
+        new ClusterLayout(
+            List.of(
+                new ClusterLayout.BrokerView(0, "host", 1, "machine", false, true, 0, true, null)),
+            List.of(
+                new ClusterLayout.GroupView(
+                    "shard-1",
+                    0,
+                    1,
+                    0,
+                    null,
+                    List.of(new ClusterLayout.ReplicaView(0, 0, "its disk has failed")))));
+    assertThat(control.getStatus().readiness().reasons())
+        .contains(
+            new Readiness.Reason(
+                Readiness.Code.REPLICA_BEHIND,
+                "The replica of shard-1 on broker 0 is not caught up: its disk has failed"));
   }
 }

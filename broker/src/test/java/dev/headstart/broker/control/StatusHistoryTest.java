@@ -7,6 +7,7 @@ import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.FleetStatus;
 import dev.headstart.core.control.LoadStatus;
+import dev.headstart.core.control.Readiness;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,7 @@ class StatusHistoryTest {
             List.of(),
             ClusterStatus.Parameters.fromConfig(HeadstartConfig.DEFAULTS),
             false,
+            Readiness.fromReasons(List.of()),
             List.of()));
   }
 }

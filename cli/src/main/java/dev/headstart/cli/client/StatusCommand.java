@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.LoadStatus;
 import dev.headstart.core.control.MatchStatus;
+import dev.headstart.core.control.TierStatus;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -17,7 +18,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Prints {@code GET /v1/status}. */
-@Command(name = "status", description = "Shows the controller, brokers, shards, workers and load.")
+@Command(
+    name = "status",
+    description = "Shows readiness, the controller, brokers, shards, workers and load.")
 public final class StatusCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Prints the whole status as JSON.")
   boolean json;
@@ -39,6 +42,8 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private void printStatus(ClusterStatus status) {
+    printRow("Readiness", status.readiness().verdict().name().replace('_', ' '));
+    status.warnings().forEach(warning -> printRow("Warning", warning));
     ClusterStatus.Controller controller = status.controller();
     if (controller == null) {
       printRow("Controller", "none");
@@ -59,6 +64,12 @@ public final class StatusCommand implements Callable<Integer> {
                 workers.warm(),
                 status.fleet().slots(),
                 status.fleet().agents()));
+    for (TierStatus tier : status.fleet().tiers()) {
+      printRow(
+          "Warm tier",
+          "%s: %d warm, %d suspending, %d resuming"
+              .formatted(tier.name(), tier.warm(), tier.suspending(), tier.resuming()));
+    }
     LoadStatus load = status.load();
     printRow(
         "Load",
@@ -92,7 +103,6 @@ public final class StatusCommand implements Callable<Integer> {
           "%s: %,.0f/s%s"
               .formatted(match.match(), match.offeredRate(), match.alert() ? ", alert" : ""));
     }
-    status.warnings().forEach(warning -> printRow("Warning", warning));
   }
 
   /** Match names come from producers, so control characters must not reach the terminal. */

@@ -61,7 +61,7 @@ public final class ClusterProbe {
       requireRunningNodes();
       Optional<ClusterStatus> status = fetchStatus();
       if (status.isPresent()
-          && status.get().fleet().reserveComplete()
+          && (status.get().fleet().reserveComplete() || status.get().fleet().reserveReleased())
           && cluster.getUrls().stream().allMatch(this::isReady)) {
         return status.get();
       }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param events the most recent match events, oldest first
  * @param cost cumulative since the cluster was created
  * @param replicasShareMachine whether two brokers run on one machine
- * @param warnings conditions that need an operator, as sentences
+ * @param warnings the messages of the readiness reasons
  */
 public record ClusterStatus(
     long timeMs,
@@ -39,6 +39,7 @@ public record ClusterStatus(
     List<Shard> shards,
     Parameters parameters,
     boolean replicasShareMachine,
+    Readiness readiness,
     List<String> warnings) {
 
   /**

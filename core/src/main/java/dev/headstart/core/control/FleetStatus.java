@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param agents agents that report and have accepted the controller's epoch
  * @param slots the most workers that those agents can run
  * @param workerRate the learned mean rate of one worker, in messages per second
- * @param reserveComplete whether the hot and warm pools have reached their planned sizes, or every
- *     slot is in use, with no worker still starting
+ * @param reserveCapacity the messages per second of all workers that need no cold start
+ * @param reserveReleased whether the reserve is released because no match is live
+ * @param reserveComplete whether the reserve is held and the hot and warm pools have reached their
+ *     planned sizes, or every slot is in use, with no worker still starting
  * @param ceilingReachable whether a worker in every usable slot would score the ceiling
  * @param coldStarts launches since the cluster was created
  * @param resumes resumes since the cluster was created
@@ -25,6 +27,8 @@ public record FleetStatus(
     int agents,
     int slots,
     double workerRate,
+    double reserveCapacity,
+    boolean reserveReleased,
     boolean reserveComplete,
     boolean ceilingReachable,
     long coldStarts,
@@ -35,5 +39,5 @@ public record FleetStatus(
     @Nullable String lastLaunchError,
     List<TierStatus> tiers) {
   public static final FleetStatus EMPTY =
-      new FleetStatus(0, 0, 0, false, false, 0, 0, 0, 0, 0, null, List.of());
+      new FleetStatus(0, 0, 0, 0, false, false, false, 0, 0, 0, 0, 0, null, List.of());
 }

@@ -51,7 +51,10 @@ public final class StatusCalculator {
         fleet.agents().size(),
         slotCount,
         inputs.workerRate(),
-        isReserveComplete(fleet, pools, decision, nowMs),
+        (double) (fleet.workers().size() - fleet.countWorkers(PoolState.STARTING))
+            * inputs.workerRate(),
+        decision.idle(),
+        !decision.idle() && isReserveComplete(fleet, pools, decision, nowMs),
         Math.min(slotCount, config.maxWorkers()) * inputs.workerRate() >= inputs.ceiling(),
         intent.coldStarts(),
         intent.resumes(),

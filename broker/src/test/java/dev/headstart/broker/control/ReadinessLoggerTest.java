@@ -6,29 +6,34 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
-import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.Readiness;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
-class StatusWarningsTest {
+class ReadinessLoggerTest {
   @Test
   void logsEachBrokersWarningAndAVaryingShortfallOnce() {
-    StatusWarnings warnings = new StatusWarnings(HeadstartConfig.DEFAULTS, new AgentConnections());
-    Logger logger = (Logger) LoggerFactory.getLogger(StatusWarnings.class);
+    ReadinessLogger readinessLogger = new ReadinessLogger();
+    Logger logger = (Logger) LoggerFactory.getLogger(ReadinessLogger.class);
     ListAppender<ILoggingEvent> appender = new ListAppender<>();
     appender.start();
     logger.setLevel(Level.WARN);
     logger.addAppender(appender);
     for (int second = 1; second <= 40; second++) {
-      List<String> current = new ArrayList<>();
-      current.add("The cluster cannot reach its ceiling of " + second);
-      current.add("Broker 1 is unreachable.");
+      List<Readiness.Reason> current = new ArrayList<>();
+      current.add(
+          new Readiness.Reason(
+              Readiness.Code.CEILING_UNREACHABLE,
+              "The cluster cannot reach its ceiling of " + second));
+      current.add(
+          new Readiness.Reason(Readiness.Code.BROKER_UNREACHABLE, "Broker 1 is unreachable."));
       if (second > 20) {
-        current.add("Broker 2 is unreachable.");
+        current.add(
+            new Readiness.Reason(Readiness.Code.BROKER_UNREACHABLE, "Broker 2 is unreachable."));
       }
-      warnings.logLastingWarnings(current);
+      readinessLogger.logPersistentReasons(Readiness.fromReasons(current));
     }
     logger.detachAppender(appender);
 
@@ -37,6 +42,6 @@ class StatusWarningsTest {
         .containsExactly(
             "The cluster cannot reach its ceiling of 10",
             "Broker 1 is unreachable.",
-            "Broker 2 is unreachable.");
+            "Broker 1 is unreachable. Broker 2 is unreachable.");
   }
 }

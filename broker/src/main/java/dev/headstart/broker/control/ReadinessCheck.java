@@ -1,0 +1,169 @@
+package dev.headstart.broker.control;
+
+import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.broker.shard.StateUsage;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.Rate;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.FleetStatus;
+import dev.headstart.core.control.LoadStatus;
+import dev.headstart.core.control.Readiness;
+import dev.headstart.core.control.Readiness.Code;
+import dev.headstart.core.control.Refusal;
+import dev.headstart.core.membership.ClusterLayout;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the reasons for one {@link Readiness} verdict. It has no I/O or clock. Not thread-safe.
+ */
+final class ReadinessCheck {
+  /** An idle shard commits once a second. */
+  private static final long MAX_COMMIT_AGE_MS = 5000;
+
+  private static final double STATE_WARNING_SHARE = 0.7;
+
+  private final HeadstartConfig config;
+  private final List<Readiness.Reason> reasons = new ArrayList<>();
+
+  ReadinessCheck(HeadstartConfig config) {
+    this.config = config;
+  }
+
+  Readiness getReadiness() {
+    return Readiness.fromReasons(reasons);
+  }
+
+  void addReason(Code code, String message) {
+    reasons.add(new Readiness.Reason(code, message));
+  }
+
+  void checkFleet(FleetStatus fleet, double ceiling) {
+    if (fleet.agents() == 0) {
+      addReason(Code.NO_AGENT, "No agent is connected, so no worker can be launched.");
+    } else if (!fleet.ceilingReachable()) {
+      addReason(
+          Code.CEILING_UNREACHABLE, describeShortfall(ceiling, fleet.slots(), fleet.workerRate()));
+    } else if (!fleet.reserveComplete()
+        && fleet.reserveCapacity() < ceiling
+        && !fleet.reserveReleased()) {
+      addReason(
+          Code.RESERVE_INCOMPLETE,
+          "The reserve is incomplete: the hot and warm workers can score %s of the ceiling of %s."
+              .formatted(new Rate(Math.rint(fleet.reserveCapacity())), new Rate(ceiling)));
+    }
+    if (fleet.reserveReleased()) {
+      addReason(
+          Code.RESERVE_RELEASED,
+          "The reserve is released, because no match is live. Load a schedule or send a kickoff event one cold start before the next match.");
+    }
+    if (fleet.recentLaunchFailures() > 0) {
+      addReason(
+          Code.LAUNCHES_FAILING,
+          fleet.recentLaunchFailures()
+              + " launches or resumes have failed. The latest error: "
+              + fleet.lastLaunchError());
+    }
+  }
+
+  void checkLoad(LoadStatus load, int hotCount) {
+    if (hotCount == 0) {
+      addReason(Code.NO_WORKER, "No worker is hot, so nothing is scored.");
+    } else if (load.failingScorers() > 0) {
+      addReason(
+          load.failingScorers() >= hotCount ? Code.NO_WORKER : Code.SCORERS_FAILING,
+          "The scorer is failing on "
+              + load.failingScorers()
+              + " of "
+              + hotCount
+              + " hot workers.");
+    }
+    if (load.quarantinedTexts() > 0) {
+      addReason(
+          Code.TEXTS_QUARANTINED,
+          load.quarantinedTexts()
+              + " texts make the scorer fail, and get an error until they are tried again.");
+    }
+    if (load.refusedRateByReason().getOrDefault(Refusal.Reason.CAPACITY, 0.0) > 0) {
+      addReason(
+          Code.OVER_CAPACITY,
+          "Batches below the ceiling get 429, because they could not be scored in time.");
+    }
+    if (load.refusedRateByReason().getOrDefault(Refusal.Reason.CEILING, 0.0) > 0) {
+      addReason(Code.OVER_CEILING, "The load is above the ceiling, and the excess gets 429.");
+    }
+  }
+
+  void checkLayout(ClusterLayout layout) {
+    for (ClusterLayout.BrokerView broker : layout.brokers()) {
+      if (!broker.reachable()) {
+        addReason(Code.BROKER_UNREACHABLE, "Broker " + broker.id() + " is unreachable.");
+        continue;
+      }
+      if (broker.problem() != null) {
+        addReason(
+            Code.BROKER_UNFIT,
+            "Broker " + broker.id() + " hands over its leadership: " + broker.problem());
+      }
+      for (ClusterLayout.GroupView group : layout.groups()) {
+        for (ClusterLayout.ReplicaView replica : group.replicas()) {
+          if (replica.brokerId() == broker.id() && replica.problem() != null) {
+            addReason(
+                Code.REPLICA_BEHIND,
+                "The replica of "
+                    + group.name()
+                    + " on broker "
+                    + broker.id()
+                    + " is not caught up: "
+                    + replica.problem());
+          }
+        }
+      }
+    }
+  }
+
+  /** {@code statistics} is null if no leader of the shard has reported. */
+  void checkShard(ClusterStatus.Shard shard, @Nullable ShardStatistics statistics) {
+    String name = "Shard " + shard.id();
+    if (shard.leader() == null) {
+      addReason(Code.SHARD_UNAVAILABLE, name + " has no leader, so it accepts and scores nothing.");
+    } else if (statistics == null
+        || statistics.ageMs() + statistics.commitAgeMs() > MAX_COMMIT_AGE_MS) {
+      addReason(Code.SHARD_UNAVAILABLE, name + " has a leader, but commits nothing.");
+    } else if (statistics.oldestUnscoredAgeMs() > config.admission().deadline().toMillis()) {
+      addReason(
+          Code.DEADLINE_MISSED,
+          name
+              + " has a message that has waited "
+              + statistics.oldestUnscoredAgeMs()
+              + " ms for its score.");
+    }
+    for (StateUsage usage : statistics == null ? List.<StateUsage>of() : statistics.usage()) {
+      if (usage.count() >= STATE_WARNING_SHARE * usage.limit()) {
+        addReason(
+            Code.STATE_LIMIT,
+            name
+                + " has used "
+                + usage.count()
+                + " of "
+                + usage.setting()
+                + ", which is "
+                + usage.limit()
+                + ".");
+      }
+    }
+  }
+
+  String describeShortfall(double ceiling, int slotCount, double workerRate) {
+    int maxWorkers = config.autoscaler().maxWorkers();
+    int workerCount = Math.min(slotCount, maxWorkers);
+    return "The cluster cannot reach its ceiling of %s: %s workers at %s each score %s. %s or lower the ceiling."
+        .formatted(
+            new Rate(ceiling),
+            workerCount,
+            new Rate(workerRate),
+            new Rate(workerCount * workerRate),
+            slotCount < maxWorkers ? "Add agent slots" : "Raise autoscaler.max_workers");
+  }
+}

@@ -1,0 +1,105 @@
+package dev.headstart.broker.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.broker.shard.RetentionOverride;
+import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.broker.shard.StateUsage;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.FleetStatus;
+import dev.headstart.core.control.LoadStatus;
+import dev.headstart.core.control.Readiness;
+import dev.headstart.core.control.Readiness.Code;
+import dev.headstart.core.control.Readiness.Verdict;
+import dev.headstart.core.control.Refusal;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ReadinessCheckTest {
+  private static final double CEILING = 600_000;
+  private static final ClusterStatus.Shard SHARD =
+      new ClusterStatus.Shard(0, 1, List.of(0, 1, 2), 0, 0);
+  private final ReadinessCheck check = new ReadinessCheck(HeadstartConfig.DEFAULTS);
+
+  @Test
+  void replacingOneWorkerOfASufficientReserveIsReady() {
+    check.checkFleet(createFleet(629_000, /* released= */ false, 0), CEILING);
+    check.checkLoad(LoadStatus.EMPTY, 45);
+    check.checkShard(SHARD, createStatistics(1000, 100, 69));
+    assertReadiness(Verdict.READY);
+  }
+
+  @Test
+  void releasedReserveIsIdle() {
+    check.checkFleet(createFleet(1000, /* released= */ true, 0), CEILING);
+    assertReadiness(Verdict.IDLE, Code.RESERVE_RELEASED);
+  }
+
+  @Test
+  void failingLaunchesNameTheirError() {
+    check.checkFleet(createFleet(45_000, /* released= */ false, 12), CEILING);
+    assertReadiness(Verdict.NOT_READY, Code.RESERVE_INCOMPLETE, Code.LAUNCHES_FAILING);
+    assertThat(check.getReadiness().listMessages()).last().asString().endsWith("quota exceeded");
+  }
+
+  @Test
+  void scorerOutageOnEveryWorkerIsNotReady() {
+    check.checkLoad(
+        new LoadStatus(0, 0, 5, Map.of(Refusal.Reason.CAPACITY, 5.0), 0, 0, 0, 0, null, 4, 1), 4);
+    assertReadiness(Verdict.NOT_READY, Code.NO_WORKER, Code.OVER_CAPACITY, Code.TEXTS_QUARANTINED);
+  }
+
+  @Test
+  void stateLimitWarnsBeforeItRestrictsAnyClient() {
+    check.checkShard(SHARD, createStatistics(0, 0, 70));
+    assertReadiness(Verdict.DEGRADED, Code.STATE_LIMIT);
+  }
+
+  @Test
+  void leaderThatCommitsOrScoresNothingIsNotReady() {
+    check.checkShard(SHARD, createStatistics(6000, 0, 0));
+    check.checkShard(SHARD, createStatistics(0, 2001, 0));
+    assertReadiness(Verdict.NOT_READY, Code.SHARD_UNAVAILABLE, Code.DEADLINE_MISSED);
+  }
+
+  private void assertReadiness(Verdict verdict, Code... codes) {
+    assertThat(check.getReadiness().verdict()).isEqualTo(verdict);
+    assertThat(check.getReadiness().reasons()).map(Readiness.Reason::code).containsExactly(codes);
+  }
+
+  private static FleetStatus createFleet(double capacity, boolean released, int failureCount) {
+    return new FleetStatus(
+        21,
+        1000,
+        1000,
+        capacity,
+        released,
+        false,
+        true,
+        0,
+        0,
+        0,
+        0,
+        failureCount,
+        "quota exceeded",
+        List.of());
+  }
+
+  private static ShardStatistics createStatistics(
+      long commitAgeMs, long unscoredAgeMs, int keyCount) {
+    return new ShardStatistics(
+        0,
+        1,
+        0,
+        commitAgeMs,
+        0,
+        0,
+        unscoredAgeMs,
+        0,
+        0,
+        RetentionOverride.NONE,
+        List.of(new StateUsage(StateUsage.KEY_LIMIT, keyCount, 100)));
+  }
+}
