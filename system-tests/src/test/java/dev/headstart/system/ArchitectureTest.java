@@ -1,6 +1,8 @@
 package dev.headstart.system;
 
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -71,6 +73,40 @@ class ArchitectureTest {
                 member.getAllInvolvedRawTypes().stream()
                     .anyMatch(type -> type.getName().startsWith("org.apache.ratis")))
         .isEmpty();
+  }
+
+  @Test
+  void packagesHaveNoCycle() {
+    slices().matching("dev.headstart.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void topLevelClassNamesAreUnique() {
+    assertThat(
+            CLASSES.stream()
+                .filter(JavaClass::isTopLevelClass)
+                .map(JavaClass::getSimpleName)
+                .filter(name -> !name.equals("package-info")))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void brokerStartsLoopsOnlyThroughLoopGuard() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.headstart.broker..")
+        .and()
+        .doNotHaveSimpleName("ShardRouter") // Its only periodic task clears a set.
+        .should()
+        .callCodeUnitWhere(
+            describe(
+                "it creates a thread or a periodic task",
+                call ->
+                    call.getTarget()
+                        .getFullName()
+                        .matches(
+                            "java.lang.Thread.<init>.*|.*\\.schedule(WithFixedDelay|AtFixedRate)\\(.*")))
+        .check(CLASSES);
   }
 
   @Test
