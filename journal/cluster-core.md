@@ -21,7 +21,7 @@ Two requests disappeared. "Save this topology" became one bit in the poll's resp
 
 ## Size
 
-The target was fewer lines, and it was missed. The replaced main sources had 3,536 lines, and their successors about 4,650. The additions
+The target was fewer lines, and it was missed. The replaced main sources had 3,536 lines, and their successors about 4,700. The additions
 are the event and action types, the second phase of `recover`, the hand-over, the disk probe and the migration of the topology file. The code that runs
 the actions also costs more than calls between threads did.
 
@@ -43,6 +43,8 @@ The first version passed 1,000 seeds and could not see half of the bugs. Three c
 down by a timeout, the length of a term varies by seed, and one compound fault lets two replicas commit, makes one of them lose its data and cuts
 the third off from the other. The code without a planted bug then failed 8 of 1,500 seeds; [seven were real](recovery-protocol.md). The model had two
 gaps of its own: a rejected append carried no term, and a former leader never synced its last entry.
+
+The final code passed 5,000 seeds, with 10,973 moves and 3,357 recoveries. The test runs 120.
 
 The simulation replaces `GuardSimulation` and `MembershipSimulation`, whose pinned seeds mean nothing in the new model. `RejoinGuardTest` keeps their cases.
 

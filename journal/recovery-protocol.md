@@ -26,7 +26,8 @@ earlier term than the chosen log while its replica knew a later one: that leader
 | 1 | The lost replica returned between the phases and won an election above the recovery's term, which exempted its log. A participant then overwrote entries that it had applied. | A participant handles no message until the record is saved, and then supports no candidate whose log the recovery excludes. |
 | 2 | After such an election, a follower that had received only part of the leader's log abandoned it, again and again. | Only the log with which a run starts is judged. Learning of a recovery starts a new run. |
 | 4 | A replaced process and the missing replica picked up the new term from a pre-vote, elected a leader, and overwrote entries from after the recovery. | Votes have an upper bound on the term, as leaders had. A replica above it passes a new guard. |
-| 1, after those fixes | Only one replica had stored the term, exceeded that bound, and restarted for ever. | The floor includes the replica's own term at its start. |
+| 1, after those fixes | Only one replica had stored the term, exceeded that bound, and restarted for ever. | The bound includes the replica's own term at its start. |
+| 10 of 5,000 | Our first fix for that put the term into the floor. The replica then refused the leader without telling it the higher term, and never rejoined. | Only the bound rises. |
 
 ## Found by reading
 

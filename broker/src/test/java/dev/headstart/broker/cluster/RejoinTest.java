@@ -7,6 +7,7 @@ import dev.headstart.broker.cluster.topology.Recovery;
 import dev.headstart.core.io.FileTrees;
 import dev.headstart.core.membership.RecoveryResult;
 import dev.headstart.replication.GroupId;
+import dev.headstart.replication.ratis.RaftLogFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -190,6 +191,23 @@ class RejoinTest extends ClusterTestBase {
       assertThat(cluster.getShardDirectory(id).getParent())
           .isDirectoryNotContaining("glob:**/shard-0.abandoned-*");
     }
+  }
+
+  /**
+   * A lost election leaves a slightly higher term, and an interrupted recovery a far higher one.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {100, Recovery.TERM_MARGIN})
+  void replicaWhoseTermExceedsTheLeadersRejoins(long term) throws Exception {
+    cluster.startAll(3);
+    int followerId = (cluster.awaitLeader() + 1) % 3;
+    cluster.stopBroker(followerId);
+    cluster.appendValues(3);
+    new RaftLogFiles(cluster.getShardDirectory(followerId), SHARD).raiseTerm(term);
+
+    cluster.startBroker(followerId);
+    cluster.awaitReady();
+    cluster.assertConsistent(0, 1, 2);
   }
 
   /** Two voters with one id could form two disjoint majorities. */

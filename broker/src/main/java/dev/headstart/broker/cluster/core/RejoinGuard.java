@@ -38,12 +38,7 @@ public final class RejoinGuard {
    * @param recovery the one that stands in for missing reports
    */
   public record Floor(
-      long term, EntryPosition entry, boolean abstains, @Nullable Recovery recovery) {
-    /** Returns the floor of a replica whose own log covers {@code entry}. */
-    Floor withOnlyTerm(long newTerm) {
-      return new Floor(newTerm, EntryPosition.NONE, false, recovery);
-    }
-  }
+      long term, EntryPosition entry, boolean abstains, @Nullable Recovery recovery) {}
 
   private record Report(
       Incarnation sender, LogState latest, long lowestTerm, EntryPosition lowestEntry) {}
@@ -52,7 +47,6 @@ public final class RejoinGuard {
   private final Map<Integer, Report> reports = new TreeMap<>();
   private String waitReason = "waiting for the other replicas";
   private boolean outsideGroup;
-  private long initialTerm = Long.MAX_VALUE;
 
   RejoinGuard(int selfId) {
     this.selfId = selfId;
@@ -99,8 +93,8 @@ public final class RejoinGuard {
 
     List<Integer> missingIds = new ArrayList<>();
     int lostCount = outsideGroup || own.initialized() ? 0 : 1;
-    initialTerm = Math.min(initialTerm, own.term());
-    long term = recovery == null ? initialTerm : recovery.term();
+
+    long term = recovery == null ? 0 : recovery.term();
     EntryPosition entry = recovery == null ? EntryPosition.NONE : recovery.lastEntry();
     for (int id : otherIds) {
       Report report = reports.get(id);

@@ -7,6 +7,7 @@ import dev.headstart.broker.cluster.topology.Recovery;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.core.net.Incarnation;
+import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.LogState;
 import dev.headstart.replication.replica.ReplicaCommand;
@@ -44,6 +45,10 @@ final class ReplicaLifecycle {
   private RejoinGuard guard;
   private RejoinGuard.@Nullable Floor floor;
   private long maxLeaderTerm;
+
+  /** The highest term that this run has started with, or has been told to store. */
+  private long storedTerm;
+
   private List<Recovery> knownRecoveries = List.of();
   private final Set<ReplicaCommand> sentCommands = new HashSet<>();
 
@@ -65,7 +70,9 @@ final class ReplicaLifecycle {
   }
 
   ReplicaRun getRun() {
-    return new ReplicaRun(report.runId(), state, floor, maxLeaderTerm);
+    long guardedTerm = Math.max(storedTerm, floor == null ? 0 : floor.term());
+    long maxElectionTerm = Math.max(maxLeaderTerm, guardedTerm + Recovery.MAX_ELECTION_GAP);
+    return new ReplicaRun(report.runId(), state, floor, maxLeaderTerm, maxElectionTerm);
   }
 
   /** Returns what the other brokers are told about the replica; empty unless it runs. */
@@ -77,6 +84,7 @@ final class ReplicaLifecycle {
     LogState log = report.log();
     if (log != null && state == ReplicaState.STARTING) {
       enterState(ReplicaState.WAITING, nowNs);
+      storedTerm = log.term();
       if (knownRecoveries.stream().anyMatch(recovery -> recovery.abandons(log))) {
         startRun(random.nextLong(), true);
       }
@@ -100,7 +108,7 @@ final class ReplicaLifecycle {
       highestTerm = Math.max(highestTerm, peer.getLastEntry().term());
     }
     maxLeaderTerm = highestTerm + Recovery.MAX_ELECTION_GAP;
-    if (report.getTerm() > getRun().getMaxElectionTerm()) {
+    if (floor != null && report.getTerm() > getRun().maxElectionTerm()) {
       // A new guard hears from every other replica, and so of any recovery.
       startRun(random.nextLong(), false);
     }
@@ -164,8 +172,8 @@ final class ReplicaLifecycle {
         || !Objects.equals(step.runIds().get(selfId), report.runId())) {
       return;
     }
-    if (step.missingIds().isEmpty() && floor != null) {
-      floor = floor.withOnlyTerm(Math.max(floor.term(), recovery.term()));
+    if (step.missingIds().isEmpty()) {
+      storedTerm = Math.max(storedTerm, recovery.term());
       sendCommandOnce(new ReplicaCommand.RaiseTerm(recovery.term()));
     } else if (recovery.lastEntry().isAtLeast(log.lastEntry())) {
       startRun(recovery.id(), recovery.abandons(log));
@@ -238,7 +246,7 @@ final class ReplicaLifecycle {
         sendCommandOnce(new ReplicaCommand.MarkInitialized());
       }
     } else if (log.initialized()) {
-      floor = next.withOnlyTerm(next.term());
+      floor = new RejoinGuard.Floor(next.term(), EntryPosition.NONE, false, next.recovery());
       state = ReplicaState.ACTIVE;
     } else {
       sendCommandOnce(new ReplicaCommand.MarkInitialized());

@@ -1,6 +1,5 @@
 package dev.headstart.broker.cluster.core;
 
-import dev.headstart.broker.cluster.topology.Recovery;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.RaftGuard;
 import org.jspecify.annotations.Nullable;
@@ -11,18 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param floor null while the replica must handle no Raft message
  * @param maxLeaderTerm a leader of a higher term follows a recovery that this broker has not heard
  *     of, and which may have abandoned the replica's log
+ * @param maxElectionTerm the same for votes, except that it admits the term of a recovery that was
+ *     interrupted
  */
 public record ReplicaRun(
-    long runId, ReplicaState state, RejoinGuard.@Nullable Floor floor, long maxLeaderTerm)
+    long runId,
+    ReplicaState state,
+    RejoinGuard.@Nullable Floor floor,
+    long maxLeaderTerm,
+    long maxElectionTerm)
     implements RaftGuard {
-  static final ReplicaRun NONE = new ReplicaRun(0, ReplicaState.STOPPED, null, 0);
-
-  /** A higher term has come from a Raft message, and may also follow an unknown recovery. */
-  public long getMaxElectionTerm() {
-    return floor == null
-        ? Long.MAX_VALUE
-        : Math.max(maxLeaderTerm, floor.term() + Recovery.MAX_ELECTION_GAP);
-  }
+  static final ReplicaRun NONE = new ReplicaRun(0, ReplicaState.STOPPED, null, 0, 0);
 
   @Override
   public boolean acceptsLeader(long term) {
@@ -42,7 +40,7 @@ public record ReplicaRun(
   public boolean acceptsCandidate(long term, EntryPosition candidateLastEntry) {
     return floor != null
         && term > floor.term()
-        && term <= getMaxElectionTerm()
+        && term <= maxElectionTerm
         && acceptsPreVote(candidateLastEntry);
   }
 

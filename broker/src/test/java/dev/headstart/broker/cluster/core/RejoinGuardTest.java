@@ -83,6 +83,10 @@ class RejoinGuardTest {
 
   private ReplicaRun computeRun(LogState own) {
     return new ReplicaRun(
-        1, ReplicaState.CATCHING_UP, guard.computeFloor(own, PLACEMENT, null), Long.MAX_VALUE);
+        1,
+        ReplicaState.CATCHING_UP,
+        guard.computeFloor(own, PLACEMENT, null),
+        Long.MAX_VALUE,
+        Long.MAX_VALUE);
   }
 }
