@@ -90,3 +90,88 @@ match, 10% at 20 lines/s, and 20% at 7 lines/s.
 
 On real tweets (Manchester City against Newcastle), topics shift all the time. The text detectors raise
 that trace's cost to 44% of `static`; the two real traces without text cost 24%.
+
+# Second version
+
+This supersedes the sections above on hidden warnings and `hedge_after_burst`, which is removed.
+
+## Problem and method
+
+Real text kept a match in alert for 38% to 62% of the time, and the blind hedge after each burst cost 5.8 points
+of `static`. Variants were compared on cached digests of about 230 match-hours, without events or a fleet, which
+takes 20 s. The sets are those of [docs/signals.md](../docs/signals.md), and a throwaway generator with fixed
+phrases whose reactions decay in three different ways. "Hard pairs" are `back-to-back` seeds with a warning under
+18% after a half-life over 24 s. All of them were tuned on. "Before" is the first version's detectors; on generated
+text it already had the new tokenizer, which by itself moved no real trace by more than 0.2 points.
+
+| Set | Before | After |
+|---|---|---|
+| Time in alert: Atletico, Leicester, Liverpool, Manchester City, live chat | 51%, 62%, 38%, 40%, 58% | 2%, 6%, 6%, 0%, 13% |
+| Their firings per hour | 14 to 27 | 0 to 4.4 |
+| Shuffled texts at one weighted line a second, firings per hour | 68 | 0 |
+| Missed 40 to 130 s after a burst | 11 of 200 | 5 |
+| Hard pairs missed or late | 44 of 120 | 1 |
+| Weak and brief warnings missed; the same in a burst's tail | 2 and 1 of 100 | 0 and 4 |
+| Styled warnings late | 6 of 87 | 3 |
+| Sentiment-only warnings in rated tweets missed | 22 of 60 | 10 |
+| Warnings inserted into real traces missed | 6 of 60 | 26 |
+| Seconds in alert per near miss, spam run, off-topic decoy, mood drift | 47, 17, 28, 26 | 16, 0, 32, 25 |
+
+Each change by itself, measured by removing it from the final version:
+
+| Removed | Effect |
+|---|---|
+| Margin from the noise floor | Mean time in alert on real traces 5% to 25%; inserted warnings missed 26 to 6 |
+| CUSUM leak of 0.5 per second | 5% to 12% |
+| One observation for a line that spans intervals | 5% to 7%; shuffled lines fire 13 times an hour |
+| Repost filter | No change on real traces; spam 0 s to 9 s |
+| Test for more reactions than predicted | Missed after a burst 5 to 13 |
+
+The margin is a real trade-off. It won because in the recorded traces no keyword firing led a burst.
+
+## Wrong guess: real text drifts
+
+Two measures were built to tell drifting text from stationary text with decoys, so that only the first would lose
+sensitivity. Both failed.
+
+| Measure | Real traces | Generated nights |
+|---|---|---|
+| Share flagged by tokens that surged before the message arrived, 30th percentile | Under 0.3% most of the time | 0% |
+| Clustering of each token's occurrences in time, median excess | -0.3% to 1.5% | 0% |
+
+Between incidents, real text is nearly stationary. Its firings are real shots, fouls and goals in 15% to 35% of the
+messages, about four an hour, and nothing in the text separates them from a warning. The noise floor that is used is
+high on these traces mostly because they are sparse and varied. No recording at thousands of messages a second was
+available, so the false-alarm rate there is unmeasured; `calibrate` disables a signal that proves useless.
+
+A budget of false alarms was not built: one that tolerates a decoy storm is above the real traces' rate. Ignoring
+firings on noisy text once the rate has risen by 30% helped one trace of five (5.6% to 3.5%), and was dropped.
+
+## Warnings amid reactions
+
+Tokens are tested against a mixture of the baseline and the burst's own texts. A naive Bayes classifier gives the
+mixture's weight, so the rate need not.
+
+| Step | Missed of 200 | False alarms per hour around one burst |
+|---|---|---|
+| Plain naive Bayes; the baseline learns the texts classified as ordinary | 30 | 15.7 |
+| Ordinary words do not count against a reaction; the background spans 30 s, not 5 s; no sentiment amid reactions | 7 | 2.5 |
+| The baseline is frozen until the decay ends (learning from the classifier's output had raised its false positives) | 6 | 2.1 |
+| The prediction falls no faster than the added rate, and to at least 55% | 6 | 0.3 |
+| Less leak, and up to 1.6 times the sensitivity, while diluted | 5 | 0.6 |
+
+Without the bound on the prediction, reactions that fade faster than the rate fired 20 times an hour. The last step took
+the hard pairs from 10 to 1 (the leak alone: 5). A longer recent window and a lower token threshold gained nothing.
+Most remaining misses come at 4 to 14 times the baseline rate, where a warning is 1% to 3% of the sample.
+
+## Confirmation
+
+Raising the one duration from 4 s to 6 s cut near misses from 50 s to 16 s, and dismissed 6 of 100 weak real warnings.
+Six reference nights had shown no miss; only a set of the weakest warnings did. Separate tests for width (6 s near the
+signal's own peak) and size (3 s above 10%) gave 19 s and none.
+
+## Many matches
+
+The first 64 matches kept their entries for ever, and all matches had equal shares of the 400 samples, so a large
+match among 70 silent ones had 6 texts per digest. Entries now go by recent count, with a factor of 2 against churn, and
+samples by the square root of the count.
