@@ -6,8 +6,9 @@ import java.util.stream.DoubleStream;
 /**
  * Extrapolates from recorded values to a limit that later nights should not exceed.
  *
- * <p>The margin above the largest value follows the spread of the largest few. A fixed margin would
- * be too small where one value stands out, and a waste where many reach the same limit.
+ * <p>The margin above the largest value follows the spread of the largest few (Hill's estimator of
+ * a Pareto tail). A fixed margin would be too small where one value stands out, and a waste where
+ * many reach the same limit.
  */
 final class SampleBounds {
   static final int MIN_SAMPLE_COUNT = 8;
@@ -18,9 +19,9 @@ final class SampleBounds {
   private SampleBounds() {}
 
   /**
-   * Returns an upper limit of {@code values}. It is below {@code configuredLimit} only with {@link
-   * #MIN_SAMPLE_COUNT} values, and above it only if a value exceeds it by more than {@code
-   * tolerance}.
+   * Returns an upper limit of positive {@code values}. It is below {@code configuredLimit} only
+   * with {@link #MIN_SAMPLE_COUNT} values, and above it only if a value exceeds it by more than
+   * {@code tolerance}.
    *
    * @param minMargin the least margin, as a fraction of the largest value
    * @param tolerance the measurement error, as a fraction of {@code configuredLimit}
@@ -33,14 +34,18 @@ final class SampleBounds {
     }
     double largest = sorted[sorted.length - 1];
     int thresholdIndex = Math.max(0, sorted.length - 1 - TAIL_COUNT);
-    double meanExcess =
-        Arrays.stream(sorted, thresholdIndex + 1, sorted.length).average().orElse(largest)
-            - sorted[thresholdIndex];
-    double limit = largest + Math.max(minMargin * largest, TAIL_MULTIPLIER * meanExcess);
+    double tailIndex =
+        Arrays.stream(sorted, thresholdIndex + 1, sorted.length)
+            .map(value -> StrictMath.log(value / sorted[thresholdIndex]))
+            .average()
+            .orElse(0);
+    double limit = largest * Math.max(1 + minMargin, StrictMath.exp(TAIL_MULTIPLIER * tailIndex));
     if (largest > (1 + tolerance) * configuredLimit) {
       return limit;
     }
-    return sorted.length < MIN_SAMPLE_COUNT ? configuredLimit : Math.min(limit, configuredLimit);
+    boolean clearlyLower =
+        sorted.length >= MIN_SAMPLE_COUNT && limit < (1 - tolerance) * configuredLimit;
+    return clearlyLower ? limit : configuredLimit;
   }
 
   /** Applies {@link #estimateUpperLimit} to the reciprocals of positive {@code values}. */

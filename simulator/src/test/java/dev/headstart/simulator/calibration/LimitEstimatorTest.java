@@ -49,8 +49,9 @@ class LimitEstimatorTest {
     }
     assertThat(estimateLimits().maxPeak().orElseThrow().perSecond()).isEqualTo(130_000);
     addBurst(200, 200_000);
-    addBurst(200, 300_000);
-    assertThat(estimateLimits().maxPeak().orElseThrow().perSecond()).isEqualTo(450_000);
+    addBurst(200, 150_000);
+    assertThat(estimateLimits().maxPeak().orElseThrow().perSecond())
+        .isBetween(340_000.0, 350_000.0);
   }
 
   @Test
