@@ -3,6 +3,7 @@ package dev.headstart.autoscaler.forecast;
 import dev.headstart.autoscaler.feedback.RampEstimator;
 import dev.headstart.autoscaler.feedback.SignalStatistics;
 import dev.headstart.autoscaler.signal.DigestMerger;
+import dev.headstart.autoscaler.signal.DigestMerger.MatchTraffic;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.core.config.AutoscalerConfig;
@@ -18,6 +19,8 @@ import java.util.TreeMap;
 /** Turns digests and match events into one forecast over all matches. Not thread-safe. */
 public final class Forecaster {
   private static final int MAX_MATCH_COUNT = 2 * TrafficSampler.MAX_MATCH_COUNT;
+  // Each match adds its own false alarms, and a tiny one has no audience for a large burst.
+  private static final double MIN_TEXT_RATE_OF_LARGEST_MATCH = 0.01;
   private static final long MATCH_IDLE_TIMEOUT_MS = 120_000;
   private static final long RESTORED_BURST_MS = 10_000;
   private static final int MAX_PENDING_DIGEST_COUNT = 256;
@@ -51,20 +54,23 @@ public final class Forecaster {
         Math.max(
             Math.min(nextIntervalMs, nowMs) + TrafficDigest.INTERVAL_MS,
             nowMs + TrafficDigest.INTERVAL_MS / 2);
-    Map<MatchForecaster, DigestMerger.MatchTraffic> trafficByMatch = new HashMap<>();
+    Map<MatchForecaster, MatchTraffic> trafficByMatch = new HashMap<>();
     merger
         .mergeDigests(pendingDigests, nowMs)
         .forEach(
             (match, traffic) -> {
               evictSmallerMatch(match, traffic.rate(), nowMs);
-              trafficByMatch.merge(
-                  getMatch(match, nowMs), traffic, DigestMerger.MatchTraffic::addRates);
+              trafficByMatch.merge(getMatch(match, nowMs), traffic, MatchTraffic::addRates);
             });
     pendingDigests.clear();
     if (merger.hasFreshDigest(nowMs)) {
+      double minTextRate = MIN_TEXT_RATE_OF_LARGEST_MATCH * getLargestBaselineRate();
       for (MatchForecaster match : matches.values()) {
+        MatchTraffic traffic = trafficByMatch.getOrDefault(match, MatchTraffic.NONE);
         match.addTraffic(
-            trafficByMatch.getOrDefault(match, DigestMerger.MatchTraffic.NONE), ceiling, nowMs);
+            traffic.rate() < minTextRate ? new MatchTraffic(traffic.rate(), List.of()) : traffic,
+            ceiling,
+            nowMs);
       }
       matches
           .values()
@@ -142,6 +148,14 @@ public final class Forecaster {
   /** Reports another controller's burst until this instance has the rate history to see it. */
   public void restoreBurst(long nowMs) {
     restoredBurstEndMs = nowMs + RESTORED_BURST_MS;
+  }
+
+  private double getLargestBaselineRate() {
+    return matches.entrySet().stream()
+        .filter(entry -> !entry.getKey().equals(TrafficSampler.OVERFLOW_MATCH))
+        .mapToDouble(entry -> entry.getValue().getBurst().getRates().getBaselineRate())
+        .max()
+        .orElse(0);
   }
 
   /** Frees an entry for a new {@code match} if a quiet one has less than half of its rate. */

@@ -15,19 +15,18 @@ public final class DigestMerger {
   private static final long STALE_AFTER_MS = 1000;
   private static final long FORGET_AFTER_MS = 10_000;
 
-  /** One match's cluster-wide offered messages and text bytes per second, and its new samples. */
-  public record MatchTraffic(double rate, double textByteRate, List<TextSample> samples) {
-    public static final MatchTraffic NONE = new MatchTraffic(0, 0, List.of());
+  /** One match's cluster-wide offered messages per second, and its new samples. */
+  public record MatchTraffic(double rate, List<TextSample> samples) {
+    public static final MatchTraffic NONE = new MatchTraffic(0, List.of());
 
     /** Returns the sum of both rates, with the samples of this one. */
     public MatchTraffic addRates(MatchTraffic other) {
-      return new MatchTraffic(rate + other.rate, textByteRate + other.textByteRate, samples);
+      return new MatchTraffic(rate + other.rate, samples);
     }
   }
 
   private static final class BrokerTraffic {
     final Map<String, Double> messageCounts = new HashMap<>();
-    final Map<String, Double> textByteCounts = new HashMap<>();
     long durationMs;
     long receivedMs;
   }
@@ -45,7 +44,6 @@ public final class DigestMerger {
       broker.receivedMs = nowMs;
       for (MatchDigest match : digest.matches()) {
         broker.messageCounts.merge(match.match(), match.messageCount(), Double::sum);
-        broker.textByteCounts.merge(match.match(), match.textByteCount(), Double::sum);
         merged.merge(match.match(), match, MatchDigest::merge);
       }
     }
@@ -58,13 +56,11 @@ public final class DigestMerger {
         broker.messageCounts.forEach(
             (match, count) -> {
               MatchDigest digest = merged.get(match);
-              traffic.merge(
-                  match,
-                  new MatchTraffic(
-                      count * 1000 / broker.durationMs,
-                      broker.textByteCounts.getOrDefault(match, 0.0) * 1000 / broker.durationMs,
-                      digest == null ? List.of() : digest.samples()),
-                  MatchTraffic::addRates);
+              double rate =
+                  traffic.getOrDefault(match, MatchTraffic.NONE).rate()
+                      + count * 1000 / broker.durationMs;
+              traffic.put(
+                  match, new MatchTraffic(rate, digest == null ? List.of() : digest.samples()));
             });
       }
     }

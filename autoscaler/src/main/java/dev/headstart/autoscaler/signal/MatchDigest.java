@@ -8,11 +8,9 @@ import java.util.Map;
  * The traffic offered for one match during one digest interval.
  *
  * @param messageCount all offered messages, sampled or not
- * @param textByteCount UTF-8 bytes of all offered texts, estimated from the weighted offers
  * @param samples a bounded sample of the distinct texts
  */
-public record MatchDigest(
-    String match, double messageCount, double textByteCount, List<TextSample> samples) {
+public record MatchDigest(String match, double messageCount, List<TextSample> samples) {
   /** Combines two digests of the same match. Samples of the same text become one sample. */
   public MatchDigest merge(MatchDigest other) {
     Map<Integer, TextSample> samplesByHash = new LinkedHashMap<>();
@@ -22,9 +20,6 @@ public record MatchDigest(
       }
     }
     return new MatchDigest(
-        match,
-        messageCount + other.messageCount,
-        textByteCount + other.textByteCount,
-        List.copyOf(samplesByHash.values()));
+        match, messageCount + other.messageCount, List.copyOf(samplesByHash.values()));
   }
 }

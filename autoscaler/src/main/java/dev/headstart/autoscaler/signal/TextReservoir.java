@@ -30,30 +30,28 @@ final class TextReservoir {
   private long runLength = 1;
   private long remainingRunLength;
   private double messageCount;
-  private double textByteCount;
 
   TextReservoir(SplittableRandom random) {
     this.random = random;
   }
 
-  void offerText(byte[] utf8, int offset, int length, double weight) {
-    addCount(weight, weight * length);
-    sampleText(utf8, offset, length, weight);
-  }
-
-  /** Counts messages whose texts are not sampled. */
-  void addCount(double addedMessageCount, double addedByteCount) {
-    messageCount += addedMessageCount;
-    textByteCount += addedByteCount;
-  }
-
   void addAll(TextReservoir other) {
-    addCount(other.messageCount, other.textByteCount);
+    messageCount += other.messageCount;
     other.slots.forEach(slot -> sampleText(slot.text, 0, slot.text.length, slot.weight));
   }
 
   double getMessageCount() {
     return messageCount;
+  }
+
+  void offerText(byte[] utf8, int offset, int length, double weight) {
+    messageCount += weight;
+    sampleText(utf8, offset, length, weight);
+  }
+
+  /** Counts messages whose texts are not sampled. */
+  void addCount(double addedCount) {
+    messageCount += addedCount;
   }
 
   private void sampleText(byte[] utf8, int offset, int length, double weight) {
@@ -89,7 +87,7 @@ final class TextReservoir {
                       lexicon.score(slot.text, 0, slot.text.length),
                       Tokenizer.splitTokens(new String(slot.text, StandardCharsets.UTF_8))));
     }
-    return new MatchDigest(match, messageCount, textByteCount, List.copyOf(samplesByHash.values()));
+    return new MatchDigest(match, messageCount, List.copyOf(samplesByHash.values()));
   }
 
   /** Adds {@code weight} to the slot, and returns whether the added text replaces the slot's. */

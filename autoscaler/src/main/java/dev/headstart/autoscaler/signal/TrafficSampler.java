@@ -43,10 +43,10 @@ public final class TrafficSampler {
     }
   }
 
-  /** Records {@code weight} offered messages whose texts have {@code length} bytes each. */
-  public synchronized void offerUnsampled(String match, int length, double weight) {
-    if (weight > 0) {
-      getReservoir(match).addCount(weight, weight * length);
+  /** Records offered messages whose texts are unknown. */
+  public synchronized void offerUnsampled(String match, double messageCount) {
+    if (messageCount > 0) {
+      getReservoir(match).addCount(messageCount);
     }
   }
 

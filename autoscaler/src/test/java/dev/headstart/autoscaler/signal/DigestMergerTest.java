@@ -15,7 +15,7 @@ class DigestMergerTest {
             .map(
                 brokerId ->
                     new TrafficDigest(
-                        brokerId, 250, List.of(new MatchDigest("m1", 100, 7000, List.of()))))
+                        brokerId, 250, List.of(new MatchDigest("m1", 100, List.of()))))
             .toList();
     return merger.mergeDigests(digests, nowMs).get("m1").rate();
   }
@@ -25,15 +25,6 @@ class DigestMergerTest {
     assertThat(mergeRate(0, "b1", "b2")).isEqualTo(800);
     assertThat(mergeRate(250, "b1")).isEqualTo(800);
     assertThat(mergeRate(500, "b1", "b2", "b2")).isEqualTo(800);
-  }
-
-  @Test
-  void sumsTheTextBytesOfAllBrokers() {
-    List<TrafficDigest> digests =
-        List.of(
-            new TrafficDigest("b1", 250, List.of(new MatchDigest("m1", 100, 7000, List.of()))),
-            new TrafficDigest("b2", 500, List.of(new MatchDigest("m1", 100, 1000, List.of()))));
-    assertThat(merger.mergeDigests(digests, 0).get("m1").textByteRate()).isEqualTo(30_000);
   }
 
   @Test

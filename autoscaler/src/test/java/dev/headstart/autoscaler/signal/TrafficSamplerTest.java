@@ -73,14 +73,6 @@ class TrafficSamplerTest {
   }
 
   @Test
-  void countsTheBytesOfLongAndUnsampledTexts() {
-    TrafficSampler sampler = new TrafficSampler("b1");
-    offerText(sampler, "m1", "x".repeat(1000), 2);
-    sampler.offerUnsampled("m1", 10, 3);
-    assertThat(sampler.drain(250).matches().get(0).textByteCount()).isEqualTo(2030);
-  }
-
-  @Test
   void samplesTextsInProportionToTheirWeight() {
     TrafficSampler sampler = new TrafficSampler("b1");
     double heavyWeight = 0;

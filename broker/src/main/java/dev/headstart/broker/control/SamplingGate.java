@@ -95,7 +95,7 @@ final class SamplingGate implements IngressGate {
 
   @Override
   public void sampleCount(String match, double messageCount) {
-    sampler.offerUnsampled(match, 0, messageCount);
+    sampler.offerUnsampled(match, messageCount);
   }
 
   @Override

@@ -90,12 +90,8 @@ final class IntervalReader {
     for (OfferedLines interval : chunk) {
       for (OfferedLines.Offer offer : interval.offers) {
         if (offer.line().timeMs() % samplers.size() == brokerIndex) {
-          byte[] text = offer.line().text().getBytes(StandardCharsets.UTF_8);
-          if (withTexts) {
-            sampler.offer(offer.line().match(), text, 0, text.length, (double) offer.count());
-          } else {
-            sampler.offerUnsampled(offer.line().match(), text.length, (double) offer.count());
-          }
+          byte[] text = (withTexts ? offer.line().text() : "").getBytes(StandardCharsets.UTF_8);
+          sampler.offer(offer.line().match(), text, 0, text.length, (double) offer.count());
         }
       }
       digests.add(sampler.drain(Interval.DURATION_MS));

@@ -99,11 +99,7 @@ final class ControllerHarness implements ControllerOutput {
                   1600),
               producersDelayed,
               new TrafficDigest(
-                  "0",
-                  250,
-                  List.of(
-                      new MatchDigest(
-                          "m1", offeredPerInterval, 70 * offeredPerInterval, List.of()))),
+                  "0", 250, List.of(new MatchDigest("m1", offeredPerInterval, List.of()))),
               dispatch),
           nowMs);
       controller.makeDecision(
