@@ -94,7 +94,7 @@ public final class Simulator {
     assumptions.put("rate_spread", config.simulation().rateSpread());
     assumptions.put("cold_start_s", machines.coldStartMs() / 1000.0);
     if (config.warmPool().tiers().isEmpty()) {
-      assumptions.put("resume_s", machines.tiers().get(0).resume().toMillis() / 1000.0);
+      assumptions.put("resume_s", machines.resumeDelaysMs().get(0) / 1000.0);
       assumptions.put("warm_price", machines.tiers().get(0).price());
     } else {
       assumptions.put(

@@ -56,8 +56,4 @@ public record WarmTier(
             price,
             minBilling.toSeconds());
   }
-
-  public WarmTier withResume(Duration otherResume) {
-    return new WarmTier(name, kind, otherResume, price, suspend, minBilling, minAge, maxWorkers);
-  }
 }

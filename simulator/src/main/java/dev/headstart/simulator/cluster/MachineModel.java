@@ -12,7 +12,8 @@ import java.util.List;
  *
  * @param workerRate mean messages per second of one worker, on texts of the reference length
  * @param coldStartMs from an agent's launch to scoring
- * @param tiers the warm tiers with their true resume delays, fastest first
+ * @param tiers the configured warm tiers, fastest first
+ * @param resumeDelaysMs the true resume delay of each tier
  * @param inFlightMs how long a message that does not queue counts as backlog: the part of the
  *     pipeline latency between its admission and its committed score
  */
@@ -21,6 +22,7 @@ public record MachineModel(
     double textCostShare,
     long coldStartMs,
     List<WarmTier> tiers,
+    List<Long> resumeDelaysMs,
     long commandDelayMs,
     long pipelineLatencyMs,
     long inFlightMs) {
@@ -31,8 +33,9 @@ public record MachineModel(
         expected.workerRate().perSecond() * simulation.workerSpeed(),
         simulation.textCostShare(),
         simulation.coldStart().orElse(expected.coldStart()).toMillis(),
+        config.listWarmTiers(),
         config.listWarmTiers().stream()
-            .map(tier -> simulation.resume().map(tier::withResume).orElse(tier))
+            .map(tier -> simulation.resume().orElse(tier.resume()).toMillis())
             .toList(),
         simulation.commandDelay().toMillis(),
         simulation.pipelineLatency().toMillis(),

@@ -165,7 +165,10 @@ public final class SimulatedFleet {
     scheduleTransition(
         worker,
         PoolState.HOT,
-        startMs + (worker.resumeHangs ? ASSIGNMENT_TIMEOUT_MS : tier.resume().toMillis()));
+        startMs
+            + (worker.resumeHangs
+                ? ASSIGNMENT_TIMEOUT_MS
+                : machines.resumeDelaysMs().get(worker.tierIndex)));
   }
 
   /** Returns when the provider accepts a machine start that is requested at {@code requestMs}. */

@@ -58,7 +58,7 @@ public record PolicyContext(Workload workload, HeadstartConfig config, Map<Strin
     int tierIndex =
         IntStream.range(0, counts.length).filter(index -> counts[index] > 0).max().orElse(0);
     MachineModel machines = getMachines();
-    return machines.commandDelayMs() + machines.tiers().get(tierIndex).resume().toMillis();
+    return machines.commandDelayMs() + machines.resumeDelaysMs().get(tierIndex);
   }
 
   Parameter createMinWorkersParameter() {
