@@ -2,17 +2,18 @@ package dev.headstart.benchmarks.stage;
 
 import dev.headstart.benchmarks.ScratchDirectory;
 import dev.headstart.broker.shard.BatchId;
-import dev.headstart.broker.shard.ScoredCursor;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.state.FileRepairer;
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.ShardState;
-import dev.headstart.broker.shard.state.StoredRecords;
+import dev.headstart.broker.shard.state.StoredRecordReader;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.record.ScoredCursor;
+import dev.headstart.core.record.StoredRecords;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -141,7 +142,8 @@ public class ShardBenchmark {
   }
 
   private void openNextCursor(ShardState shard) throws IOException {
-    StoredRecords records = StoredRecords.read(shard, nextReadOffset, READ_BYTES, SegmentLog::read);
+    StoredRecords records =
+        StoredRecordReader.read(shard, nextReadOffset, READ_BYTES, SegmentLog::read);
     nextReadOffset = records.getNextOffset() % shard.getScoredCount();
     cursor = records.openCursor();
   }

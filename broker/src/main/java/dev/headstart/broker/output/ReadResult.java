@@ -1,7 +1,7 @@
 package dev.headstart.broker.output;
 
-import dev.headstart.broker.shard.ScoredCursor;
-import dev.headstart.broker.shard.ScoredRecords;
+import dev.headstart.core.record.ScoredCursor;
+import dev.headstart.core.record.ScoredRecords;
 import java.lang.ref.WeakReference;
 
 /**

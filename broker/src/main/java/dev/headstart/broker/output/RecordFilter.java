@@ -2,9 +2,9 @@ package dev.headstart.broker.output;
 
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
-import dev.headstart.broker.shard.ScoredCursor;
 import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.Utf8Slice;
+import dev.headstart.core.record.ScoredCursor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;

@@ -2,9 +2,9 @@ package dev.headstart.broker.output;
 
 import dev.headstart.broker.http.BodySink;
 import dev.headstart.broker.http.BodyStream;
-import dev.headstart.broker.shard.ScoredCursor;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.Failures;
+import dev.headstart.core.record.ScoredCursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

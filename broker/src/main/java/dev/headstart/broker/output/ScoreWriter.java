@@ -2,10 +2,10 @@ package dev.headstart.broker.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.headstart.broker.shard.ScoredCursor;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.Utf8Slice;
+import dev.headstart.core.record.ScoredCursor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,7 +1,7 @@
 package dev.headstart.broker.shard;
 
-import dev.headstart.broker.shard.codec.BinaryReader;
-import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
 
 /**
  * The retention that was set at run time.

@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard;
 
+import dev.headstart.core.record.ScoredRecords;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

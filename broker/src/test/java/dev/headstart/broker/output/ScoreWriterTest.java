@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.SyntheticRecords;
-import dev.headstart.broker.shard.ScoredCursor;
 import dev.headstart.core.Json;
+import dev.headstart.core.record.ScoredCursor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;

@@ -2,6 +2,8 @@ package dev.headstart.broker.shard;
 
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.record.ScoredCursor;
+import dev.headstart.core.record.ScoredRecords;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

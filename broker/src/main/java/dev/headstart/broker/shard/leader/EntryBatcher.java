@@ -4,10 +4,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardUnavailableException;
-import dev.headstart.broker.shard.codec.BinaryReader;
 import dev.headstart.broker.shard.state.BatchCodec;
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
+import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.task.LoopGuard;
 import dev.headstart.replication.GroupId;

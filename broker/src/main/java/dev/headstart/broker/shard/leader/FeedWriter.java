@@ -2,10 +2,10 @@ package dev.headstart.broker.shard.leader;
 
 import dev.headstart.broker.dispatch.Feed;
 import dev.headstart.broker.shard.segment.DamagedFileException;
-import dev.headstart.broker.shard.segment.SegmentRecord;
 import dev.headstart.broker.shard.state.FileRepairer;
-import dev.headstart.broker.shard.state.MessageChunks;
 import dev.headstart.broker.shard.state.ShardState;
+import dev.headstart.core.record.MessageChunks;
+import dev.headstart.core.record.SegmentRecord;
 import dev.headstart.core.task.LoopGuard;
 import dev.headstart.replication.GroupId;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.headstart.broker.shard.replica;
 
-import dev.headstart.broker.shard.codec.BinaryReader;
-import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
 
 /** The arguments of {@link dev.headstart.broker.shard.ShardService#read}. */
 public record ReadRequest(long offset, int maxBytes, long maxWaitMs) {

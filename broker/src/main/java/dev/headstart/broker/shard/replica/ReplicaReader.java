@@ -7,7 +7,8 @@ import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.state.FileRepairer;
 import dev.headstart.broker.shard.state.ShardState;
-import dev.headstart.broker.shard.state.StoredRecords;
+import dev.headstart.broker.shard.state.StoredRecordReader;
+import dev.headstart.core.record.StoredRecords;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
@@ -74,7 +75,7 @@ public final class ReplicaReader {
   private CompletableFuture<StoredRecords> readNow(ReadRequest request) {
     boolean isScored = isScored(request);
     StoredRecords cached =
-        StoredRecords.read(state, request.offset(), request.maxBytes(), SegmentLog::readTail);
+        StoredRecordReader.read(state, request.offset(), request.maxBytes(), SegmentLog::readTail);
     if (!isScored || !cached.isEmpty() || cached.isExpired()) {
       return completedFuture(cached);
     }
@@ -88,7 +89,7 @@ public final class ReplicaReader {
 
   private StoredRecords readFromDisk(ReadRequest request) {
     try {
-      return StoredRecords.read(state, request.offset(), request.maxBytes(), SegmentLog::read);
+      return StoredRecordReader.read(state, request.offset(), request.maxBytes(), SegmentLog::read);
     } catch (DamagedFileException e) {
       repairer.startRepair(e);
       throw new UncheckedIOException(e);

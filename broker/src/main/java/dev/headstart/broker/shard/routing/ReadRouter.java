@@ -3,12 +3,12 @@ package dev.headstart.broker.shard.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.shard.OffsetExpiredException;
-import dev.headstart.broker.shard.ScoredRecords;
 import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ReadRequest;
 import dev.headstart.broker.shard.replica.ShardReplica;
-import dev.headstart.broker.shard.state.StoredRecords;
+import dev.headstart.core.record.ScoredRecords;
+import dev.headstart.core.record.StoredRecords;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,6 +1,7 @@
 package dev.headstart.broker.shard.segment;
 
 import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.segment;
 
+import dev.headstart.core.record.SegmentRecord;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;

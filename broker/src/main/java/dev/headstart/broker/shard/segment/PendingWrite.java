@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.segment;
 
+import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,7 +1,8 @@
 package dev.headstart.broker.shard.segment;
 
-import dev.headstart.broker.shard.codec.BinaryReader;
-import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.record.SegmentRecord;
 import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Registration;
-import dev.headstart.broker.shard.codec.BinaryReader;
-import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.io.CorruptDataException;
 import java.util.List;
 

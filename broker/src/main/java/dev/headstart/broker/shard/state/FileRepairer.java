@@ -2,7 +2,7 @@ package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
-import dev.headstart.broker.shard.segment.SegmentRecord;
+import dev.headstart.core.record.SegmentRecord;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

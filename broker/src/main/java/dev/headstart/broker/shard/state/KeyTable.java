@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.PlayerSummary;
-import dev.headstart.broker.shard.codec.BinaryReader;
-import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package dev.headstart.broker.shard.state;
 
-import dev.headstart.broker.shard.codec.BinaryReader;
-import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.StorageConfig;
 import java.nio.ByteBuffer;
 import java.util.List;

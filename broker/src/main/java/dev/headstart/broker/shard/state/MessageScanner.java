@@ -2,8 +2,9 @@ package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.segment.SegmentLog;
-import dev.headstart.broker.shard.segment.SegmentRecord;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.record.MessageChunks;
+import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
 
 /**

@@ -2,10 +2,10 @@ package dev.headstart.broker.shard.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.headstart.broker.shard.codec.BinaryReader;
-import dev.headstart.broker.shard.codec.BinaryWriter;
 import dev.headstart.broker.shard.segment.SegmentLog;
-import dev.headstart.broker.shard.segment.SegmentRecord;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

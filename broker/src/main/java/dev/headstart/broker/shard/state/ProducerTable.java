@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Registration;
-import dev.headstart.broker.shard.codec.BinaryReader;
-import dev.headstart.broker.shard.codec.BinaryWriter;
 import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

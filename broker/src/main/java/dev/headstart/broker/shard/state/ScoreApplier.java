@@ -2,6 +2,8 @@ package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.core.record.KeyState;
+import dev.headstart.core.record.ScoreRun;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,8 +3,8 @@ package dev.headstart.broker.shard.state;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardBlock;
-import dev.headstart.broker.shard.codec.BinaryReader;
-import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.io.CorruptDataException;
 import java.util.List;
 

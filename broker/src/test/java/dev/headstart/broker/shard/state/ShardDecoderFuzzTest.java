@@ -9,10 +9,11 @@ import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardFixtures;
-import dev.headstart.broker.shard.codec.BinaryReader;
-import dev.headstart.broker.shard.codec.BinaryWriter;
 import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.record.StoredRecords;
 import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -78,7 +79,7 @@ class ShardDecoderFuzzTest {
   @Property(seed = "3")
   void mutatedReadResponseDecodesOrFailsCleanly(@ForAll long seed) throws IOException {
     BinaryWriter writer = new BinaryWriter(0);
-    StoredRecords.read(createAppliedState(), 0, 1, SegmentLog::readTail).writeTo(writer);
+    StoredRecordReader.read(createAppliedState(), 0, 1, SegmentLog::readTail).writeTo(writer);
     assertCleanDecoding(
         writer.toByteArray(), seed, bytes -> StoredRecords.readFrom(new BinaryReader(bytes)));
   }

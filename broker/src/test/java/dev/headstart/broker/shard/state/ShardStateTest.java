@@ -15,7 +15,7 @@ import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
-import dev.headstart.broker.shard.segment.SegmentRecord;
+import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -140,7 +140,8 @@ class ShardStateTest {
     apply(9 * RETENTION_MS);
     assertThat(replica.getState().getOffsets().earliest()).isZero();
     apply(9 * RETENTION_MS, createRetention(0, 1, 2));
-    assertThat(StoredRecords.read(replica.getState(), 0, 1, SegmentLog::read).isExpired()).isTrue();
+    assertThat(StoredRecordReader.read(replica.getState(), 0, 1, SegmentLog::read).isExpired())
+        .isTrue();
   }
 
   @Test

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardFixtures;
-import dev.headstart.broker.shard.codec.BinaryReader;
-import dev.headstart.broker.shard.codec.BinaryWriter;
 import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.record.StoredRecords;
 import dev.headstart.replication.StateFiles;
 import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
@@ -94,7 +95,7 @@ final class TestReplica {
     List<ShardFixtures.Output> outputs = new ArrayList<>();
     for (long next = offset; next < state.getScoredCount(); ) {
       BinaryWriter writer = new BinaryWriter(0);
-      StoredRecords.read(state, next, maxBytes, SegmentLog::read).writeTo(writer);
+      StoredRecordReader.read(state, next, maxBytes, SegmentLog::read).writeTo(writer);
       StoredRecords records = StoredRecords.readFrom(new BinaryReader(writer.toByteArray()));
       assertThat(records.getNextOffset()).isGreaterThan(next);
       outputs.addAll(ShardFixtures.decodeOutput(records));

@@ -1,4 +1,4 @@
-package dev.headstart.broker.shard.state;
+package dev.headstart.core.record;
 
 import dev.headstart.core.message.MessageCursor;
 

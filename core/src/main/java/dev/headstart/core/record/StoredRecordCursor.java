@@ -1,7 +1,5 @@
-package dev.headstart.broker.shard.state;
+package dev.headstart.core.record;
 
-import dev.headstart.broker.shard.ScoredCursor;
-import dev.headstart.broker.shard.segment.SegmentRecord;
 import dev.headstart.core.message.MessageCursor;
 import java.util.Iterator;
 import java.util.List;

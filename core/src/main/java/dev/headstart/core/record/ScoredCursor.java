@@ -1,4 +1,4 @@
-package dev.headstart.broker.shard;
+package dev.headstart.core.record;
 
 import dev.headstart.core.message.MessageCursor;
 import org.jspecify.annotations.Nullable;

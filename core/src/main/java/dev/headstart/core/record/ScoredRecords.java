@@ -1,4 +1,4 @@
-package dev.headstart.broker.shard;
+package dev.headstart.core.record;
 
 /** Consecutive scored records of one shard, still compressed. Immutable. */
 public interface ScoredRecords {

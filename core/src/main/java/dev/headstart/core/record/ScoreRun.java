@@ -1,7 +1,7 @@
-package dev.headstart.broker.shard.state;
+package dev.headstart.core.record;
 
-import dev.headstart.broker.shard.codec.BinaryReader;
-import dev.headstart.broker.shard.codec.BinaryWriter;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
 import java.util.List;
 
 /**
@@ -9,30 +9,30 @@ import java.util.List;
  * index for each message. That is 5 bytes a message, from which a reader derives {@code
  * key_sequence} and {@code key_score} with no other record and no hashing. Not thread-safe.
  */
-final class ScoreRun {
+public final class ScoreRun {
   /** Bounds the work of a read that starts in the middle of a run. */
-  static final int MAX_MESSAGES = 8192;
+  public static final int MAX_MESSAGES = 8192;
 
   /** A key index is one byte. */
-  static final int MAX_KEYS = 256;
+  public static final int MAX_KEYS = 256;
 
   private final List<KeyState> keyStates;
   private final float[] scores;
   private final byte[] keyIndexes;
 
-  ScoreRun(List<KeyState> keyStates, float[] scores, byte[] keyIndexes) {
+  public ScoreRun(List<KeyState> keyStates, float[] scores, byte[] keyIndexes) {
     this.keyStates = keyStates;
     this.scores = scores;
     this.keyIndexes = keyIndexes;
   }
 
-  static ScoreRun readFrom(BinaryReader reader) {
+  public static ScoreRun readFrom(BinaryReader reader) {
     return new ScoreRun(
         reader.readList(KeyState::readFrom), reader.readFloats(), reader.readBytes());
   }
 
   /** Must be called before the first {@link #foldScore}. */
-  byte[] encode() {
+  public byte[] encode() {
     BinaryWriter writer =
         new BinaryWriter(
             3 * Integer.BYTES
@@ -47,13 +47,13 @@ final class ScoreRun {
   /**
    * Folds a message into its key's state and returns that state. Call it once per index, in order.
    */
-  KeyState foldScore(int index) {
+  public KeyState foldScore(int index) {
     KeyState state = keyStates.get(Byte.toUnsignedInt(keyIndexes[index]));
     state.addScore(scores[index]);
     return state;
   }
 
-  float getScore(int index) {
+  public float getScore(int index) {
     return scores[index];
   }
 }

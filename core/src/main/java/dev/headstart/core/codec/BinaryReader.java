@@ -1,4 +1,4 @@
-package dev.headstart.broker.shard.codec;
+package dev.headstart.core.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

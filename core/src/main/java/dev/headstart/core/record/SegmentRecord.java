@@ -1,6 +1,6 @@
-package dev.headstart.broker.shard.segment;
+package dev.headstart.core.record;
 
-import dev.headstart.broker.shard.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.message.ZstdBlocks;
@@ -32,7 +32,7 @@ public final class SegmentRecord {
     this.clockMs = clockMs;
   }
 
-  static SegmentRecord create(long firstOffset, int count, long clockMs, byte[] payload) {
+  public static SegmentRecord create(long firstOffset, int count, long clockMs, byte[] payload) {
     byte[] bytes = new byte[HEADER_BYTES + payload.length];
     ByteBuffer buffer = ByteBuffer.wrap(bytes).position(CHECKSUM_BYTES);
     buffer.putInt(bytes.length).put((byte) FORMAT_VERSION);
@@ -54,7 +54,7 @@ public final class SegmentRecord {
   /**
    * Decodes concatenated records, which must cover consecutive offsets from {@code firstOffset}.
    */
-  static List<SegmentRecord> decodeAll(byte[] bytes, long firstOffset) {
+  public static List<SegmentRecord> decodeAll(byte[] bytes, long firstOffset) {
     List<SegmentRecord> records = new ArrayList<>();
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     long expectedOffset = firstOffset;

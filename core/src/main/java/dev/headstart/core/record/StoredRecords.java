@@ -1,0 +1,67 @@
+package dev.headstart.core.record;
+
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * The result of a read: the message records and score records that cover a range of offsets.
+ *
+ * @param earliestOffset the shard's earliest offset; the read has expired if it is above {@code
+ *     firstOffset}
+ */
+public record StoredRecords(
+    long earliestOffset,
+    long firstOffset,
+    long nextOffset,
+    List<SegmentRecord> messages,
+    List<SegmentRecord> scores)
+    implements ScoredRecords {
+
+  public static StoredRecords readFrom(BinaryReader reader) {
+    Function<BinaryReader, SegmentRecord> decoder =
+        element -> SegmentRecord.decode(element.readBytes());
+    return new StoredRecords(
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readList(decoder),
+        reader.readList(decoder));
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    BiConsumer<SegmentRecord, BinaryWriter> encoder =
+        (record, target) -> target.writeBytes(record.getBytes());
+    writer.writeLong(earliestOffset);
+    writer.writeLong(firstOffset);
+    writer.writeLong(nextOffset);
+    writer.writeList(messages, encoder);
+    writer.writeList(scores, encoder);
+  }
+
+  public boolean isExpired() {
+    return firstOffset < earliestOffset;
+  }
+
+  @Override
+  public long getFirstOffset() {
+    return firstOffset;
+  }
+
+  @Override
+  public long getNextOffset() {
+    return nextOffset;
+  }
+
+  @Override
+  public long getStoredBytes() {
+    return messages.stream().mapToLong(record -> record.getBytes().length).sum();
+  }
+
+  @Override
+  public ScoredCursor openCursor() {
+    return new StoredRecordCursor(this);
+  }
+}
