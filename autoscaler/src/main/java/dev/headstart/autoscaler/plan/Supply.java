@@ -16,7 +16,7 @@ import java.util.List;
  * @param maxWaitMs how long a message may wait for a worker
  */
 public record Supply(
-    List<Source> sources, double maxWarmCapacity, double reserveCapacity, long maxWaitMs) {
+    List<Source> sources, double maxWarmCapacity, double reserveCapacity, double resumeFailureShare, long maxWaitMs) {
 
   /**
    * One pool.
@@ -50,6 +50,7 @@ public record Supply(
         sources,
         Math.min(2 * reserve, autoscaler.maxWarmWorkers() * learned.workerRate()),
         reserve,
+        learned.resumeFailureShare(),
         roundToStep(maxWaitMs));
   }
 
@@ -97,7 +98,7 @@ public record Supply(
     List<Source> changed = new ArrayList<>(sources);
     Source source = sources.get(index);
     changed.set(index, new Source(source.delayMs(), source.price(), 0, source.cycleMs()));
-    return new Supply(changed, maxWarmCapacity, reserveCapacity, maxWaitMs);
+    return new Supply(changed, maxWarmCapacity, reserveCapacity, resumeFailureShare, maxWaitMs);
   }
 
   /** Returns the sum of each source's price times its capacity in {@code levels}. */

@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler.plan;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -20,7 +21,10 @@ class CapacityPlannerTest {
   private static final OptionalLong OLD_ALERT = OptionalLong.of(200_000);
 
   private static double[] planLevels(HeadstartConfig config, double load, OptionalLong alertAgeMs) {
-    LearnedValues learned = LearnedValues.fromConfig(config);
+    return planLevels(config, LearnedValues.fromConfig(config), load, alertAgeMs);
+  }
+
+  private static double[] planLevels(HeadstartConfig config, LearnedValues learned, double load, OptionalLong alertAgeMs) {
     return new CapacityPlanner(config)
         .planCover(
             Supply.create(config, learned, CEILING, MAX_WAIT_MS),
@@ -89,6 +93,14 @@ class CapacityPlannerTest {
     assertThat(levels[0]).isLessThan(levels[1]);
     assertThat(simulateMaxWaitMs(levels, BASELINE, 10, fastSeconds, slowSeconds))
         .isLessThanOrEqualTo((int) MAX_WAIT_MS + 10);
+  }
+
+  @Test
+  void enlargesTheHedgeByTheShareOfFailedResumes() {
+    HeadstartConfig config = HeadstartConfig.DEFAULTS;
+    LearnedValues failing = new LearnedValues(1000, 60_000, 10_000, Map.of(), 0.2, 0, null);
+    double resumed = planLevels(config, failing, BASELINE, OLD_ALERT)[0] - 44_000;
+    assertThat(44_000 + 0.8 * resumed).isCloseTo(planLevels(config, BASELINE, OLD_ALERT)[0], within(1000.0));
   }
 
   @Test
