@@ -64,7 +64,8 @@ public final class CapacityPlanner {
               new PlanKey(bursts, bursts.getDueOnsetMs(quiet, alertAgeMs.getAsLong())),
               key -> bursts.planAlert(quiet, key.dueOnsetMs()));
       for (int level = 0; level < levels.length; level++) {
-        levels[level] += config.alertHedge() * (alert[level] - quiet[level]) / (1 - supply.resumeFailureShare());
+        levels[level] +=
+            config.alertHedge() * (alert[level] - quiet[level]) / (1 - supply.resumeFailureShare());
       }
     }
     // A level that only follows the load must not carry the load's rounding error.

@@ -16,7 +16,11 @@ import java.util.List;
  * @param maxWaitMs how long a message may wait for a worker
  */
 public record Supply(
-    List<Source> sources, double maxWarmCapacity, double reserveCapacity, double resumeFailureShare, long maxWaitMs) {
+    List<Source> sources,
+    double maxWarmCapacity,
+    double reserveCapacity,
+    double resumeFailureShare,
+    long maxWaitMs) {
 
   /**
    * One pool.

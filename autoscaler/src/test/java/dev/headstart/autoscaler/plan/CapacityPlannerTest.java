@@ -1,11 +1,11 @@
 package dev.headstart.autoscaler.plan;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.core.config.HeadstartConfig;
+import java.util.Map;
 import java.util.OptionalLong;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -24,7 +24,8 @@ class CapacityPlannerTest {
     return planLevels(config, LearnedValues.fromConfig(config), load, alertAgeMs);
   }
 
-  private static double[] planLevels(HeadstartConfig config, LearnedValues learned, double load, OptionalLong alertAgeMs) {
+  private static double[] planLevels(
+      HeadstartConfig config, LearnedValues learned, double load, OptionalLong alertAgeMs) {
     return new CapacityPlanner(config)
         .planCover(
             Supply.create(config, learned, CEILING, MAX_WAIT_MS),
@@ -100,7 +101,8 @@ class CapacityPlannerTest {
     HeadstartConfig config = HeadstartConfig.DEFAULTS;
     LearnedValues failing = new LearnedValues(1000, 60_000, 10_000, Map.of(), 0.2, 0, null);
     double resumed = planLevels(config, failing, BASELINE, OLD_ALERT)[0] - 44_000;
-    assertThat(44_000 + 0.8 * resumed).isCloseTo(planLevels(config, BASELINE, OLD_ALERT)[0], within(1000.0));
+    assertThat(44_000 + 0.8 * resumed)
+        .isCloseTo(planLevels(config, BASELINE, OLD_ALERT)[0], within(1000.0));
   }
 
   @Test
