@@ -34,3 +34,8 @@ hold). Steeper ramps enlarge the hedge, and a burst after a dismissed signal sto
 
 Reports of fewer than five messages teach no rate: per-task overhead would make single requests look like
 slow workers and launch a larger reserve.
+
+## Superseded
+
+The standing hedge for slow resumes now comes from the planner, and refusals resume the whole reserve only after a rise:
+see [planner.md](planner.md).

@@ -84,3 +84,7 @@ text is hedged for as long as it fires. Together these cost about 1.6 points. Th
   one gets there in 4 s (seed 53, 94.7% on time). The ramp now keeps its full amplitude and is clipped.
 - A burst that ended abruptly left its alert open for ever, and an earlier burst could close a newer event's
   warning. The seeded cluster simulation found both.
+
+## Superseded
+
+The staged, standing and after-burst rules were replaced by one planner: see [planner.md](planner.md).

@@ -40,3 +40,7 @@ the contract comes first.
 `full_time` could release the reserve sooner than the 20-minute idle timeout, but a wrong event would then
 remove cover for a minute. Only the absence of traffic, events and fixtures releases it, and missing digests
 count as traffic.
+
+## Superseded
+
+A capped pool now keeps the remainder hot, and an idle cluster keeps a warm standby: see [planner.md](planner.md).
