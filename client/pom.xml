@@ -12,6 +12,18 @@
   <description>Java producer and consumer</description>
 
   <dependencies>
+    <!-- The client uses only the decoding of stored records. -->
+    <dependency>
+      <groupId>dev.headstart</groupId>
+      <artifactId>headstart-core</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>

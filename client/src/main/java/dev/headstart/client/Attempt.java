@@ -1,5 +1,6 @@
 package dev.headstart.client;
 
+import dev.headstart.core.record.BlockFrameEncoder;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdInputStream;
@@ -69,6 +70,15 @@ final class Attempt implements Closeable {
   /** Asks for a Zstandard response. Must precede {@link #sendRequest}. */
   void requestCompression() {
     httpRequest.setHeader("Accept-Encoding", "zstd");
+  }
+
+  /** Prefers stored blocks to JSON Lines. Must precede {@link #sendRequest}. */
+  void requestBlocks() {
+    httpRequest.setHeader("Accept", BlockFrameEncoder.MEDIA_TYPE + ", application/x-ndjson;q=0.5");
+  }
+
+  boolean hasBlockResponse() {
+    return String.valueOf(findHeader("Content-Type")).startsWith(BlockFrameEncoder.MEDIA_TYPE);
   }
 
   /** Sends the request and returns the response's status. */

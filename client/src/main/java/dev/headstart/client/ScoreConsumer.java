@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class ScoreConsumer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ScoreConsumer.class);
 
-  private record OpenStream(Attempt attempt, ScoreDecoder decoder) {}
+  private record OpenStream(Attempt attempt, StreamDecoder decoder) {}
 
   /**
    * One slow stream suggests a slow broker. A second suggests a slow link, which no move avoids.
@@ -158,6 +158,7 @@ public final class ScoreConsumer implements AutoCloseable {
     Attempt attempt =
         transport.createAttempt(
             endpoint, Request.ofGet(Role.CONSUME, target), failover.scaleTimeout(timeout));
+    attempt.requestBlocks();
     if (compressed) {
       attempt.requestCompression();
     }
@@ -172,6 +173,7 @@ public final class ScoreConsumer implements AutoCloseable {
           nextOffsets.putAll(attempt.parseOffsets("Headstart-Offsets"));
         }
         lagDetector.resetWindows();
+        compressed |= attempt.hasBlockResponse();
         stream = new OpenStream(attempt, createDecoder(attempt, timeout));
         return;
       }
@@ -188,14 +190,15 @@ public final class ScoreConsumer implements AutoCloseable {
     failover.recordFailure(endpoint, error.toException());
   }
 
-  private ScoreDecoder createDecoder(Attempt attempt, Duration timeout) {
-    return new ScoreDecoder(
+  private StreamDecoder createDecoder(Attempt attempt, Duration timeout) {
+    StreamDecoder.ByteSource source =
         (buffer, offset, length) -> {
           long startNs = System.nanoTime();
           int readCount = attempt.readBytes(buffer, offset, length, timeout);
           lagDetector.addReadTime(System.nanoTime() - startNs);
           return readCount;
-        });
+        };
+    return attempt.hasBlockResponse() ? new BlockStreamDecoder(source) : new ScoreDecoder(source);
   }
 
   /** Changes only this consumer's affinity, so producers and other consumers keep the broker. */

@@ -19,17 +19,11 @@ import org.jspecify.annotations.Nullable;
  * Decodes a JSON Lines stream of scores. Only complete lines are decoded, so a connection that
  * breaks in mid-line yields no partial record. Not thread-safe.
  */
-final class ScoreDecoder {
+final class ScoreDecoder implements StreamDecoder {
   private static final int MAX_LINE_BYTES = 8 << 20;
   private static final Pattern OFFSET_ENTRY = Pattern.compile("(\\d{1,9}):(\\d{1,18})");
   private static final JsonFactory FACTORY =
       JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
-
-  /** Reads as {@link java.io.InputStream#read(byte[], int, int)} does. */
-  @FunctionalInterface
-  interface ByteSource {
-    int readBytes(byte[] buffer, int offset, int length) throws IOException;
-  }
 
   private final ByteSource source;
   private byte[] buffer = new byte[128 << 10];
@@ -50,13 +44,13 @@ final class ScoreDecoder {
     return offsets;
   }
 
-  /** Returns the latest position line. The broker has sent every selected record before it. */
-  Map<Integer, Long> getPosition() {
+  @Override
+  public Map<Integer, Long> getPosition() {
     return position;
   }
 
-  /** Reads once and returns the records that this completed, or null at the end of the stream. */
-  @Nullable List<ScoredMessage> readMessages() throws IOException {
+  @Override
+  public @Nullable List<ScoredMessage> readMessages() throws IOException {
     if (bufferedCount == buffer.length) {
       if (bufferedCount >= MAX_LINE_BYTES) {
         throw new IOException("a line of the scores stream exceeds " + MAX_LINE_BYTES + " bytes");

@@ -95,7 +95,7 @@ public final class BenchmarkCluster implements AutoCloseable {
             getTraceFile(),
             scale,
             options.producerCount,
-            options.stripeCount,
+            
             textsFile,
             0,
             ReplaySettings.DEFAULT_DRAIN_TIMEOUT,

@@ -24,8 +24,8 @@ public final class ClusterOptions {
 
   @Option(
       names = "--stripes",
-      paramLabel = "N",
-      description = "Consumer connections per shard (default: ${DEFAULT-VALUE}).")
+      hidden = true,
+      description = "Has no effect: one connection carries a shard.")
   int stripeCount = 1;
 
   @Option(

@@ -35,11 +35,6 @@ public final class LimitCommand implements Callable<Integer> {
 
   @Mixin ClusterOptions options = new ClusterOptions();
 
-  public LimitCommand() {
-    // With one connection per shard, the limit would be the consumer's decoding thread.
-    options.stripeCount = 3;
-  }
-
   @Override
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     List<String> rows = new ArrayList<>();

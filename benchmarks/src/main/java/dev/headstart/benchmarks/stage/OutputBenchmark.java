@@ -31,10 +31,10 @@ public class OutputBenchmark implements ScoredCursor {
   private double keyScore;
 
   public OutputBenchmark() {
-    lineWriter = createWriter(new StreamFormat(false, ContentCoding.IDENTITY));
-    eventWriter = createWriter(new StreamFormat(true, ContentCoding.IDENTITY));
-    gzipWriter = createWriter(new StreamFormat(false, ContentCoding.GZIP));
-    zstdWriter = createWriter(new StreamFormat(false, ContentCoding.ZSTD));
+    lineWriter = createWriter(new StreamFormat(StreamFormat.Framing.LINES, ContentCoding.IDENTITY));
+    eventWriter = createWriter(new StreamFormat(StreamFormat.Framing.EVENTS, ContentCoding.IDENTITY));
+    gzipWriter = createWriter(new StreamFormat(StreamFormat.Framing.LINES, ContentCoding.GZIP));
+    zstdWriter = createWriter(new StreamFormat(StreamFormat.Framing.LINES, ContentCoding.ZSTD));
   }
 
   @Benchmark

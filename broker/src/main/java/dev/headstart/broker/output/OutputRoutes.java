@@ -41,7 +41,7 @@ public final class OutputRoutes {
 
   private CompletableFuture<ApiResponse> getScores(ApiRequest request) {
     ScoresQuery query = ScoresQuery.parse(request, shards.getShardCount());
-    StreamFormat format = StreamFormat.negotiateFormat(request);
+    StreamFormat format = StreamFormat.negotiateFormat(request, query.filter());
     List<CompletableFuture<OffsetRange>> ranges =
         query.shards().stream().map(shards::getOffsets).toList();
     return CompletableFuture.allOf(ranges.toArray(CompletableFuture<?>[]::new))

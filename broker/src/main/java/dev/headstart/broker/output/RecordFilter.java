@@ -49,6 +49,11 @@ record RecordFilter(List<Utf8Slice> matchSpellings, int stripeIndex, int stripeC
             + "\"");
   }
 
+  /** If true, streams do not call {@link #acceptsRecord}. */
+  boolean acceptsAll() {
+    return stripeCount == 1 && matchSpellings.isEmpty();
+  }
+
   boolean acceptsRecord(ScoredCursor record) {
     return (stripeCount == 1 || record.getOffset() / STRIPE_LENGTH % stripeCount == stripeIndex)
         && (matchSpellings.isEmpty() || isRequestedMatch(record.getMessage().getMatch()));

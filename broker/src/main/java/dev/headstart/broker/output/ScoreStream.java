@@ -70,7 +70,7 @@ final class ScoreStream implements BodyStream {
     this.nextOffsets = startOffsets;
     this.endOffsets = endOffsets;
     this.filter = query.filter();
-    this.writesPositions = query.positions() || format.serverSentEvents();
+    this.writesPositions = query.positions() || format.isEventStream();
     this.format = format;
     this.budget = budget;
     this.closeListener = closeListener;
@@ -171,15 +171,13 @@ final class ScoreStream implements BodyStream {
       while (output != null && current.sink().isWritable() && hasUnwrittenResult()) {
         ReadResult result =
             resultInProgress != null ? resultInProgress : takeResult(current.sink());
-        if (writeRecords(result, current) > 0) {
+        if (writeRecords(result, current)) {
           flushWriter(current.writer());
         } else if (System.nanoTime() - lastFlushNs >= MIN_KEEP_ALIVE_INTERVAL_NS) {
           current.writer().writeKeepAlive();
           flushWriter(current.writer());
         }
-        long endOffset =
-            Math.min(result.records.getNextOffset(), endOffsets.getOffset(result.shard));
-        resultInProgress = nextOffsets.getOffset(result.shard) < endOffset ? result : null;
+        resultInProgress = isWritten(result) ? null : result;
         if (resultInProgress == null) {
           budget.releaseRead(result.requestedBytes);
         }
@@ -207,8 +205,29 @@ final class ScoreStream implements BodyStream {
     return result;
   }
 
-  /** Writes until the result ends or the connection fills up, and returns the count written. */
-  private int writeRecords(ReadResult result, Output current) throws IOException {
+  private long getLimitOffset(ReadResult result) {
+    return Math.min(result.records.getNextOffset(), endOffsets.getOffset(result.shard));
+  }
+
+  private boolean isWritten(ReadResult result) {
+    return nextOffsets.getOffset(result.shard) >= getLimitOffset(result);
+  }
+
+  /** Writes until the result ends or the connection fills up, and returns whether it wrote any. */
+  private boolean writeRecords(ReadResult result, Output current) throws IOException {
+    if (format.framing() != StreamFormat.Framing.BLOCKS) {
+      return writeJson(result, current) > 0;
+    }
+    int shard = result.shard;
+    while (current.sink().isWritable() && !isWritten(result)) {
+      long offset = nextOffsets.getOffset(shard);
+      nextOffsets.setOffset(
+          shard, current.writer().writeBlocks(shard, result.records, offset, getLimitOffset(result)));
+    }
+    return !result.records.isEmpty();
+  }
+
+  private int writeJson(ReadResult result, Output current) throws IOException {
     int shard = result.shard;
     long endOffset = endOffsets.getOffset(shard);
     ScoredCursor cursor = result.resumeCursor(nextOffsets.getOffset(shard));

@@ -1,5 +1,7 @@
 package dev.headstart.broker.output;
 
+import dev.headstart.core.record.BlockFrameEncoder;
+import dev.headstart.core.record.ScoredRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.message.MessageBlockWriter;
@@ -32,11 +34,17 @@ public final class ScoreWriter implements Closeable {
   private static final byte[] KEY_SCORE = encodeFieldName("key_score");
 
   private final boolean serverSentEvents;
+  private final byte[] keepAlive;
+  private final BlockFrameEncoder frames = new BlockFrameEncoder();
   private final OutputStream output;
   private final JsonBuffer json = new JsonBuffer();
 
   public ScoreWriter(OutputStream output, StreamFormat format) throws IOException {
-    this.serverSentEvents = format.serverSentEvents();
+    this.serverSentEvents = format.isEventStream();
+    this.keepAlive =
+        format.framing() == StreamFormat.Framing.BLOCKS
+            ? BlockFrameEncoder.encodeKeepAlive()
+            : new byte[] {'\n'};
     this.output = format.coding().wrapStream(output);
   }
 
@@ -73,8 +81,16 @@ public final class ScoreWriter implements Closeable {
     }
   }
 
+  /** Writes one frame of stored blocks, and returns the offset after it. */
+  long writeBlocks(int shard, ScoredRecords records, long firstOffset, long limitOffset)
+      throws IOException {
+    BlockFrameEncoder.EncodedFrame frame = frames.encodeFrame(shard, records, firstOffset, limitOffset);
+    output.write(frame.bytes());
+    return frame.nextOffset();
+  }
+
   void writeKeepAlive() {
-    json.appendRaw('\n');
+    json.appendRaw(keepAlive);
   }
 
   void flush() throws IOException {

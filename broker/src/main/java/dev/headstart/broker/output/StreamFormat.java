@@ -1,29 +1,47 @@
 package dev.headstart.broker.output;
 
+import dev.headstart.core.record.BlockFrameEncoder;
 import dev.headstart.broker.http.ApiRequest;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 
-/**
- * How a scores response is encoded.
- *
- * @param serverSentEvents true for {@code text/event-stream}, false for JSON Lines
- */
-public record StreamFormat(boolean serverSentEvents, ContentCoding coding) {
-  private static final String EVENT_STREAM = "text/event-stream";
+/** How a scores response is encoded. */
+public record StreamFormat(Framing framing, ContentCoding coding) {
+  /** The media types, in order of preference. The last is the default. */
+  public enum Framing {
+    BLOCKS(BlockFrameEncoder.MEDIA_TYPE),
+    EVENTS("text/event-stream"),
+    LINES("application/x-ndjson");
+
+    private final String mediaType;
+
+    Framing(String mediaType) {
+      this.mediaType = mediaType;
+    }
+  }
+
   private static final Pattern ZERO_QUALITY = Pattern.compile("\\s*[qQ]=0(\\.0*)?\\s*");
 
-  static StreamFormat negotiateFormat(ApiRequest request) {
+  /** A stored block is sent whole, so a response with a filter is always JSON. */
+  static StreamFormat negotiateFormat(ApiRequest request, RecordFilter filter) {
+    if (filter.acceptsAll() && isAccepted(request, "Accept", Framing.BLOCKS.mediaType)) {
+      return new StreamFormat(Framing.BLOCKS, ContentCoding.IDENTITY);
+    }
     ContentCoding coding =
         Arrays.stream(ContentCoding.values())
             .filter(candidate -> isAccepted(request, "Accept-Encoding", candidate.getHeaderValue()))
             .findFirst()
             .orElse(ContentCoding.IDENTITY);
-    return new StreamFormat(isAccepted(request, "Accept", EVENT_STREAM), coding);
+    boolean acceptsEvents = isAccepted(request, "Accept", Framing.EVENTS.mediaType);
+    return new StreamFormat(acceptsEvents ? Framing.EVENTS : Framing.LINES, coding);
+  }
+
+  boolean isEventStream() {
+    return framing == Framing.EVENTS;
   }
 
   String getContentType() {
-    return (serverSentEvents ? EVENT_STREAM : "application/x-ndjson") + "; charset=utf-8";
+    return framing.mediaType + (framing == Framing.BLOCKS ? "" : "; charset=utf-8");
   }
 
   private static boolean isAccepted(ApiRequest request, String header, String value) {

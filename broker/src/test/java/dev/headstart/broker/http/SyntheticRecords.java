@@ -1,5 +1,7 @@
 package dev.headstart.broker.http;
 
+import dev.headstart.core.record.SegmentRecord;
+import java.util.List;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.record.ScoredCursor;
@@ -16,6 +18,16 @@ public record SyntheticRecords(long first, long end, String text) implements Sco
   @Override
   public long getNextOffset() {
     return end;
+  }
+
+  @Override
+  public List<SegmentRecord> messages() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public List<SegmentRecord> scores() {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -106,9 +106,8 @@ public final class ReplayCommand implements Callable<Integer> {
 
   @Option(
       names = "--stripes",
-      paramLabel = "N",
-      description =
-          "Connections per shard for reading (default: 1). Raise it when one cannot carry the hot shard.")
+      hidden = true,
+      description = "Has no effect: one connection carries a shard.")
   int stripeCount = 1;
 
   @Option(
@@ -133,7 +132,6 @@ public final class ReplayCommand implements Callable<Integer> {
             trace,
             scale,
             producerCount,
-            stripeCount,
             textsFile,
             ownTextRate.perSecond(),
             drainTimeout,

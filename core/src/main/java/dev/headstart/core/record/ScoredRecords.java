@@ -1,5 +1,6 @@
 package dev.headstart.core.record;
 
+import java.util.List;
 /** Consecutive scored records of one shard, still compressed. Immutable. */
 public interface ScoredRecords {
   /** Returns the offset that was requested. */
@@ -7,6 +8,12 @@ public interface ScoredRecords {
 
   /** Returns the offset after the last record, from which to read next. */
   long getNextOffset();
+
+  /** Returns the consecutive message records that cover the offsets. */
+  List<SegmentRecord> messages();
+
+  /** Returns the consecutive score records that cover the offsets. */
+  List<SegmentRecord> scores();
 
   /** Returns the size of the compressed messages. */
   long getStoredBytes();

@@ -20,11 +20,12 @@ final class StoredRecordCursor implements ScoredCursor {
   private ScoreRun run = new ScoreRun(List.of(), new float[0], new byte[0]);
   private KeyState keyState = new KeyState(0, Double.NaN);
 
-  StoredRecordCursor(StoredRecords records) {
-    messageRecords = records.messages().iterator();
-    scoreRecords = records.scores().iterator();
-    offset = records.firstOffset() - 1;
-    endOffset = records.nextOffset();
+  StoredRecordCursor(
+      long firstOffset, long nextOffset, List<SegmentRecord> messages, List<SegmentRecord> scores) {
+    messageRecords = messages.iterator();
+    scoreRecords = scores.iterator();
+    offset = firstOffset - 1;
+    endOffset = nextOffset;
   }
 
   @Override

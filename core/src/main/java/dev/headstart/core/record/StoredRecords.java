@@ -62,6 +62,6 @@ public record StoredRecords(
 
   @Override
   public ScoredCursor openCursor() {
-    return new StoredRecordCursor(this);
+    return new StoredRecordCursor(firstOffset, nextOffset, messages, scores);
   }
 }

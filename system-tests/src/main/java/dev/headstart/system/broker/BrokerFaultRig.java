@@ -59,7 +59,6 @@ public final class BrokerFaultRig {
             writeTrace(fault.getReplaySeconds()),
             1,
             ReplaySettings.DEFAULT_PRODUCER_COUNT,
-            1,
             textsFile,
             0,
             ReplaySettings.DEFAULT_DRAIN_TIMEOUT,

@@ -1,5 +1,15 @@
 package dev.headstart.system.http;
 
+import dev.headstart.client.Subscription;
+import dev.headstart.client.ScoredMessage;
+import dev.headstart.client.ScoreConsumer;
+import dev.headstart.client.HeadstartClient;
+import dev.headstart.core.record.BlockFrameEncoder;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.system.TestCluster;
@@ -13,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CompressedStreamTest {
   @Test
-  void deliversEveryMessageThroughCompressedStripes(@TempDir Path directory) throws Exception {
+  void storedBlocksAndCompressedJsonGiveTheSameRecords(@TempDir Path directory) throws Exception {
     Path trace =
         Files.writeString(
             directory.resolve("trace.jsonl"),
@@ -22,11 +32,38 @@ class CompressedStreamTest {
       ReplayResult result =
           Replayer.replayTrace(
               cluster.getProbe().getClientConfig().withCompression(true),
-              new ReplaySettings(trace, 1, 4, 2, null, 0, TestCluster.TIMEOUT, null),
+              new ReplaySettings(trace, 1, 4, null, 0, TestCluster.TIMEOUT, null),
               progress -> {});
       assertThat(result.failures()).isEmpty();
       assertThat(result.report().audit().acknowledged()).isPositive();
       assertThat(result.report().audit().countViolations()).isZero();
+      Subscription all = Subscription.startFrom("earliest").withFollow(false);
+      assertThat(readMessages(cluster, all))
+          .hasSize((int) result.report().audit().acknowledged())
+          .isEqualTo(readMessages(cluster, all.withMatch("m1")));
+      assertThat(negotiateType(cluster, "")).isEqualTo(BlockFrameEncoder.MEDIA_TYPE);
+      assertThat(negotiateType(cluster, "&match=m1")).startsWith("application/x-ndjson");
     }
+  }
+
+  private static List<ScoredMessage> readMessages(TestCluster cluster, Subscription subscription)
+      throws IOException {
+    List<ScoredMessage> messages = new ArrayList<>();
+    try (HeadstartClient client =
+            HeadstartClient.connect(cluster.getProbe().getClientConfig().withCompression(true));
+        ScoreConsumer consumer = client.openConsumer(subscription)) {
+      while (!consumer.isFinished()) {
+        messages.addAll(consumer.pollMessages());
+      }
+    }
+    return messages;
+  }
+
+  private static String negotiateType(TestCluster cluster, String filter) throws IOException {
+    URI url = cluster.getUrl(0).resolve("/v1/scores?from=latest&follow=false" + filter);
+    HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection();
+    connection.setRequestProperty("Accept", BlockFrameEncoder.MEDIA_TYPE);
+    connection.getInputStream().close();
+    return connection.getContentType();
   }
 }

@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  * What to replay, and how.
  *
  * @param producerCount the fixed number of producer ids, each with one batch in flight
- * @param stripeCount connections per shard. More than 1 lifts the limit of one TCP connection, but
- *     brokers then read the shard once per stripe; see journal/replay-audit.md
  * @param textsFile a trace from which each message draws its text; null for its own line's text
  * @param ownTextRate the messages per second of each match that keep their own line's text
  * @param drainTimeout how long the output may stand still before missing messages count as lost
@@ -22,7 +20,7 @@ public record ReplaySettings(
     Path trace,
     double scale,
     int producerCount,
-    int stripeCount,
+    
     @Nullable Path textsFile,
     double ownTextRate,
     Duration drainTimeout,
@@ -47,12 +45,12 @@ public record ReplaySettings(
 
   public ReplaySettings {
     requireRange("producers", producerCount, MAX_PRODUCER_COUNT);
-    requireRange("stripes", stripeCount, Stripe.MAX_COUNT);
+    
   }
 
   public static ReplaySettings of(Path trace, double scale) {
     return new ReplaySettings(
-        trace, scale, DEFAULT_PRODUCER_COUNT, 1, null, 0, DEFAULT_DRAIN_TIMEOUT, null);
+        trace, scale, DEFAULT_PRODUCER_COUNT, null, 0, DEFAULT_DRAIN_TIMEOUT, null);
   }
 
   boolean includesShard(int shard) {

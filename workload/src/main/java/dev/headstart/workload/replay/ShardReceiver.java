@@ -18,16 +18,15 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 
 /**
- * The receiving side of a replay for one shard. One thread per stripe reads and decodes; another
- * merges the stripes in offset order, audits each record and measures its latency. A record arrives
- * when the merge delivers it, so waiting for another stripe counts.
+ * The receiving side of a replay for one shard. One thread reads and decodes; another audits each
+ * record and measures its latency. A record arrives when the audit takes it from the queue.
  */
 final class ShardReceiver {
-  private static final int MAX_QUEUED_CHUNKS = 64;
+  private static final int MAX_QUEUED_CHUNKS = 32;
 
   private final ReplayContext context;
   private final ShardAuditor auditor;
-  private final List<BlockingQueue<List<ScoredMessage>>> stripeQueues = new ArrayList<>();
+  private final BlockingQueue<List<ScoredMessage>> queue = new ArrayBlockingQueue<>(MAX_QUEUED_CHUNKS);
 
   private ShardReceiver(ReplayContext context, int shard) {
     this.context = context;
@@ -36,46 +35,28 @@ final class ShardReceiver {
 
   static void startReceiving(ReplayContext context, TaskGroup tasks, int shard, long startOffset) {
     ShardReceiver receiver = new ShardReceiver(context, shard);
-    int stripeCount = context.settings().stripeCount();
-    for (int index = 0; index < stripeCount; index++) {
-      BlockingQueue<List<ScoredMessage>> queue = new ArrayBlockingQueue<>(MAX_QUEUED_CHUNKS);
-      receiver.stripeQueues.add(queue);
-      Subscription subscription =
-          Subscription.startShardAt(shard, startOffset).withStripe(new Stripe(index, stripeCount));
-      List<URI> urls = listReplicaUrls(context.initialStatus(), shard, index);
-      tasks.startLoop(
-          "read-" + shard + "-" + index, () -> receiver.readStripe(subscription, urls, queue));
-    }
-    tasks.startLoop("audit-" + shard, () -> receiver.mergeStripes(startOffset));
+    Subscription subscription = Subscription.startShardAt(shard, startOffset);
+    List<URI> urls = listReplicaUrls(context.initialStatus(), shard);
+    tasks.startLoop("read-" + shard, () -> receiver.readChunks(subscription, urls));
+    tasks.startLoop("audit-" + shard, receiver::auditChunks);
   }
 
-  /**
-   * A replica reads locally. The first stripes go to followers, since the leader is the busiest.
-   */
-  private static List<URI> listReplicaUrls(ClusterStatus status, int shardId, int stripeIndex) {
+  /** A replica reads locally. Followers come first, since the leader is the busiest. */
+  private static List<URI> listReplicaUrls(ClusterStatus status, int shardId) {
     ClusterStatus.Shard shard = status.shards().get(shardId);
     List<Integer> replicas = new ArrayList<>(new TreeSet<>(shard.replicas()));
-    Collections.rotate(replicas, -(replicas.indexOf(shard.leader()) + 1 + stripeIndex));
+    Collections.rotate(replicas, -(replicas.indexOf(shard.leader()) + 1));
     return replicas.stream()
         .flatMap(id -> status.brokers().stream().filter(broker -> broker.id() == id))
         .map(broker -> URI.create(broker.url()))
         .toList();
   }
 
-  /** Queues chunks that do not cross a block boundary. */
-  private void readStripe(
-      Subscription subscription, List<URI> urls, BlockingQueue<List<ScoredMessage>> queue)
+  private void readChunks(Subscription subscription, List<URI> urls)
       throws IOException, InterruptedException {
     try (ScoreConsumer consumer = context.client().openConsumer(subscription, urls)) {
       while (!consumer.isFinished()) {
-        List<ScoredMessage> messages = consumer.pollMessages();
-        for (int from = 0; from < messages.size(); ) {
-          int restOfBlock =
-              Stripe.BLOCK_SIZE - (int) (messages.get(from).offset() % Stripe.BLOCK_SIZE);
-          int to = Math.min(messages.size(), from + restOfBlock);
-          queue.put(messages.subList(from, to));
-          from = to;
-        }
+        queue.put(consumer.pollMessages());
       }
     } catch (OffsetSequenceException e) {
       context.auditor().recordOffsetViolation(e);
@@ -83,13 +64,9 @@ final class ShardReceiver {
     }
   }
 
-  private void mergeStripes(long startOffset) throws InterruptedException {
-    long offset = startOffset;
+  private void auditChunks() throws InterruptedException {
     while (true) {
-      List<ScoredMessage> chunk =
-          stripeQueues.get((int) (offset / Stripe.BLOCK_SIZE % stripeQueues.size())).take();
-      auditChunk(chunk, context.clock().getTimeUs());
-      offset += chunk.size();
+      auditChunk(queue.take(), context.clock().getTimeUs());
     }
   }
 

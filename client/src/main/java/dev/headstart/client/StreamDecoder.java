@@ -1,0 +1,22 @@
+package dev.headstart.client;
+
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.util.Map;
+import java.util.List;
+/** Decodes the body of one scores response. Not thread-safe. */
+interface StreamDecoder {
+  /** Reads as {@link java.io.InputStream#read(byte[], int, int)} does. */
+  @FunctionalInterface
+  interface ByteSource {
+    int readBytes(byte[] buffer, int offset, int length) throws IOException;
+  }
+
+  /** Returns the next records, none after a keep-alive, or null at the end of the stream. */
+  @Nullable List<ScoredMessage> readMessages() throws IOException;
+
+  /** Returns the latest position line. The broker has sent every selected record before it. */
+  default Map<Integer, Long> getPosition() {
+    return Map.of();
+  }
+}

@@ -1,0 +1,73 @@
+package dev.headstart.core.record;
+
+import dev.headstart.core.codec.BinaryWriter;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.List;
+import java.util.HashSet;
+
+/**
+ * Encodes one stream of {@link #MEDIA_TYPE}, which carries stored records unchanged. Not
+ * thread-safe.
+ *
+ * <p>A frame is its content's length (4 bytes), the shard (4), the first offset (8), the next offset
+ * (8), and the lists of message records and score records that cover those offsets. A list omits a
+ * record that the shard's previous frame ended inside. A frame without content is a keep-alive.
+ */
+public final class BlockFrameEncoder {
+  /** A release that changes the frames or the stored records must raise this version. */
+  public static final String MEDIA_TYPE = "application/vnd.headstart.blocks.v1";
+
+  /** Bounds each list of a frame, except for the list's last record. */
+  private static final int MAX_LIST_BYTES = 128 << 10;
+
+  private final Set<Integer> startedShards = new HashSet<>();
+
+  /** A frame with its length prefix, and the offset after its last record. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record EncodedFrame(byte[] bytes, long nextOffset) {}
+
+  public static byte[] encodeKeepAlive() {
+    return new byte[Integer.BYTES];
+  }
+
+  /**
+   * Encodes a non-empty prefix of the offsets from {@code firstOffset} up to {@code limitOffset}.
+   * {@code firstOffset} must be the next offset of the shard's previous frame, if there is one.
+   */
+  public EncodedFrame encodeFrame(int shard, ScoredRecords records, long firstOffset, long limitOffset) {
+    long nextOffset =
+        Math.min(
+            findListEnd(records.messages(), firstOffset, limitOffset),
+            findListEnd(records.scores(), firstOffset, limitOffset));
+    boolean isFirstFrame = startedShards.add(shard);
+    BinaryWriter writer = new BinaryWriter(1024);
+    writer.writeInt(0);
+    writer.writeInt(shard);
+    writer.writeLong(firstOffset);
+    writer.writeLong(nextOffset);
+    for (List<SegmentRecord> list : List.of(records.messages(), records.scores())) {
+      writer.writeList(
+          list.stream()
+              .filter(record -> record.getEndOffset() > firstOffset)
+              .filter(record -> record.getFirstOffset() < nextOffset)
+              .filter(record -> isFirstFrame || record.getFirstOffset() >= firstOffset)
+              .toList(),
+          (record, target) -> target.writeBytes(record.getBytes()));
+    }
+    byte[] bytes = writer.toByteArray();
+    ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES);
+    return new EncodedFrame(bytes, nextOffset);
+  }
+
+  private static long findListEnd(List<SegmentRecord> list, long firstOffset, long limitOffset) {
+    long listBytes = 0;
+    for (SegmentRecord record : list) {
+      listBytes += record.getEndOffset() > firstOffset ? record.getBytes().length : 0;
+      if (listBytes >= MAX_LIST_BYTES) {
+        return Math.min(limitOffset, record.getEndOffset());
+      }
+    }
+    return limitOffset;
+  }
+}
