@@ -1,22 +1,25 @@
 package dev.headstart.client;
 
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-
-/** The lines that a {@link Producer} sends in one request. Not thread-safe. */
+import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Set;
+import java.util.Deque;
+import java.util.ArrayDeque;
+/** Consecutive lines of a {@link Producer}: its queue, or one request. Not thread-safe. */
 final class PendingBatch {
-  /** A line that has its own {@code acknowledgement} can be rejected without the others. */
+  /**
+   * A line that has its own {@code acknowledgement} can be rejected without the others.
+   *
+   * @param index the count of lines that the producer queued before this one
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  record Line(byte[] json, @Nullable CompletableFuture<Void> acknowledgement) {}
+  record Line(long index, byte[] json, @Nullable CompletableFuture<Void> acknowledgement) {}
 
-  private final List<Line> lines = new ArrayList<>();
+  private final Deque<Line> lines = new ArrayDeque<>();
   private int byteCount;
 
   void addLine(Line line) {
@@ -32,6 +35,31 @@ final class PendingBatch {
     return byteCount;
   }
 
+  boolean hasLineBefore(long index) {
+    return !lines.isEmpty() && lines.getFirst().index() < index;
+  }
+
+  /** Returns the first lines, through the one that reaches either limit. */
+  PendingBatch copyPrefix(int lineLimit, int byteLimit) {
+    PendingBatch prefix = new PendingBatch();
+    for (Line line : lines) {
+      if (prefix.getLineCount() >= lineLimit || prefix.byteCount >= byteLimit) {
+        break;
+      }
+      prefix.addLine(line);
+    }
+    return prefix;
+  }
+
+  PendingBatch removePrefix(int lineCount) {
+    PendingBatch prefix = new PendingBatch();
+    while (prefix.getLineCount() < lineCount) {
+      prefix.addLine(lines.removeFirst());
+    }
+    byteCount -= prefix.byteCount;
+    return prefix;
+  }
+
   byte[] encodeBody() {
     ByteBuffer body = ByteBuffer.allocate(byteCount);
     lines.forEach(line -> body.put(line.json()).put((byte) '\n'));
@@ -40,13 +68,11 @@ final class PendingBatch {
 
   /** Removes and returns those of {@code lineNumbers}, from 1, that have an acknowledgement. */
   PendingBatch removeLines(Set<Integer> lineNumbers) {
-    List<Line> previousLines = List.copyOf(lines);
-    lines.clear();
-    byteCount = 0;
     PendingBatch removed = new PendingBatch();
-    for (int index = 0; index < previousLines.size(); index++) {
-      Line line = previousLines.get(index);
-      boolean isRemoved = line.acknowledgement() != null && lineNumbers.contains(index + 1);
+    int lineNumber = 0;
+    for (Line line : removePrefix(lines.size()).lines) {
+      lineNumber++;
+      boolean isRemoved = line.acknowledgement() != null && lineNumbers.contains(lineNumber);
       (isRemoved ? removed : this).addLine(line);
     }
     return removed;

@@ -16,10 +16,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Batches messages and sends them in order from a background thread. Thread-safe.
  *
- * <p>A batch is whatever accumulated while the previous one was in flight, up to 500 lines or 512
- * KiB. At most 16 batches wait; beyond that, sending blocks. A 429 is retried. A message that the
- * broker rejects fails alone. Any other permanent failure stops the producer and fails all later
- * messages, so the acknowledged messages are always a prefix of those that were not rejected.
+ * <p>A batch is whatever accumulated while the previous one was in flight. Its limit grows from 500
+ * to 16,000 lines while full batches are saved quickly. Sending blocks when 8,500 lines or three
+ * full batches, whichever is more, or 9 MiB are unsaved. A 429 is retried. A message that the broker
+ * rejects fails alone. Any other permanent failure stops the producer and fails all later messages,
+ * so the acknowledged messages are always a prefix of those that were not rejected.
  */
 public final class Producer implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Producer.class);
@@ -27,9 +28,9 @@ public final class Producer implements Closeable {
   /** The highest value of the brokers' {@code limits.max_line_size}. */
   public static final int MAX_LINE_BYTES = 1 << 20;
 
-  static final int MAX_BATCH_LINES = 500;
-  static final int MAX_QUEUED_BATCHES = 16;
-  private static final int MAX_BATCH_BYTES = 512 << 10;
+  static final int MIN_QUEUE_CAPACITY_LINES = 8500;
+  private static final int QUEUE_CAPACITY_BATCHES = 3;
+  private static final int QUEUE_CAPACITY_BYTES = 9 << 20;
 
   /**
    * How much of the input is saved. Lines include blank ones, and messages do not.
@@ -39,10 +40,14 @@ public final class Producer implements Closeable {
   public record Progress(long savedLineCount, long savedMessageCount, int unknownLineCount) {}
 
   private final BatchSender sender;
-  private final ArrayDeque<PendingBatch> queue = new ArrayDeque<>();
+  private final BatchSizer sizer = new BatchSizer();
+
+  /** The lines that are neither saved nor rejected, including those in flight. */
+  private final PendingBatch queue = new PendingBatch();
+
   private Progress progress = new Progress(0, 0, 0);
   private long submittedLineCount;
-  private long resolvedLineCount;
+  
   private long rejectedCount;
   private @Nullable IOException failure;
   private boolean closed;
@@ -68,40 +73,34 @@ public final class Producer implements Closeable {
     // The broker rejects the truncated line for its size; the whole one could exceed the body's
     // limit.
     enqueueLine(
-        new PendingBatch.Line(
-            json.length > MAX_LINE_BYTES ? Arrays.copyOf(json, MAX_LINE_BYTES + 1) : json,
-            acknowledgement));
+        json.length > MAX_LINE_BYTES ? Arrays.copyOf(json, MAX_LINE_BYTES + 1) : json, acknowledgement);
     return acknowledgement;
   }
 
   /** Queues lines of JSON Lines, each without its line feed. An invalid one stops the producer. */
   public synchronized void sendLines(List<byte[]> lines) throws IOException {
     for (byte[] line : lines) {
-      enqueueLine(new PendingBatch.Line(line.clone(), null));
+      enqueueLine(line.clone(), null);
     }
   }
 
-  private synchronized void enqueueLine(PendingBatch.Line line) throws IOException {
-    while (true) {
-      throwIfFailed();
-      if (closed) {
-        throw new IllegalStateException("the producer is closed");
-      }
-      PendingBatch last = queue.peekLast();
-      if (last != null
-          && last.getLineCount() < MAX_BATCH_LINES
-          && last.getByteCount() < MAX_BATCH_BYTES) {
-        last.addLine(line);
-        submittedLineCount++;
-        return;
-      }
-      if (queue.size() < MAX_QUEUED_BATCHES) {
-        queue.addLast(new PendingBatch());
-        notifyAll();
-      } else {
-        waitUntil(() -> queue.size() < MAX_QUEUED_BATCHES);
-      }
+  private synchronized void enqueueLine(byte[] json, @Nullable CompletableFuture<Void> acknowledgement)
+      throws IOException {
+    waitUntil(this::hasQueueSpace);
+    throwIfFailed();
+    if (closed) {
+      throw new IllegalStateException("the producer is closed");
     }
+    queue.addLine(new PendingBatch.Line(submittedLineCount++, json, acknowledgement));
+    if (queue.getLineCount() == 1) {
+      notifyAll();
+    }
+  }
+
+  private boolean hasQueueSpace() {
+    return queue.getByteCount() < QUEUE_CAPACITY_BYTES
+        && queue.getLineCount()
+            < Math.max(MIN_QUEUE_CAPACITY_LINES, QUEUE_CAPACITY_BATCHES * sizer.getLineLimit());
   }
 
   /**
@@ -110,7 +109,7 @@ public final class Producer implements Closeable {
    */
   public synchronized void flush() throws IOException {
     long lineCount = submittedLineCount;
-    waitUntil(() -> failure != null || resolvedLineCount >= lineCount);
+    waitUntil(() -> !queue.hasLineBefore(lineCount));
     throwIfFailed();
   }
 
@@ -132,38 +131,57 @@ public final class Producer implements Closeable {
   }
 
   private void sendBatches() {
-    PendingBatch batch = null;
     try {
-      while ((batch = takeBatch()) != null) {
-        int lineCount = batch.getLineCount();
-        recordSaved(batch, lineCount, sendValidLines(batch));
-        batch.acknowledgeLines();
+      for (PendingBatch batch = selectBatch(); batch.getLineCount() > 0; batch = selectBatch()) {
+        try {
+          sendBatch(batch);
+        } catch (RequestRejectedException e) {
+          handleRejection(batch, e).failLines(e);
+        }
       }
     } catch (IOException | RuntimeException e) {
       IOException cause = e instanceof IOException ioFailure ? ioFailure : new IOException(e);
-      recordFailure(batch, cause).forEach(failed -> failed.failLines(cause));
+      recordFailure(cause).failLines(cause);
     }
   }
 
-  /**
-   * Removes the messages that the broker rejects from {@code batch}, and returns the count saved.
-   */
-  private int sendValidLines(PendingBatch batch) throws IOException {
-    while (batch.getLineCount() > 0) {
-      byte[] body = batch.encodeBody();
-      try {
-        return sender.sendBatch(body, body.length, BatchSender.RefusalPolicy.RETRY).acceptedCount();
-      } catch (RequestRejectedException e) {
-        PendingBatch rejected =
-            batch.removeLines(sender.isOutcomeUnknown() ? Set.of() : e.getLineNumbers());
-        if (rejected.getLineCount() == 0) {
-          throw e;
-        }
-        recordRejected(rejected.getLineCount(), e);
-        rejected.failLines(e);
-      }
+  /** A busy cluster may refuse a large batch indefinitely, so such a batch is split instead. */
+  private void sendBatch(PendingBatch batch) throws IOException {
+    byte[] body = batch.encodeBody();
+    long startNs = System.nanoTime();
+    BatchSender.Outcome outcome =
+        sender.sendBatch(
+            body,
+            body.length,
+            sizer.canShrink(batch) ? BatchSender.RefusalPolicy.ABANDON : BatchSender.RefusalPolicy.RETRY);
+    if (outcome.refusalReason() != null) {
+      sizer.resetLimits();
+      return;
     }
-    return 0;
+    sizer.recordSave(batch, System.nanoTime() - startNs);
+    recordSaved(batch, outcome.acceptedCount());
+    batch.acknowledgeLines();
+  }
+
+  /** Removes and returns the messages that fail alone, or throws if the producer must stop. */
+  private synchronized PendingBatch handleRejection(PendingBatch batch, RequestRejectedException rejection)
+      throws RequestRejectedException {
+    boolean namesLines = !rejection.getLineNumbers().isEmpty();
+    if (sender.isOutcomeUnknown() || !(namesLines || rejection.getStatus() == 413)) {
+      throw rejection;
+    }
+    PendingBatch rejected = queue.removeLines(rejection.getLineNumbers());
+    if (rejected.getLineCount() == 0 && !sizer.canShrink(batch)) {
+      throw rejection;
+    }
+    // Each invalid message costs one more attempt of its whole batch.
+    sizer.halveLimits();
+    if (!namesLines) {
+      sizer.capLimits();
+    }
+    recordRejected(rejected.getLineCount(), rejection);
+    notifyAll();
+    return rejected;
   }
 
   /** Logs whenever the total has doubled, so a caller that ignores its futures still finds out. */
@@ -177,20 +195,21 @@ public final class Producer implements Closeable {
     rejectedCount += count;
   }
 
-  private synchronized @Nullable PendingBatch takeBatch() throws IOException {
-    waitUntil(() -> closed || !queue.isEmpty());
-    PendingBatch batch = queue.pollFirst();
-    if (batch != null) {
-      progress =
-          new Progress(
-              progress.savedLineCount(), progress.savedMessageCount(), batch.getLineCount());
-      notifyAll();
-    }
+  /** Waits for the next batch, which is empty once the producer is closed and flushed. */
+  private synchronized PendingBatch selectBatch() throws IOException {
+    setUnknownLineCount(0);
+    waitUntil(() -> closed || queue.getLineCount() > 0);
+    PendingBatch batch = queue.copyPrefix(sizer.getLineLimit(), sizer.getByteLimit());
+    setUnknownLineCount(batch.getLineCount());
     return batch;
   }
 
-  private synchronized void recordSaved(PendingBatch batch, int queuedLineCount, int messageCount) {
-    resolvedLineCount += queuedLineCount;
+  private void setUnknownLineCount(int lineCount) {
+    progress = new Progress(progress.savedLineCount(), progress.savedMessageCount(), lineCount);
+  }
+
+  private synchronized void recordSaved(PendingBatch batch, int messageCount) {
+    queue.removePrefix(batch.getLineCount());
     progress =
         new Progress(
             progress.savedLineCount() + batch.getLineCount(),
@@ -199,17 +218,14 @@ public final class Producer implements Closeable {
     notifyAll();
   }
 
-  /** Returns the batches that will never be acknowledged. */
-  private synchronized List<PendingBatch> recordFailure(
-      @Nullable PendingBatch inFlight, IOException cause) {
+  /** Empties the queue, and returns the lines that will never be acknowledged. */
+  private synchronized PendingBatch recordFailure(IOException cause) {
     failure = cause;
     if (!sender.isOutcomeUnknown()) {
-      progress = new Progress(progress.savedLineCount(), progress.savedMessageCount(), 0);
+      setUnknownLineCount(0);
     }
-    List<PendingBatch> failed = Stream.concat(Stream.ofNullable(inFlight), queue.stream()).toList();
-    queue.clear();
     notifyAll();
-    return failed;
+    return queue.removePrefix(queue.getLineCount());
   }
 
   /** Throws a new instance each time, because try-with-resources cannot suppress the same one. */

@@ -1,5 +1,10 @@
 package dev.headstart.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static dev.headstart.client.StubBroker.ACCEPTED;
 import static dev.headstart.client.StubBroker.createConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -53,10 +58,10 @@ class ProducerTest {
     try (StubBroker broker = new StubBroker(ACCEPTED, StubBroker.replyWith(400, "{}"), ACCEPTED);
         HeadstartClient client = HeadstartClient.connect(createConfig(broker))) {
       Producer producer = client.createProducer();
-      producer.sendLines(createLines(4 * Producer.MAX_BATCH_LINES));
+      producer.sendLines(createLines(4 * BatchSizer.INITIAL_LINE_LIMIT));
       assertThatThrownBy(producer::close).isInstanceOf(RequestRejectedException.class);
       assertThat(producer.getProgress())
-          .isEqualTo(new Producer.Progress(Producer.MAX_BATCH_LINES, 1, 0));
+          .isEqualTo(new Producer.Progress(BatchSizer.INITIAL_LINE_LIMIT, 1, 0));
       assertThat(broker.requests).hasSize(2);
     }
   }
@@ -77,7 +82,7 @@ class ProducerTest {
           caller.submit(
               () -> {
                 producer.sendLines(
-                    createLines((Producer.MAX_QUEUED_BATCHES + 2) * Producer.MAX_BATCH_LINES));
+                    createLines(Producer.MIN_QUEUE_CAPACITY_LINES + 1));
                 return null;
               });
       assertThatThrownBy(() -> sending.get(500, TimeUnit.MILLISECONDS))
@@ -87,6 +92,49 @@ class ProducerTest {
     } finally {
       caller.shutdownNow();
     }
+  }
+
+  /** The broker accepts at most 500 lines, so each larger batch proves that the limit grew. */
+  @ParameterizedTest
+  @ValueSource(ints = {413, 429})
+  void splitsAGrownBatchThatTheBrokerDoesNotAccept(int status) throws IOException {
+    List<String> expectedLines = IntStream.range(0, 20_000).mapToObj(String::valueOf).toList();
+    List<String> savedLines = new CopyOnWriteArrayList<>();
+    AtomicInteger largeBatchCount = new AtomicInteger();
+    AtomicReference<StubBroker> self = new AtomicReference<>();
+    StubBroker.Reply reply =
+        exchange -> {
+          List<String> requests = self.get().requests;
+          List<String> lines = requests.get(requests.size() - 1).split(" ", 2)[1].lines().toList();
+          if (lines.size() > BatchSizer.INITIAL_LINE_LIMIT) {
+            largeBatchCount.incrementAndGet();
+            StubBroker.replyWith(status, "{}").writeTo(exchange);
+          } else {
+            savedLines.addAll(lines);
+            ACCEPTED.writeTo(exchange);
+          }
+        };
+    try (StubBroker broker = new StubBroker(reply);
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker));
+        Producer producer = client.createProducer()) {
+      self.set(broker);
+      producer.sendLines(expectedLines.stream().map(line -> line.getBytes(UTF_8)).toList());
+    }
+    assertThat(savedLines).isEqualTo(expectedLines);
+    assertThat(largeBatchCount.get()).isBetween(1, status == 413 ? 1 : 40);
+  }
+
+  @Test
+  void adaptsTheBatchLimitToTheAcknowledgementTime() {
+    BatchSizer sizer = new BatchSizer();
+    PendingBatch batch = new PendingBatch();
+    sizer.recordSave(batch, 0);
+    assertThat(sizer.getLineLimit()).isEqualTo(500);
+    createLines(32_000).forEach(line -> batch.addLine(new PendingBatch.Line(0, line, null)));
+    IntStream.range(0, 10).forEach(unused -> sizer.recordSave(batch, 0));
+    assertThat(sizer.getLineLimit()).isEqualTo(16_000);
+    sizer.recordSave(batch, TimeUnit.SECONDS.toNanos(1));
+    assertThat(sizer.getLineLimit()).isEqualTo(8000);
   }
 
   private static List<byte[]> createLines(int count) {
