@@ -1,5 +1,7 @@
 package dev.headstart.benchmarks;
 
+import dev.headstart.benchmarks.cluster.ReadersCommand;
+import dev.headstart.benchmarks.cluster.ClientCommand;
 import dev.headstart.benchmarks.cluster.BurstCommand;
 import dev.headstart.benchmarks.cluster.LimitCommand;
 import dev.headstart.benchmarks.cluster.RetentionCommand;
@@ -22,6 +24,8 @@ import picocli.CommandLine.ScopeType;
       DispatchCommand.class,
       BurstCommand.class,
       LimitCommand.class,
+      ClientCommand.class,
+      ReadersCommand.class,
       KafkaCommand.class,
       FailoverCommand.class,
       RetentionCommand.class,

@@ -1,0 +1,110 @@
+package dev.headstart.benchmarks.cluster;
+
+import java.util.concurrent.ExecutorService;
+import dev.headstart.client.HeadstartClient;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.net.URI;
+import java.io.InputStream;
+import java.io.IOException;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
+import java.util.List;
+/** JSON Lines readers, spread over the brokers, that only count their records. */
+final class ReaderLoad implements AutoCloseable {
+  /** Filtered readers start on the plateau, when there is history to read. */
+  private static final long CATCH_UP_DELAY_MS = 10_000;
+
+  private static final long SAMPLE_INTERVAL_MS = 100;
+
+  private final HeadstartClient client;
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final List<AtomicLong> fullReaderCounts = new CopyOnWriteArrayList<>();
+  private final AtomicLong maxLagMs = new AtomicLong();
+  private final AtomicLong filteredRecordCount = new AtomicLong();
+  private final AtomicLong failureCount = new AtomicLong();
+
+  private interface ReaderTask {
+    void run() throws IOException, InterruptedException;
+  }
+
+  ReaderLoad(HeadstartClient client) {
+    this.client = client;
+  }
+
+  void startReaders(int fullReaderCount, int filteredReaderCount) {
+    List<URI> urls = client.listBrokerUrls();
+    for (int index = 0; index < fullReaderCount; index++) {
+      URI url = urls.get(index % urls.size()).resolve("/v1/scores");
+      AtomicLong recordCount = new AtomicLong();
+      fullReaderCounts.add(recordCount);
+      startTask(() -> countRecords(url, recordCount));
+    }
+    for (int index = 0; index < filteredReaderCount; index++) {
+      URI url = urls.get(index % urls.size()).resolve("/v1/scores?match=m2&follow=false");
+      startTask(
+          () -> {
+            Thread.sleep(CATCH_UP_DELAY_MS);
+            while (!executor.isShutdown()) {
+              countRecords(url, filteredRecordCount);
+            }
+          });
+    }
+    startTask(this::sampleLag);
+  }
+
+  String formatFigures() {
+    return "full_reader_max_lag_ms=" + maxLagMs + " filtered_records=" + filteredRecordCount + " failed_readers=" + failureCount;
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private void startTask(ReaderTask task) {
+    executor.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (IOException | InterruptedException e) {
+            failureCount.incrementAndGet();
+          }
+        });
+  }
+
+  private void countRecords(URI url, AtomicLong recordCount) throws IOException {
+    byte[] buffer = new byte[64 << 10];
+    try (InputStream body = url.toURL().openStream()) {
+      byte previous = 0;
+      for (int length = body.read(buffer); length >= 0 && !executor.isShutdown(); length = body.read(buffer)) {
+        int lineCount = 0;
+        for (int index = 0; index < length; index++) {
+          lineCount += buffer[index] == '\n' && previous == '}' ? 1 : 0;
+          previous = buffer[index];
+        }
+        recordCount.addAndGet(lineCount);
+      }
+    }
+  }
+
+  /** A reader's lag is the time since the shards first had more records than it has read. */
+  private void sampleLag() throws IOException, InterruptedException {
+    NavigableMap<Long, Long> timeNsByScoredCount = new TreeMap<>();
+    while (true) {
+      long scoredCount = client.fetchEndOffsets().values().stream().mapToLong(offset -> offset).sum();
+      long nowNs = System.nanoTime();
+      timeNsByScoredCount.putIfAbsent(scoredCount, nowNs);
+      for (AtomicLong recordCount : fullReaderCounts) {
+        Map.Entry<Long, Long> sample = timeNsByScoredCount.higherEntry(recordCount.get());
+        if (sample != null) {
+          maxLagMs.accumulateAndGet(TimeUnit.NANOSECONDS.toMillis(nowNs - sample.getValue()), Math::max);
+        }
+      }
+      Thread.sleep(SAMPLE_INTERVAL_MS);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.headstart.benchmarks.cluster;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.Rate;
+import dev.headstart.workload.report.Report;
+import dev.headstart.cli.local.NodeProcess;
+import dev.headstart.cli.local.ClusterProbe;
+import dev.headstart.client.HeadstartClient;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Command;
+import java.util.concurrent.Callable;
+import java.security.GeneralSecurityException;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.ArrayList;
+import java.util.List;
+/** Replays a plateau beside other readers. Exits with 1 if the contract is missed. */
+@Command(name = "readers", description = "Replays the peak rate while other readers follow and catch up.")
+public final class ReadersCommand implements Callable<Integer> {
+  @Option(names = "--rate", paramLabel = "RATE", description = "The plateau (default: 600k/s).")
+  Rate rate = new Rate(600_000);
+
+  @Option(
+      names = "--full",
+      paramLabel = "N",
+      description = "JSON Lines readers that follow every record (default: ${DEFAULT-VALUE}).")
+  int fullReaderCount = 10;
+
+  @Option(
+      names = "--filtered",
+      paramLabel = "N",
+      description = "Readers that read one match from earliest, repeatedly (default: ${DEFAULT-VALUE}).")
+  int filteredReaderCount = 100;
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "LIST",
+      arity = "4",
+      description = "Pins the three brokers and this process with taskset, such as 0-3 4-7 8-11 12-13.")
+  List<String> cpuLists = new ArrayList<>();
+
+  @Mixin ClusterOptions options = new ClusterOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
+    if (options.tls) {
+      throw new InvalidInputException("the readers benchmark does not support --tls");
+    }
+    try (BenchmarkCluster cluster = BenchmarkCluster.start(LimitCommand.createConfig(), options);
+        HeadstartClient client =
+            HeadstartClient.connect(new ClusterProbe(cluster.getNodes()).getClientConfig());
+        ReaderLoad readers = new ReaderLoad(client)) {
+      PlateauTrace.writeTrace(cluster.getTraceFile(), rate.perSecond(), options.seed);
+      pinProcesses(cluster.getNodes().getBrokers());
+      readers.startReaders(fullReaderCount, filteredReaderCount);
+      BenchmarkCluster.Measurement measurement = cluster.replayTrace(1);
+      Report.Totals totals = measurement.result().report().totals();
+      boolean held = measurement.result().isSuccess() && totals.late() <= totals.offered() / 100;
+      System.out.printf(
+          Locale.ROOT,
+          "contract=%s late=%d %s %s p99_ms=%d%n",
+          held ? "held" : "missed",
+          totals.late(),
+          readers.formatFigures(),
+          measurement.formatUsage(),
+          totals.p99Ms());
+      return held ? 0 : 1;
+    }
+  }
+
+  private void pinProcesses(List<NodeProcess> brokers) throws IOException, InterruptedException {
+    for (int index = 0; index < cpuLists.size(); index++) {
+      long pid = index < brokers.size() ? brokers.get(index).getProcess().pid() : ProcessHandle.current().pid();
+      ProcessBuilder taskset =
+          new ProcessBuilder("taskset", "-apc", cpuLists.get(index), Long.toString(pid))
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+              .redirectError(ProcessBuilder.Redirect.INHERIT);
+      // One call fails if a thread exits while it runs.
+      for (int attempt = 1; taskset.start().waitFor() != 0; attempt++) {
+ if (attempt == 3) { throw new IOException(String.join(" ", taskset.command()) + " failed"); }}
+    }
+  }
+}
