@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A task must not block. Tasks that are submitted after the shutdown are discarded.
  */
 final class StreamExecutor extends ThreadPoolExecutor {
-  static final long TIME_SLICE_NS = TimeUnit.MILLISECONDS.toNanos(2);
+  static final long TIME_SLICE_NS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final ThreadFactory THREADS = new DefaultThreadFactory("http-stream", true);
 
   private final Semaphore cpuPermits;
   private long sliceStartNs;
-  private boolean holdsPermit;
+  private @Nullable Semaphore heldPermits;
 
   /** {@code cpuPermits} is shared by all streams, and must be fair. */
   StreamExecutor(Semaphore cpuPermits) {
@@ -31,12 +31,23 @@ final class StreamExecutor extends ThreadPoolExecutor {
 
   /** Queues for a permit if the time slice has ended. Only the running task may call it. */
   void renewTimeSlice() {
-    if (System.nanoTime() - sliceStartNs >= TIME_SLICE_NS) {
+    if (hasTimeSliceEnded()) {
+      awaitTimeSlice(heldPermits == null ? cpuPermits : heldPermits);
+    }
+  }
+
+  /** Queues for one of {@code permits}, unless the running task is in a time slice with one. */
+  void awaitTimeSlice(Semaphore permits) {
+    if (!permits.equals(heldPermits) || hasTimeSliceEnded()) {
       releasePermit();
-      cpuPermits.acquireUninterruptibly();
-      holdsPermit = true;
+      permits.acquireUninterruptibly();
+      heldPermits = permits;
       sliceStartNs = System.nanoTime();
     }
+  }
+
+  private boolean hasTimeSliceEnded() {
+    return System.nanoTime() - sliceStartNs >= TIME_SLICE_NS;
   }
 
   @Override
@@ -50,9 +61,9 @@ final class StreamExecutor extends ThreadPoolExecutor {
   }
 
   private void releasePermit() {
-    if (holdsPermit) {
-      holdsPermit = false;
-      cpuPermits.release();
+    if (heldPermits != null) {
+      heldPermits.release();
+      heldPermits = null;
     }
   }
 }

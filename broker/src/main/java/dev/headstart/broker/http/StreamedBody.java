@@ -16,10 +16,11 @@ import java.util.concurrent.Semaphore;
  * answers one of the stream's own reads or writes.
  */
 final class StreamedBody implements BodySink {
-  private static final Semaphore CPU_PERMITS =
-      new Semaphore(Runtime.getRuntime().availableProcessors(), /* fair= */ true);
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final Semaphore CURRENT_PERMITS = new Semaphore(Math.max(2, CORE_COUNT / 2), /* fair= */ true);
+  private static final Semaphore CATCH_UP_PERMITS = new Semaphore(Math.max(1, CORE_COUNT / 8), /* fair= */ true);
 
-  private final StreamExecutor executor = new StreamExecutor(CPU_PERMITS);
+  private final StreamExecutor executor = new StreamExecutor(CURRENT_PERMITS);
   private final Channel channel;
   private final BodyStream stream;
   private final Runnable lastChunkWriter;
@@ -46,6 +47,11 @@ final class StreamedBody implements BodySink {
   @Override
   public Executor getExecutor() {
     return executor;
+  }
+
+  @Override
+  public void awaitTimeSlice(CpuClass cpuClass) {
+    executor.awaitTimeSlice(cpuClass == CpuClass.CURRENT ? CURRENT_PERMITS : CATCH_UP_PERMITS);
   }
 
   @Override

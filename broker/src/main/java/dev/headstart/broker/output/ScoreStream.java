@@ -38,6 +38,8 @@ final class ScoreStream implements BodyStream {
   static final Duration READ_OVERDUE_AFTER = Duration.ofMillis(500);
   private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final int RECORDS_PER_TIME_CHECK = 256;
+
   private record Output(BodySink sink, ScoreWriter writer) {}
 
   private final ShardService shards;
@@ -230,12 +232,16 @@ final class ScoreStream implements BodyStream {
   private int writeJson(ReadResult result, Output current) throws IOException {
     int shard = result.shard;
     long endOffset = endOffsets.getOffset(shard);
+    current.sink().awaitTimeSlice(result.getCpuClass());
     ScoredCursor cursor = result.resumeCursor(nextOffsets.getOffset(shard));
     int writtenCount = 0;
     while (current.sink().isWritable() && cursor.next() && cursor.getOffset() < endOffset) {
       if (cursor.getOffset() != nextOffsets.getOffset(shard)) {
         throw new IllegalStateException(
             "shard " + shard + " returned offset " + cursor.getOffset() + " at " + nextOffsets);
+      }
+      if (cursor.getOffset() % RECORDS_PER_TIME_CHECK == 0) {
+        current.sink().awaitTimeSlice(result.getCpuClass());
       }
       nextOffsets.setOffset(shard, cursor.getOffset() + 1);
       if (filter.acceptsRecord(cursor)) {

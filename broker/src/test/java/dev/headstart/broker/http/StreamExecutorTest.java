@@ -27,6 +27,27 @@ class StreamExecutorTest {
     assertThat(slices).containsExactly("a", "b", "a", "b", "a", "b");
   }
 
+  @Test
+  void aTaskReleasesItsPermitWhileItQueuesInAnotherClass() throws InterruptedException {
+    Semaphore catchUpPermits = new Semaphore(0, true);
+    StreamExecutor executor = new StreamExecutor(permits);
+    permits.release();
+    executor.execute(
+        () -> {
+          executor.awaitTimeSlice(permits);
+          slices.add("current");
+          executor.awaitTimeSlice(catchUpPermits);
+          slices.add("catch-up");
+        });
+    executor.shutdown();
+    waitUntil(catchUpPermits::hasQueuedThreads);
+    assertThat(slices).containsExactly("current");
+    assertThat(permits.availablePermits()).isOne();
+
+    catchUpPermits.release();
+    waitUntil(() -> slices.size() == 2 && catchUpPermits.availablePermits() == 1);
+  }
+
   private void startTask(String name) {
     StreamExecutor executor = new StreamExecutor(permits);
     var unused =

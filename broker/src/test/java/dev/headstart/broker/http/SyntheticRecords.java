@@ -31,6 +31,11 @@ public record SyntheticRecords(long first, long end, String text) implements Sco
   }
 
   @Override
+  public long ageMs() {
+    return 0;
+  }
+
+  @Override
   public long getStoredBytes() {
     return 32 * (end - first);
   }

@@ -15,6 +15,9 @@ public interface ScoredRecords {
   /** Returns the consecutive score records that cover the offsets. */
   List<SegmentRecord> scores();
 
+  /** Returns the time from the first record's score to the shard's latest entry, or 0 if empty. */
+  long ageMs();
+
   /** Returns the size of the compressed messages. */
   long getStoredBytes();
 

@@ -16,6 +16,7 @@ public record StoredRecords(
     long earliestOffset,
     long firstOffset,
     long nextOffset,
+    long ageMs,
     List<SegmentRecord> messages,
     List<SegmentRecord> scores)
     implements ScoredRecords {
@@ -24,6 +25,7 @@ public record StoredRecords(
     Function<BinaryReader, SegmentRecord> decoder =
         element -> SegmentRecord.decode(element.readBytes());
     return new StoredRecords(
+        reader.readLong(),
         reader.readLong(),
         reader.readLong(),
         reader.readLong(),
@@ -37,6 +39,7 @@ public record StoredRecords(
     writer.writeLong(earliestOffset);
     writer.writeLong(firstOffset);
     writer.writeLong(nextOffset);
+    writer.writeLong(ageMs);
     writer.writeList(messages, encoder);
     writer.writeList(scores, encoder);
   }

@@ -12,10 +12,12 @@ import java.util.concurrent.TimeUnit;
  */
 final class ReadExecutors implements AutoCloseable {
   private static final int DISK_THREAD_COUNT = 4;
+  private static final int CATCH_UP_THREAD_COUNT = 2;
   private static final int MAX_QUEUED_TASKS = 4096;
 
   private final ThreadPoolExecutor diskExecutor =
       createExecutor("shard-disk-read", DISK_THREAD_COUNT);
+  private final ThreadPoolExecutor catchUpExecutor = createExecutor("shard-catch-up-read", CATCH_UP_THREAD_COUNT);
   private final ThreadPoolExecutor wakeUpExecutor = createExecutor("shard-tail-read", 1);
 
   ReadExecutors() {
@@ -23,6 +25,12 @@ final class ReadExecutors implements AutoCloseable {
     wakeUpExecutor.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
   }
 
+  /** For consumers' disk reads, which must not delay those of {@link #getDiskExecutor}. */
+  Executor getCatchUpExecutor() {
+    return catchUpExecutor;
+  }
+
+  /** For the disk reads that a write waits for. */
   Executor getDiskExecutor() {
     return diskExecutor;
   }
@@ -34,6 +42,7 @@ final class ReadExecutors implements AutoCloseable {
   @Override
   public void close() {
     diskExecutor.shutdown();
+    catchUpExecutor.shutdown();
     wakeUpExecutor.shutdown();
   }
 

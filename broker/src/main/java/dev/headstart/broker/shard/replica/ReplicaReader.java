@@ -81,7 +81,7 @@ public final class ReplicaReader {
     }
     try {
       return CompletableFuture.supplyAsync(
-          () -> readFromDisk(request), executors.getDiskExecutor());
+          () -> readFromDisk(request), executors.getCatchUpExecutor());
     } catch (RejectedExecutionException e) {
       return failedFuture(e);
     }

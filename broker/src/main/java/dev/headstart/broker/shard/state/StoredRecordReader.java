@@ -27,10 +27,11 @@ public final class StoredRecordReader {
       List<SegmentRecord> scores = reader.read(state.getScoreLog(), offset, messagesEnd, maxBytes);
       long nextOffset = Math.min(messagesEnd, getEndOffset(scores, offset));
       if (nextOffset > offset) {
-        return new StoredRecords(range.earliest(), offset, nextOffset, messages, scores);
+        long ageMs = state.getClockMs() - scores.get(0).getClockMs();
+        return new StoredRecords(range.earliest(), offset, nextOffset, ageMs, messages, scores);
       }
     }
-    return new StoredRecords(state.getOffsets().earliest(), offset, offset, List.of(), List.of());
+    return new StoredRecords(state.getOffsets().earliest(), offset, offset, 0, List.of(), List.of());
   }
 
   private static long getEndOffset(List<SegmentRecord> records, long defaultOffset) {
