@@ -88,6 +88,16 @@ public class OutputBenchmark implements ScoredCursor {
   }
 
   @Override
+  public long getChunkFirstOffset() {
+    return offset;
+  }
+
+  @Override
+  public long getChunkEndOffset() {
+    return offset + 1;
+  }
+
+  @Override
   public MessageCursor getMessage() {
     return messages;
   }

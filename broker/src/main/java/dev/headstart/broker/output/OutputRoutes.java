@@ -23,10 +23,11 @@ public final class OutputRoutes {
   private final ShardService shards;
   private final int maxConsumers;
   private final Semaphore consumerPermits;
-  private final Semaphore largeReadPermits = new Semaphore(ReadBudget.LARGE_READS_PER_BROKER);
+  private final StreamResources resources;
 
   private OutputRoutes(ShardService shards, int maxConsumers) {
     this.shards = shards;
+    this.resources = StreamResources.create(shards);
     this.maxConsumers = maxConsumers;
     this.consumerPermits = new Semaphore(maxConsumers);
   }
@@ -63,13 +64,12 @@ public final class OutputRoutes {
           "this broker has reached limits.max_consumers of " + maxConsumers);
     }
     ScoreStream stream =
-        new ScoreStream(
-            shards,
+        new ScoreStream(resources,
             start,
             end,
             query,
             format,
-            new ReadBudget(largeReadPermits),
+            
             consumerPermits::release);
     ApiResponse response =
         ApiResponse.ofStream(format.getContentType(), stream)

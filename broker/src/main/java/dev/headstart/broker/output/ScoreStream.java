@@ -42,7 +42,7 @@ final class ScoreStream implements BodyStream {
 
   private record Output(BodySink sink, ScoreWriter writer) {}
 
-  private final ShardService shards;
+  private final StreamResources resources;
   private final OffsetList nextOffsets;
   private final OffsetList endOffsets;
   private final RecordFilter filter;
@@ -52,6 +52,7 @@ final class ScoreStream implements BodyStream {
   private final Runnable closeListener;
   private final Queue<ReadResult> results = new ArrayDeque<>();
   private final Map<Integer, Long> readStartNsByShard = new HashMap<>();
+  private final Map<Integer, ChunkIndex.Scan> scansByShard = new HashMap<>();
   private @Nullable Output output;
   private @Nullable ReadResult resultInProgress;
   private long lastFlushNs;
@@ -61,20 +62,19 @@ final class ScoreStream implements BodyStream {
   private boolean isPositionDue;
 
   ScoreStream(
-      ShardService shards,
+      StreamResources resources,
       OffsetList startOffsets,
       OffsetList endOffsets,
       ScoresQuery query,
       StreamFormat format,
-      ReadBudget budget,
       Runnable closeListener) {
-    this.shards = shards;
+    this.resources = resources;
     this.nextOffsets = startOffsets;
     this.endOffsets = endOffsets;
     this.filter = query.filter();
     this.writesPositions = query.positions() || format.isEventStream();
     this.format = format;
-    this.budget = budget;
+    this.budget = new ReadBudget(resources.largeReadPermits());
     this.closeListener = closeListener;
   }
 
@@ -122,8 +122,7 @@ final class ScoreStream implements BodyStream {
     int readBytes = budget.reserveRead(preferLarge);
     scheduleStallCheck(sink);
     var unused =
-        shards
-            .read(shard, offset, readBytes, MAX_READ_WAIT)
+        resources.shards().read(shard, offset, readBytes, MAX_READ_WAIT)
             .whenCompleteAsync(
                 (records, failure) -> {
                   readStartNsByShard.remove(shard);
@@ -234,6 +233,8 @@ final class ScoreStream implements BodyStream {
     long endOffset = endOffsets.getOffset(shard);
     current.sink().awaitTimeSlice(result.getCpuClass());
     ScoredCursor cursor = result.resumeCursor(nextOffsets.getOffset(shard));
+    ChunkIndex.Scan scan =
+        scansByShard.computeIfAbsent(shard, unused -> resources.chunkIndex().startScan(shard, filter.matchSpellings()));
     int writtenCount = 0;
     while (current.sink().isWritable() && cursor.next() && cursor.getOffset() < endOffset) {
       if (cursor.getOffset() != nextOffsets.getOffset(shard)) {
@@ -244,7 +245,7 @@ final class ScoreStream implements BodyStream {
         current.sink().awaitTimeSlice(result.getCpuClass());
       }
       nextOffsets.setOffset(shard, cursor.getOffset() + 1);
-      if (filter.acceptsRecord(cursor)) {
+      if (!scan.canSkipRecord(cursor) && filter.acceptsRecord(cursor)) {
         current.writer().writeRecord(shard, cursor, nextOffsets);
         writtenCount++;
       } else {

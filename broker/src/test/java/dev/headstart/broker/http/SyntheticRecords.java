@@ -66,6 +66,16 @@ public record SyntheticRecords(long first, long end, String text) implements Sco
       }
 
       @Override
+      public long getChunkFirstOffset() {
+        return first;
+      }
+
+      @Override
+      public long getChunkEndOffset() {
+        return end;
+      }
+
+      @Override
       public MessageCursor getMessage() {
         return messages;
       }

@@ -10,7 +10,12 @@ public interface ScoredCursor {
 
   long getOffset();
 
-  /** Returns the current message. Call this for each record, and do not advance the result. */
+  /** Returns the first offset of the compressed chunk that holds the current message. */
+  long getChunkFirstOffset();
+
+  long getChunkEndOffset();
+
+  /** Returns the current message, and decompresses its chunk if needed. Do not advance the result. */
   MessageCursor getMessage();
 
   /** Returns why the message has no score, or null if it has one. */

@@ -1,5 +1,7 @@
 package dev.headstart.core.record;
 
+import org.jspecify.annotations.Nullable;
+import java.lang.ref.WeakReference;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
@@ -24,6 +26,7 @@ public final class SegmentRecord {
   private final long firstOffset;
   private final int count;
   private final long clockMs;
+  private volatile @Nullable WeakReference<byte[]> decompressedPayload;
 
   private SegmentRecord(byte[] bytes, long firstOffset, int count, long clockMs) {
     this.bytes = bytes;
@@ -86,9 +89,18 @@ public final class SegmentRecord {
     return new BinaryReader(ByteBuffer.wrap(bytes).position(HEADER_BYTES));
   }
 
-  /** Returns the content of a payload that was compressed with {@link ZstdBlocks}. */
+  /**
+   * Returns the content of a payload that was compressed with {@link ZstdBlocks}. Callers share the
+   * array until it is garbage-collected, and must not modify it.
+   */
   public byte[] decompressPayload() {
-    return ZstdBlocks.decompress(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+    WeakReference<byte[]> reference = decompressedPayload;
+    byte[] content = reference == null ? null : reference.get();
+    if (content == null) {
+      content = ZstdBlocks.decompress(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+      decompressedPayload = new WeakReference<>(content);
+    }
+    return content;
   }
 
   public long getFirstOffset() {

@@ -1,5 +1,6 @@
 package dev.headstart.core.record;
 
+import java.util.Objects;
 import dev.headstart.core.message.MessageCursor;
 import java.util.Iterator;
 import java.util.List;
@@ -13,10 +14,15 @@ final class StoredRecordCursor implements ScoredCursor {
   private final Iterator<SegmentRecord> scoreRecords;
   private final long endOffset;
   private long offset;
+  private @Nullable SegmentRecord chunk;
   private long chunkEndOffset;
+
+  /** The offset of the message that {@link #message} has read last. */
+  private long messageOffset;
+
   private long runEndOffset;
   private int runIndex;
-  private MessageCursor message = new MessageCursor(new byte[0]);
+  private @Nullable MessageCursor message;
   private ScoreRun run = new ScoreRun(List.of(), new float[0], new byte[0]);
   private KeyState keyState = new KeyState(0, Double.NaN);
 
@@ -36,12 +42,13 @@ final class StoredRecordCursor implements ScoredCursor {
     offset++;
     runIndex++;
     if (offset >= chunkEndOffset) {
-      openChunk(messageRecords.next());
+      chunk = messageRecords.next();
+      chunkEndOffset = chunk.getEndOffset();
+      message = null;
     }
     if (offset >= runEndOffset) {
       openRun(scoreRecords.next());
     }
-    message.next();
     keyState = run.foldScore(runIndex);
     return true;
   }
@@ -52,7 +59,24 @@ final class StoredRecordCursor implements ScoredCursor {
   }
 
   @Override
+  public long getChunkFirstOffset() {
+    return Objects.requireNonNull(chunk).getFirstOffset();
+  }
+
+  @Override
+  public long getChunkEndOffset() {
+    return chunkEndOffset;
+  }
+
+  @Override
   public MessageCursor getMessage() {
+    if (message == null) {
+      message = new MessageCursor(Objects.requireNonNull(chunk).decompressPayload());
+      messageOffset = getChunkFirstOffset() - 1;
+    }
+    for (; messageOffset < offset; messageOffset++) {
+      message.next();
+    }
     return message;
   }
 
@@ -79,12 +103,6 @@ final class StoredRecordCursor implements ScoredCursor {
   @Override
   public double getKeyScore() {
     return keyState.getScore();
-  }
-
-  private void openChunk(SegmentRecord record) {
-    message =
-        MessageChunks.openCursor(record.decompressPayload(), offset - record.getFirstOffset());
-    chunkEndOffset = record.getEndOffset();
   }
 
   private void openRun(SegmentRecord record) {

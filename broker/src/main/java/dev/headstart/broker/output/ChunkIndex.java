@@ -1,0 +1,85 @@
+package dev.headstart.broker.output;
+
+import dev.headstart.core.record.ScoredCursor;
+import dev.headstart.core.message.Utf8Slice;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.Arrays;
+import java.util.List;
+/**
+ * A 64-bit Bloom filter of the matches in each chunk that a filtered stream has scanned, so that
+ * other streams need not decompress it. An entry replaces the one in its slot. Thread-safe.
+ */
+final class ChunkIndex {
+  private static final int SLOT_BITS = 17;
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  private record Entry(int shard, long firstOffset, long endOffset, long matchBits) {}
+
+  private final AtomicReferenceArray<Entry> entries = new AtomicReferenceArray<>(1 << SLOT_BITS);
+
+  /** One stream's pass over one shard, which both uses and fills the index. Not thread-safe. */
+  final class Scan {
+    private final int shard;
+    private final long[] requestedBits;
+    private long chunkEndOffset;
+    private boolean skipsChunk;
+
+    /** The chunk's messages before this offset are in {@link #matchBits}. */
+    private long indexedEndOffset;
+
+    private long matchBits;
+
+    private Scan(int shard, List<Utf8Slice> matchSpellings) {
+      this.shard = shard;
+      requestedBits = matchSpellings.stream().mapToLong(ChunkIndex::computeBits).toArray();
+    }
+
+    /** Returns whether the record's chunk is known to lack the match. Offsets must ascend. */
+    boolean canSkipRecord(ScoredCursor record) {
+      if (requestedBits.length == 0) {
+        return false;
+      }
+      if (record.getOffset() >= chunkEndOffset) {
+        startChunk(record.getChunkFirstOffset(), record.getChunkEndOffset());
+      }
+      if (record.getOffset() == indexedEndOffset) {
+        matchBits |= computeBits(record.getMessage().getMatch());
+        indexedEndOffset++;
+        if (indexedEndOffset == chunkEndOffset) {
+          entries.set(getSlot(), new Entry(shard, record.getChunkFirstOffset(), chunkEndOffset, matchBits));
+        }
+      }
+      return skipsChunk;
+    }
+
+    private void startChunk(long firstOffset, long endOffset) {
+      chunkEndOffset = endOffset;
+      Entry entry = entries.get(getSlot());
+      if (entry != null && entry.equals(new Entry(shard, firstOffset, endOffset, entry.matchBits()))) {
+        skipsChunk = Arrays.stream(requestedBits).noneMatch(bits -> (entry.matchBits() & bits) == bits);
+        indexedEndOffset = -1;
+      } else {
+        skipsChunk = false;
+        indexedEndOffset = firstOffset;
+        matchBits = 0;
+      }
+    }
+
+    private int getSlot() {
+      return (int) (((chunkEndOffset + ((long) shard << 48)) * HASH_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
+    }
+  }
+
+  /** A scan without {@code matchSpellings} skips nothing. */
+  Scan startScan(int shard, List<Utf8Slice> matchSpellings) {
+    return new Scan(shard, matchSpellings);
+  }
+
+  private static long computeBits(Utf8Slice match) {
+    long hash = 1;
+    for (int index = 0; index < match.getLength(); index++) {
+      hash = (hash + match.getBytes()[match.getOffset() + index]) * HASH_MULTIPLIER;
+    }
+    return (1L << (hash >>> 58)) | (1L << ((hash >>> 52) & 63));
+  }
+}
