@@ -86,7 +86,15 @@ final class JsonBuffer {
     return new String(bytes, 0, size, UTF_8);
   }
 
-  private void appendRange(byte[] source, int offset, int length) {
+  byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  void clear() {
+    size = 0;
+  }
+
+  void appendRange(byte[] source, int offset, int length) {
     ensureSpace(length);
     System.arraycopy(source, offset, bytes, size, length);
     size += length;

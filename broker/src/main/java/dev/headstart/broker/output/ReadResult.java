@@ -35,15 +35,19 @@ final class ReadResult {
     return records.ageMs() > CATCH_UP_AGE_MS ? BodySink.CpuClass.CATCH_UP : BodySink.CpuClass.CURRENT;
   }
 
-  /** Returns a cursor before {@code nextOffset}, which is where the previous turn stopped. */
+  /** Returns a cursor before {@code nextOffset}, which no earlier turn's cursor has passed. */
   ScoredCursor resumeCursor(long nextOffset) {
     ScoredCursor cursor = pausedCursor.get();
     if (cursor == null) {
       cursor = records.openCursor();
-      for (long offset = records.getFirstOffset(); offset < nextOffset; offset++) {
-        cursor.next();
-      }
       pausedCursor = new WeakReference<>(cursor);
+    }
+    for (long offset = cursor.getOffset() + 1; offset < nextOffset; offset++) {
+      cursor.next();
+    }
+    if (cursor.getOffset() + 1 != nextOffset) {
+      throw new IllegalStateException(
+          "shard " + shard + " returned offset " + (cursor.getOffset() + 1) + ", expected " + nextOffset);
     }
     return cursor;
   }

@@ -216,19 +216,28 @@ final class ScoreStream implements BodyStream {
 
   /** Writes until the result ends or the connection fills up, and returns whether it wrote any. */
   private boolean writeRecords(ReadResult result, Output current) throws IOException {
-    if (format.framing() != StreamFormat.Framing.BLOCKS) {
-      return writeJson(result, current) > 0;
+    if (result.records.isEmpty()) {
+      return false;
+    }
+    if (!filter.acceptsAll()) {
+      return writeFilteredRecords(result, current) > 0;
     }
     int shard = result.shard;
+    long limitOffset = getLimitOffset(result);
     while (current.sink().isWritable() && !isWritten(result)) {
       long offset = nextOffsets.getOffset(shard);
-      nextOffsets.setOffset(
-          shard, current.writer().writeBlocks(shard, result.records, offset, getLimitOffset(result)));
+      if (format.framing() == StreamFormat.Framing.BLOCKS) {
+        nextOffsets.setOffset(shard, current.writer().writeBlocks(shard, result.records, offset, limitOffset));
+      } else {
+        current.sink().awaitTimeSlice(result.getCpuClass());
+        LineCache.Lines lines = resources.lineCache().getLines(shard, offset, result::resumeCursor);
+        current.writer().writeLines(shard, lines, limitOffset, nextOffsets);
+      }
     }
-    return !result.records.isEmpty();
+    return true;
   }
 
-  private int writeJson(ReadResult result, Output current) throws IOException {
+  private int writeFilteredRecords(ReadResult result, Output current) throws IOException {
     int shard = result.shard;
     long endOffset = endOffsets.getOffset(shard);
     current.sink().awaitTimeSlice(result.getCpuClass());
@@ -237,10 +246,6 @@ final class ScoreStream implements BodyStream {
         scansByShard.computeIfAbsent(shard, unused -> resources.chunkIndex().startScan(shard, filter.matchSpellings()));
     int writtenCount = 0;
     while (current.sink().isWritable() && cursor.next() && cursor.getOffset() < endOffset) {
-      if (cursor.getOffset() != nextOffsets.getOffset(shard)) {
-        throw new IllegalStateException(
-            "shard " + shard + " returned offset " + cursor.getOffset() + " at " + nextOffsets);
-      }
       if (cursor.getOffset() % RECORDS_PER_TIME_CHECK == 0) {
         current.sink().awaitTimeSlice(result.getCpuClass());
       }

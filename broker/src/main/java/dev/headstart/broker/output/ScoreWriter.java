@@ -21,17 +21,6 @@ public final class ScoreWriter implements Closeable {
   private static final byte[] EVENT_END = "\n\n".getBytes(UTF_8);
   private static final byte[] POSITION_START = "{\"position\":\"".getBytes(UTF_8);
   private static final byte[] POSITION_END = "\"}\n".getBytes(UTF_8);
-  private static final byte[] RECORD_START = "{\"shard\":".getBytes(UTF_8);
-  private static final byte[] OFFSET = encodeFieldName("offset");
-  private static final byte[] MATCH = encodeFieldName("match");
-  private static final byte[] PLAYER = encodeFieldName("player");
-  private static final byte[] ID = encodeFieldName("id");
-  private static final byte[] TIME_MS = encodeFieldName("time_ms");
-  private static final byte[] TEXT = encodeFieldName("text");
-  private static final byte[] SCORE = encodeFieldName("score");
-  private static final byte[] ERROR = encodeFieldName("error");
-  private static final byte[] KEY_SEQUENCE = encodeFieldName("key_sequence");
-  private static final byte[] KEY_SCORE = encodeFieldName("key_score");
 
   private final boolean serverSentEvents;
   private final byte[] keepAlive;
@@ -65,19 +54,22 @@ public final class ScoreWriter implements Closeable {
   /** Writes the cursor's current record; {@code nextOffsets} is where to resume after it. */
   public void writeRecord(int shard, ScoredCursor record, OffsetList nextOffsets)
       throws IOException {
-    if (serverSentEvents) {
-      nextOffsets.appendTo(json.appendRaw(EVENT_ID));
-      json.appendRaw(EVENT_DATA);
-    }
-    json.appendRaw(RECORD_START).appendLong(shard).appendRaw(OFFSET).appendLong(record.getOffset());
-    appendMessage(record.getMessage());
-    appendScores(record);
-    json.appendRaw('}').appendRaw('\n');
-    if (serverSentEvents) {
-      json.appendRaw('\n');
-    }
-    if (json.getSize() >= CHUNK_BYTES) {
-      json.drainTo(output);
+    startRecord(nextOffsets);
+    RecordJson.appendLine(json, shard, record);
+    endRecord();
+  }
+
+  /** Writes from the shard's next offset up to {@code limitOffset} at most, and advances it. */
+  void writeLines(int shard, LineCache.Lines lines, long limitOffset, OffsetList nextOffsets)
+      throws IOException {
+    long endOffset = Math.min(limitOffset, lines.getEndOffset());
+    for (long offset = nextOffsets.getOffset(shard); offset < endOffset; ) {
+      long nextOffset = serverSentEvents ? offset + 1 : endOffset;
+      nextOffsets.setOffset(shard, nextOffset);
+      startRecord(nextOffsets);
+      lines.appendRange(offset, nextOffset, json);
+      endRecord();
+      offset = nextOffset;
     }
   }
 
@@ -106,36 +98,19 @@ public final class ScoreWriter implements Closeable {
     }
   }
 
-  private void appendMessage(MessageCursor message) {
-    appendStringField(MATCH, message.getMatch());
-    appendStringField(PLAYER, message.getPlayer());
-    appendStringField(ID, message.getId());
-    if (message.getTimeMs() != MessageBlockWriter.NO_TIME) {
-      json.appendRaw(TIME_MS).appendLong(message.getTimeMs());
-    }
-    appendStringField(TEXT, message.getText());
-  }
-
-  private void appendScores(ScoredCursor record) {
-    String error = record.getError();
-    if (error == null) {
-      json.appendRaw(SCORE).appendFloat(record.getScore());
-    } else {
-      appendStringField(ERROR, Utf8Slice.of(error));
-    }
-    json.appendRaw(KEY_SEQUENCE).appendLong(record.getKeySequence());
-    if (record.hasKeyScore()) {
-      json.appendRaw(KEY_SCORE).appendDouble(record.getKeyScore());
+  private void startRecord(OffsetList nextOffsets) {
+    if (serverSentEvents) {
+      nextOffsets.appendTo(json.appendRaw(EVENT_ID));
+      json.appendRaw(EVENT_DATA);
     }
   }
 
-  private void appendStringField(byte[] name, Utf8Slice value) {
-    if (value.isPresent()) {
-      json.appendRaw(name).appendString(value);
+  private void endRecord() throws IOException {
+    if (serverSentEvents) {
+      json.appendRaw('\n');
     }
-  }
-
-  private static byte[] encodeFieldName(String name) {
-    return (",\"" + name + "\":").getBytes(UTF_8);
+    if (json.getSize() >= CHUNK_BYTES) {
+      json.drainTo(output);
+    }
   }
 }

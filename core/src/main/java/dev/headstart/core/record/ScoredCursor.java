@@ -8,6 +8,7 @@ public interface ScoredCursor {
   /** Advances to the next record, or returns false after the last. */
   boolean next();
 
+  /** Before the first record, returns that record's offset minus 1. */
   long getOffset();
 
   /** Returns the first offset of the compressed chunk that holds the current message. */

@@ -1,0 +1,111 @@
+package dev.headstart.broker.output;
+
+import dev.headstart.core.record.ScoredCursor;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import java.util.function.LongFunction;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.ArrayDeque;
+import java.util.Map;
+/**
+ * The JSON lines of the newest records, which the first unfiltered stream encodes for all others.
+ * Thread-safe.
+ */
+final class LineCache {
+  private static final int MAX_CACHE_BYTES = 16 << 20;
+  private static final int ENTRY_BYTES = 60 << 10;
+  private static final int ENTRY_OVERHEAD_BYTES = 192;
+
+  /** A stream that is further behind the shard's newest entry adds none, so it evicts none. */
+  private static final int MAX_OFFSET_DISTANCE = 1 << 16;
+
+  /** The lines of consecutive offsets. Immutable. */
+  static final class Lines {
+    private final int shard;
+    private final long firstOffset;
+    private final byte[] bytes;
+
+    /** The index in {@link #bytes} of each line's start, and then of the last line's end. */
+    private final int[] boundaries;
+
+    private Lines(int shard, long firstOffset, ScoredCursor cursor, JsonBuffer json) {
+      IntStream.Builder indexes = IntStream.builder().add(0);
+      json.clear();
+      while (json.getSize() < ENTRY_BYTES && cursor.next()) {
+        RecordJson.appendLine(json, shard, cursor);
+        indexes.add(json.getSize());
+      }
+      this.shard = shard;
+      this.firstOffset = firstOffset;
+      bytes = json.toByteArray();
+      boundaries = indexes.build().toArray();
+    }
+
+    long getEndOffset() {
+      return firstOffset + boundaries.length - 1;
+    }
+
+    void appendRange(long startOffset, long endOffset, JsonBuffer json) {
+      int start = boundaries[(int) (startOffset - firstOffset)];
+      json.appendRange(bytes, start, boundaries[(int) (endOffset - firstOffset)] - start);
+    }
+
+    private int getMemoryBytes() {
+      return bytes.length + Integer.BYTES * boundaries.length + ENTRY_OVERHEAD_BYTES;
+    }
+  }
+
+  /** The lock of {@code buffer} is held while encoding, so streams that wake together encode once. */
+  private record ShardLines(NavigableMap<Long, Lines> byFirstOffset, JsonBuffer buffer) {}
+
+  private final Map<Integer, ShardLines> linesByShard = new ConcurrentHashMap<>();
+  private final Queue<Lines> insertionOrder = new ArrayDeque<>();
+  private long cacheBytes;
+
+  /**
+   * Returns lines that include {@code offset}.
+   *
+   * @param cursorOpener returns a cursor whose next record has the given offset; called on a miss
+   */
+  Lines getLines(int shard, long offset, LongFunction<ScoredCursor> cursorOpener) {
+    ShardLines cached = getShardLines(shard);
+    Lines lines = findLines(cached, offset);
+    if (lines != null) {
+      return lines;
+    }
+    if (cached.byFirstOffset().higherKey(offset + MAX_OFFSET_DISTANCE) != null) {
+      return new Lines(shard, offset, cursorOpener.apply(offset), new JsonBuffer());
+    }
+    synchronized (cached.buffer()) {
+      lines = findLines(cached, offset);
+      if (lines == null) {
+        lines = new Lines(shard, offset, cursorOpener.apply(offset), cached.buffer());
+        addLines(lines);
+      }
+      return lines;
+    }
+  }
+
+  private ShardLines getShardLines(int shard) {
+    return linesByShard.computeIfAbsent(shard, unused -> new ShardLines(new ConcurrentSkipListMap<>(), new JsonBuffer()));
+  }
+
+  private static @Nullable Lines findLines(ShardLines cached, long offset) {
+    Map.Entry<Long, Lines> entry = cached.byFirstOffset().floorEntry(offset);
+    return entry != null && offset < entry.getValue().getEndOffset() ? entry.getValue() : null;
+  }
+
+  private synchronized void addLines(Lines lines) {
+    getShardLines(lines.shard).byFirstOffset().put(lines.firstOffset, lines);
+    insertionOrder.add(lines);
+    cacheBytes += lines.getMemoryBytes();
+    while (cacheBytes > MAX_CACHE_BYTES) {
+      Lines evicted = insertionOrder.remove();
+      getShardLines(evicted.shard).byFirstOffset().remove(evicted.firstOffset);
+      cacheBytes -= evicted.getMemoryBytes();
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.headstart.broker.output;
+
+import dev.headstart.broker.http.SyntheticRecords;
+import dev.headstart.core.record.ScoredCursor;
+import dev.headstart.core.message.Utf8Slice;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SharedReadsTest {
+  private final LineCache cache = new LineCache();
+  private final ChunkIndex index = new ChunkIndex();
+  private int missCount;
+
+  @Test
+  void encodesTheTailOnceWhileAnotherStreamCatchesUp() {
+    String tail = readLines(1_000_000, 1_001_000);
+    readLines(0, 200_000);
+    missCount = 0;
+
+    assertThat(readLines(1_000_007, 1_001_000).lines()).containsExactlyElementsOf(tail.lines().skip(7).toList());
+    assertThat(missCount).isZero();
+  }
+
+  @Test
+  void evictsTheOldestLines() {
+    String head = readLines(0, 10);
+    readLines(10, 200_000);
+    missCount = 0;
+
+    assertThat(readLines(0, 10)).isEqualTo(head);
+    assertThat(missCount).isOne();
+  }
+
+  @Test
+  void skipsAChunkOnlyAfterAWholeScanFoundNoSuchMatch() {
+    assertThat(countSkipped(0, "m3", 9)).as("a scan from inside the chunk").isZero();
+    assertThat(countSkipped(0, "m1", 0)).isZero();
+
+    assertThat(countSkipped(0, "m3", 0)).isEqualTo(10);
+    assertThat(countSkipped(0, "m2", 0)).isZero();
+    assertThat(countSkipped(1, "m3", 0)).as("another shard").isZero();
+  }
+
+  private int countSkipped(int shard, String match, long startOffset) {
+    ChunkIndex.Scan scan = index.startScan(shard, List.of(Utf8Slice.of(match)));
+    ScoredCursor cursor = new SyntheticRecords(0, 10, "goal").openCursor();
+    int skippedCount = 0;
+    while (cursor.next()) {
+      skippedCount += cursor.getOffset() >= startOffset && scan.canSkipRecord(cursor) ? 1 : 0;
+    }
+    return skippedCount;
+  }
+
+  private String readLines(long startOffset, long endOffset) {
+    JsonBuffer json = new JsonBuffer();
+    for (long offset = startOffset; offset < endOffset; ) {
+      LineCache.Lines lines =
+          cache.getLines(
+              0,
+              offset,
+              first -> {
+                missCount++;
+                return new SyntheticRecords(first, Math.min(endOffset, first + 500), "goal").openCursor();
+              });
+      lines.appendRange(offset, lines.getEndOffset(), json);
+      offset = lines.getEndOffset();
+    }
+    return json.toString();
+  }
+}
