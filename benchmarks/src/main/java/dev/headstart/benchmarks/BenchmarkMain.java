@@ -1,9 +1,9 @@
 package dev.headstart.benchmarks;
 
-import dev.headstart.benchmarks.cluster.ReadersCommand;
-import dev.headstart.benchmarks.cluster.ClientCommand;
 import dev.headstart.benchmarks.cluster.BurstCommand;
+import dev.headstart.benchmarks.cluster.ClientCommand;
 import dev.headstart.benchmarks.cluster.LimitCommand;
+import dev.headstart.benchmarks.cluster.ReadersCommand;
 import dev.headstart.benchmarks.cluster.RetentionCommand;
 import dev.headstart.benchmarks.cluster.SimulatorCommand;
 import dev.headstart.benchmarks.control.ControllerCommand;

@@ -1,6 +1,7 @@
 package dev.headstart.client;
 
 import java.util.concurrent.TimeUnit;
+
 /**
  * The size limit of a {@link Producer}'s next batch. One batch is in flight, so this limit divided
  * by the acknowledgement time bounds the rate (journal/producer-batching.md). Thread-safe.

@@ -1,17 +1,18 @@
 package dev.headstart.client;
 
+import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.BlockFrameDecoder;
 import dev.headstart.core.record.ScoredCursor;
-import dev.headstart.core.message.MessageBlockWriter;
-import dev.headstart.core.message.Utf8Slice;
-import dev.headstart.core.message.MessageCursor;
-import dev.headstart.core.io.CorruptDataException;
-import org.jspecify.annotations.Nullable;
-import java.nio.ByteBuffer;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Decodes a stream of stored blocks; see {@link dev.headstart.core.record.BlockFrameEncoder}. */
 final class BlockStreamDecoder implements StreamDecoder {
   private static final int MAX_FRAME_BYTES = 16 << 20;

@@ -1,14 +1,15 @@
 package dev.headstart.client;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.Set;
-import java.util.Deque;
-import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Consecutive lines of a {@link Producer}: its queue, or one request. Not thread-safe. */
 final class PendingBatch {
   /**

@@ -2,13 +2,10 @@ package dev.headstart.client;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,9 +15,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A batch is whatever accumulated while the previous one was in flight. Its limit grows from 500
  * to 16,000 lines while full batches are saved quickly. Sending blocks when 8,500 lines or three
- * full batches, whichever is more, or 9 MiB are unsaved. A 429 is retried. A message that the broker
- * rejects fails alone. Any other permanent failure stops the producer and fails all later messages,
- * so the acknowledged messages are always a prefix of those that were not rejected.
+ * full batches, whichever is more, or 9 MiB are unsaved. A 429 is retried. A message that the
+ * broker rejects fails alone. Any other permanent failure stops the producer and fails all later
+ * messages, so the acknowledged messages are always a prefix of those that were not rejected.
  */
 public final class Producer implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Producer.class);
@@ -47,7 +44,7 @@ public final class Producer implements Closeable {
 
   private Progress progress = new Progress(0, 0, 0);
   private long submittedLineCount;
-  
+
   private long rejectedCount;
   private @Nullable IOException failure;
   private boolean closed;
@@ -73,7 +70,8 @@ public final class Producer implements Closeable {
     // The broker rejects the truncated line for its size; the whole one could exceed the body's
     // limit.
     enqueueLine(
-        json.length > MAX_LINE_BYTES ? Arrays.copyOf(json, MAX_LINE_BYTES + 1) : json, acknowledgement);
+        json.length > MAX_LINE_BYTES ? Arrays.copyOf(json, MAX_LINE_BYTES + 1) : json,
+        acknowledgement);
     return acknowledgement;
   }
 
@@ -84,8 +82,8 @@ public final class Producer implements Closeable {
     }
   }
 
-  private synchronized void enqueueLine(byte[] json, @Nullable CompletableFuture<Void> acknowledgement)
-      throws IOException {
+  private synchronized void enqueueLine(
+      byte[] json, @Nullable CompletableFuture<Void> acknowledgement) throws IOException {
     waitUntil(this::hasQueueSpace);
     throwIfFailed();
     if (closed) {
@@ -153,7 +151,9 @@ public final class Producer implements Closeable {
         sender.sendBatch(
             body,
             body.length,
-            sizer.canShrink(batch) ? BatchSender.RefusalPolicy.ABANDON : BatchSender.RefusalPolicy.RETRY);
+            sizer.canShrink(batch)
+                ? BatchSender.RefusalPolicy.ABANDON
+                : BatchSender.RefusalPolicy.RETRY);
     if (outcome.refusalReason() != null) {
       sizer.resetLimits();
       return;
@@ -164,8 +164,8 @@ public final class Producer implements Closeable {
   }
 
   /** Removes and returns the messages that fail alone, or throws if the producer must stop. */
-  private synchronized PendingBatch handleRejection(PendingBatch batch, RequestRejectedException rejection)
-      throws RequestRejectedException {
+  private synchronized PendingBatch handleRejection(
+      PendingBatch batch, RequestRejectedException rejection) throws RequestRejectedException {
     boolean namesLines = !rejection.getLineNumbers().isEmpty();
     if (sender.isOutcomeUnknown() || !(namesLines || rejection.getStatus() == 413)) {
       throw rejection;

@@ -1,9 +1,10 @@
 package dev.headstart.client;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Decodes the body of one scores response. Not thread-safe. */
 interface StreamDecoder {
   /** Reads as {@link java.io.InputStream#read(byte[], int, int)} does. */

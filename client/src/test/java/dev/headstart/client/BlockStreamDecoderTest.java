@@ -1,27 +1,27 @@
 package dev.headstart.client;
 
-import dev.headstart.core.record.KeyState;
-import dev.headstart.core.record.ScoreRun;
-import dev.headstart.core.record.BlockFrameEncoder;
-import dev.headstart.core.record.SegmentRecord;
-import dev.headstart.core.record.StoredRecords;
-import dev.headstart.core.record.ScoredRecords;
-import dev.headstart.core.message.ZstdBlocks;
-import dev.headstart.core.message.MessageBlockWriter;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.InputStream;
-import java.io.IOException;
-import java.util.Random;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.ZstdBlocks;
+import dev.headstart.core.record.BlockFrameEncoder;
+import dev.headstart.core.record.KeyState;
+import dev.headstart.core.record.ScoreRun;
+import dev.headstart.core.record.ScoredRecords;
+import dev.headstart.core.record.SegmentRecord;
+import dev.headstart.core.record.StoredRecords;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class BlockStreamDecoderTest {
   private static final int RECORD_COUNT = 3000;
@@ -49,12 +49,20 @@ class BlockStreamDecoderTest {
       key.addScore(scores[offset % 75]);
       expected.add(
           new ScoredMessage(
-              2, offset, "m", "p", id, failed ? null : (long) -offset, text,
+              2,
+              offset,
+              "m",
+              "p",
+              id,
+              failed ? null : (long) -offset,
+              text,
               failed ? null : scores[offset % 75],
               failed ? "the scorer failed on this message" : null,
-              offset + 1, offset == 0 ? null : key.getScore()));
+              offset + 1,
+              offset == 0 ? null : key.getScore()));
       if (offset % 100 == 99) {
-        chunks.add(SegmentRecord.create(offset - 99, 100, 0, ZstdBlocks.compress(block.toByteArray())));
+        chunks.add(
+            SegmentRecord.create(offset - 99, 100, 0, ZstdBlocks.compress(block.toByteArray())));
         block.reset();
       }
       if (offset % 75 == 74) {
@@ -67,7 +75,9 @@ class BlockStreamDecoderTest {
   @Test
   void decodesAnyRangeAndSendsEachStoredRecordOnce() throws IOException {
     int storedBytes =
-        Stream.concat(chunks.stream(), runs.stream()).mapToInt(record -> record.getBytes().length).sum();
+        Stream.concat(chunks.stream(), runs.stream())
+            .mapToInt(record -> record.getBytes().length)
+            .sum();
     for (int maxFrameRecords : new int[] {30, 400, 100 * RECORD_COUNT}) {
       int firstOffset = random.nextInt(200);
       byte[] stream = encodeStream(firstOffset, maxFrameRecords);

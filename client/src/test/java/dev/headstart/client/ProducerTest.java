@@ -1,10 +1,5 @@
 package dev.headstart.client;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static dev.headstart.client.StubBroker.ACCEPTED;
 import static dev.headstart.client.StubBroker.createConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,15 +12,20 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ProducerTest {
@@ -81,8 +81,7 @@ class ProducerTest {
       Future<?> sending =
           caller.submit(
               () -> {
-                producer.sendLines(
-                    createLines(Producer.MIN_QUEUE_CAPACITY_LINES + 1));
+                producer.sendLines(createLines(Producer.MIN_QUEUE_CAPACITY_LINES + 1));
                 return null;
               });
       assertThatThrownBy(() -> sending.get(500, TimeUnit.MILLISECONDS))

@@ -95,7 +95,6 @@ public final class BenchmarkCluster implements AutoCloseable {
             getTraceFile(),
             scale,
             options.producerCount,
-            
             textsFile,
             0,
             ReplaySettings.DEFAULT_DRAIN_TIMEOUT,

@@ -2,24 +2,25 @@ package dev.headstart.benchmarks.cluster;
 
 import dev.headstart.benchmarks.TextsOption;
 import dev.headstart.cli.local.ClusterProbe;
+import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.Message;
 import dev.headstart.client.Producer;
-import dev.headstart.client.Subscription;
-import dev.headstart.client.ScoredMessage;
 import dev.headstart.client.ScoreConsumer;
-import dev.headstart.client.HeadstartClient;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Command;
+import dev.headstart.client.ScoredMessage;
+import dev.headstart.client.Subscription;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import java.util.SplittableRandom;
-import java.util.Objects;
-import java.util.Locale;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
 /** Sends numbered messages with one producer, and then checks their order with one consumer. */
 @Command(name = "client", description = "Measures one Java producer and one Java consumer.")
 public final class ClientCommand implements Callable<Integer> {

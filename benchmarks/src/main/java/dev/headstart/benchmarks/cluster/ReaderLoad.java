@@ -1,18 +1,19 @@
 package dev.headstart.benchmarks.cluster;
 
-import java.util.concurrent.ExecutorService;
 import dev.headstart.client.HeadstartClient;
-import java.util.concurrent.atomic.AtomicLong;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.net.URI;
-import java.io.InputStream;
-import java.io.IOException;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
 /** JSON Lines readers, spread over the brokers, that only count their records. */
 final class ReaderLoad implements AutoCloseable {
   /** Filtered readers start on the plateau, when there is history to read. */
@@ -57,7 +58,12 @@ final class ReaderLoad implements AutoCloseable {
   }
 
   String formatFigures() {
-    return "full_reader_max_lag_ms=" + maxLagMs + " filtered_records=" + filteredRecordCount + " failed_readers=" + failureCount;
+    return "full_reader_max_lag_ms="
+        + maxLagMs
+        + " filtered_records="
+        + filteredRecordCount
+        + " failed_readers="
+        + failureCount;
   }
 
   @Override
@@ -80,7 +86,9 @@ final class ReaderLoad implements AutoCloseable {
     byte[] buffer = new byte[64 << 10];
     try (InputStream body = url.toURL().openStream()) {
       byte previous = 0;
-      for (int length = body.read(buffer); length >= 0 && !executor.isShutdown(); length = body.read(buffer)) {
+      for (int length = body.read(buffer);
+          length >= 0 && !executor.isShutdown();
+          length = body.read(buffer)) {
         int lineCount = 0;
         for (int index = 0; index < length; index++) {
           lineCount += buffer[index] == '\n' && previous == '}' ? 1 : 0;
@@ -95,13 +103,15 @@ final class ReaderLoad implements AutoCloseable {
   private void sampleLag() throws IOException, InterruptedException {
     NavigableMap<Long, Long> timeNsByScoredCount = new TreeMap<>();
     while (true) {
-      long scoredCount = client.fetchEndOffsets().values().stream().mapToLong(offset -> offset).sum();
+      long scoredCount =
+          client.fetchEndOffsets().values().stream().mapToLong(offset -> offset).sum();
       long nowNs = System.nanoTime();
       timeNsByScoredCount.putIfAbsent(scoredCount, nowNs);
       for (AtomicLong recordCount : fullReaderCounts) {
         Map.Entry<Long, Long> sample = timeNsByScoredCount.higherEntry(recordCount.get());
         if (sample != null) {
-          maxLagMs.accumulateAndGet(TimeUnit.NANOSECONDS.toMillis(nowNs - sample.getValue()), Math::max);
+          maxLagMs.accumulateAndGet(
+              TimeUnit.NANOSECONDS.toMillis(nowNs - sample.getValue()), Math::max);
         }
       }
       Thread.sleep(SAMPLE_INTERVAL_MS);

@@ -1,22 +1,25 @@
 package dev.headstart.benchmarks.cluster;
 
+import dev.headstart.cli.local.ClusterProbe;
+import dev.headstart.cli.local.NodeProcess;
+import dev.headstart.client.HeadstartClient;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.Rate;
 import dev.headstart.workload.report.Report;
-import dev.headstart.cli.local.NodeProcess;
-import dev.headstart.cli.local.ClusterProbe;
-import dev.headstart.client.HeadstartClient;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
-import java.util.concurrent.Callable;
-import java.security.GeneralSecurityException;
 import java.io.IOException;
-import java.util.Locale;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
 /** Replays a plateau beside other readers. Exits with 1 if the contract is missed. */
-@Command(name = "readers", description = "Replays the peak rate while other readers follow and catch up.")
+@Command(
+    name = "readers",
+    description = "Replays the peak rate while other readers follow and catch up.")
 public final class ReadersCommand implements Callable<Integer> {
   @Option(names = "--rate", paramLabel = "RATE", description = "The plateau (default: 600k/s).")
   Rate rate = new Rate(600_000);
@@ -30,14 +33,16 @@ public final class ReadersCommand implements Callable<Integer> {
   @Option(
       names = "--filtered",
       paramLabel = "N",
-      description = "Readers that read one match from earliest, repeatedly (default: ${DEFAULT-VALUE}).")
+      description =
+          "Readers that read one match from earliest, repeatedly (default: ${DEFAULT-VALUE}).")
   int filteredReaderCount = 100;
 
   @Option(
       names = "--cpus",
       paramLabel = "LIST",
       arity = "4",
-      description = "Pins the three brokers and this process with taskset, such as 0-3 4-7 8-11 12-13.")
+      description =
+          "Pins the three brokers and this process with taskset, such as 0-3 4-7 8-11 12-13.")
   List<String> cpuLists = new ArrayList<>();
 
   @Mixin ClusterOptions options = new ClusterOptions();
@@ -71,14 +76,20 @@ public final class ReadersCommand implements Callable<Integer> {
 
   private void pinProcesses(List<NodeProcess> brokers) throws IOException, InterruptedException {
     for (int index = 0; index < cpuLists.size(); index++) {
-      long pid = index < brokers.size() ? brokers.get(index).getProcess().pid() : ProcessHandle.current().pid();
+      long pid =
+          index < brokers.size()
+              ? brokers.get(index).getProcess().pid()
+              : ProcessHandle.current().pid();
       ProcessBuilder taskset =
           new ProcessBuilder("taskset", "-apc", cpuLists.get(index), Long.toString(pid))
               .redirectOutput(ProcessBuilder.Redirect.DISCARD)
               .redirectError(ProcessBuilder.Redirect.INHERIT);
       // One call fails if a thread exits while it runs.
       for (int attempt = 1; taskset.start().waitFor() != 0; attempt++) {
- if (attempt == 3) { throw new IOException(String.join(" ", taskset.command()) + " failed"); }}
+        if (attempt == 3) {
+          throw new IOException(String.join(" ", taskset.command()) + " failed");
+        }
+      }
     }
   }
 }

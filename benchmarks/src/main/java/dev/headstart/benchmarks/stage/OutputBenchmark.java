@@ -32,7 +32,8 @@ public class OutputBenchmark implements ScoredCursor {
 
   public OutputBenchmark() {
     lineWriter = createWriter(new StreamFormat(StreamFormat.Framing.LINES, ContentCoding.IDENTITY));
-    eventWriter = createWriter(new StreamFormat(StreamFormat.Framing.EVENTS, ContentCoding.IDENTITY));
+    eventWriter =
+        createWriter(new StreamFormat(StreamFormat.Framing.EVENTS, ContentCoding.IDENTITY));
     gzipWriter = createWriter(new StreamFormat(StreamFormat.Framing.LINES, ContentCoding.GZIP));
     zstdWriter = createWriter(new StreamFormat(StreamFormat.Framing.LINES, ContentCoding.ZSTD));
   }

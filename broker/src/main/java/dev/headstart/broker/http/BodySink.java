@@ -13,7 +13,9 @@ public interface BodySink {
 
   Executor getExecutor();
 
-  /** Waits until the running task may use a core. Call it before and during each long computation. */
+  /**
+   * Waits until the running task may use a core. Call it before and during each long computation.
+   */
   void awaitTimeSlice(CpuClass cpuClass);
 
   /** Returns false while the client has not read enough of what was written. */

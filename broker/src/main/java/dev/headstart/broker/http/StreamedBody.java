@@ -17,8 +17,10 @@ import java.util.concurrent.Semaphore;
  */
 final class StreamedBody implements BodySink {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-  private static final Semaphore CURRENT_PERMITS = new Semaphore(Math.max(2, CORE_COUNT / 2), /* fair= */ true);
-  private static final Semaphore CATCH_UP_PERMITS = new Semaphore(Math.max(1, CORE_COUNT / 8), /* fair= */ true);
+  private static final Semaphore CURRENT_PERMITS =
+      new Semaphore(Math.max(2, CORE_COUNT / 2), /* fair= */ true);
+  private static final Semaphore CATCH_UP_PERMITS =
+      new Semaphore(Math.max(1, CORE_COUNT / 8), /* fair= */ true);
 
   private final StreamExecutor executor = new StreamExecutor(CURRENT_PERMITS);
   private final Channel channel;

@@ -1,10 +1,11 @@
 package dev.headstart.broker.output;
 
-import dev.headstart.core.record.ScoredCursor;
 import dev.headstart.core.message.Utf8Slice;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import dev.headstart.core.record.ScoredCursor;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
 /**
  * A 64-bit Bloom filter of the matches in each chunk that a filtered stream has scanned, so that
  * other streams need not decompress it. An entry replaces the one in its slot. Thread-safe.
@@ -46,7 +47,8 @@ final class ChunkIndex {
         matchBits |= computeBits(record.getMessage().getMatch());
         indexedEndOffset++;
         if (indexedEndOffset == chunkEndOffset) {
-          entries.set(getSlot(), new Entry(shard, record.getChunkFirstOffset(), chunkEndOffset, matchBits));
+          entries.set(
+              getSlot(), new Entry(shard, record.getChunkFirstOffset(), chunkEndOffset, matchBits));
         }
       }
       return skipsChunk;
@@ -55,8 +57,10 @@ final class ChunkIndex {
     private void startChunk(long firstOffset, long endOffset) {
       chunkEndOffset = endOffset;
       Entry entry = entries.get(getSlot());
-      if (entry != null && entry.equals(new Entry(shard, firstOffset, endOffset, entry.matchBits()))) {
-        skipsChunk = Arrays.stream(requestedBits).noneMatch(bits -> (entry.matchBits() & bits) == bits);
+      if (entry != null
+          && entry.equals(new Entry(shard, firstOffset, endOffset, entry.matchBits()))) {
+        skipsChunk =
+            Arrays.stream(requestedBits).noneMatch(bits -> (entry.matchBits() & bits) == bits);
         indexedEndOffset = -1;
       } else {
         skipsChunk = false;
@@ -66,7 +70,8 @@ final class ChunkIndex {
     }
 
     private int getSlot() {
-      return (int) (((chunkEndOffset + ((long) shard << 48)) * HASH_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
+      return (int)
+          (((chunkEndOffset + ((long) shard << 48)) * HASH_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
     }
   }
 

@@ -1,15 +1,16 @@
 package dev.headstart.broker.output;
 
 import dev.headstart.core.record.ScoredCursor;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.IntStream;
-import java.util.function.LongFunction;
-import java.util.NavigableMap;
-import java.util.Queue;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The JSON lines of the newest records, which the first unfiltered stream encodes for all others.
  * Thread-safe.
@@ -58,7 +59,9 @@ final class LineCache {
     }
   }
 
-  /** The lock of {@code buffer} is held while encoding, so streams that wake together encode once. */
+  /**
+   * The lock of {@code buffer} is held while encoding, so streams that wake together encode once.
+   */
   private record ShardLines(NavigableMap<Long, Lines> byFirstOffset, JsonBuffer buffer) {}
 
   private final Map<Integer, ShardLines> linesByShard = new ConcurrentHashMap<>();
@@ -90,7 +93,8 @@ final class LineCache {
   }
 
   private ShardLines getShardLines(int shard) {
-    return linesByShard.computeIfAbsent(shard, unused -> new ShardLines(new ConcurrentSkipListMap<>(), new JsonBuffer()));
+    return linesByShard.computeIfAbsent(
+        shard, unused -> new ShardLines(new ConcurrentSkipListMap<>(), new JsonBuffer()));
   }
 
   private static @Nullable Lines findLines(ShardLines cached, long offset) {

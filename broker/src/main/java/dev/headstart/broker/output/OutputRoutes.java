@@ -64,13 +64,8 @@ public final class OutputRoutes {
           "this broker has reached limits.max_consumers of " + maxConsumers);
     }
     ScoreStream stream =
-        new ScoreStream(resources,
-            start,
-            end,
-            query,
-            format,
-            
-            consumerPermits::release);
+        new ScoreStream(resources, start, end, query, format, consumerPermits::release);
+
     ApiResponse response =
         ApiResponse.ofStream(format.getContentType(), stream)
             .withHeader("Headstart-Offsets", start.toString())

@@ -32,7 +32,9 @@ final class ReadResult {
   }
 
   BodySink.CpuClass getCpuClass() {
-    return records.ageMs() > CATCH_UP_AGE_MS ? BodySink.CpuClass.CATCH_UP : BodySink.CpuClass.CURRENT;
+    return records.ageMs() > CATCH_UP_AGE_MS
+        ? BodySink.CpuClass.CATCH_UP
+        : BodySink.CpuClass.CURRENT;
   }
 
   /** Returns a cursor before {@code nextOffset}, which no earlier turn's cursor has passed. */
@@ -47,7 +49,12 @@ final class ReadResult {
     }
     if (cursor.getOffset() + 1 != nextOffset) {
       throw new IllegalStateException(
-          "shard " + shard + " returned offset " + (cursor.getOffset() + 1) + ", expected " + nextOffset);
+          "shard "
+              + shard
+              + " returned offset "
+              + (cursor.getOffset() + 1)
+              + ", expected "
+              + nextOffset);
     }
     return cursor;
   }

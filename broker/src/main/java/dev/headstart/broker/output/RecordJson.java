@@ -2,10 +2,11 @@ package dev.headstart.broker.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.headstart.core.record.ScoredCursor;
 import dev.headstart.core.message.MessageBlockWriter;
-import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.message.Utf8Slice;
+import dev.headstart.core.record.ScoredCursor;
+
 /** The JSON line of a scored record. */
 final class RecordJson {
   private static final byte[] RECORD_START = "{\"shard\":".getBytes(UTF_8);

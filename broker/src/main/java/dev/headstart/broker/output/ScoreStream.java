@@ -2,7 +2,6 @@ package dev.headstart.broker.output;
 
 import dev.headstart.broker.http.BodySink;
 import dev.headstart.broker.http.BodyStream;
-import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.Failures;
 import dev.headstart.core.record.ScoredCursor;
 import java.io.IOException;
@@ -49,6 +48,7 @@ final class ScoreStream implements BodyStream {
   private final boolean writesPositions;
   private final StreamFormat format;
   private final ReadBudget budget;
+  private final GapSkipper gaps;
   private final Runnable closeListener;
   private final Queue<ReadResult> results = new ArrayDeque<>();
   private final Map<Integer, Long> readStartNsByShard = new HashMap<>();
@@ -75,6 +75,7 @@ final class ScoreStream implements BodyStream {
     this.writesPositions = query.positions() || format.isEventStream();
     this.format = format;
     this.budget = new ReadBudget(resources.largeReadPermits());
+    this.gaps = new GapSkipper(resources.shards(), filter);
     this.closeListener = closeListener;
   }
 
@@ -119,10 +120,13 @@ final class ScoreStream implements BodyStream {
       return;
     }
     readStartNsByShard.put(shard, System.nanoTime());
+    long readOffset = gaps.findReadOffset(shard, offset, endOffsets.getOffset(shard));
     int readBytes = budget.reserveRead(preferLarge);
     scheduleStallCheck(sink);
     var unused =
-        resources.shards().read(shard, offset, readBytes, MAX_READ_WAIT)
+        resources
+            .shards()
+            .read(shard, readOffset, readBytes, MAX_READ_WAIT)
             .whenCompleteAsync(
                 (records, failure) -> {
                   readStartNsByShard.remove(shard);
@@ -211,7 +215,8 @@ final class ScoreStream implements BodyStream {
   }
 
   private boolean isWritten(ReadResult result) {
-    return nextOffsets.getOffset(result.shard) >= getLimitOffset(result);
+    return result.records.isEmpty()
+        || nextOffsets.getOffset(result.shard) >= getLimitOffset(result);
   }
 
   /** Writes until the result ends or the connection fills up, and returns whether it wrote any. */
@@ -227,7 +232,8 @@ final class ScoreStream implements BodyStream {
     while (current.sink().isWritable() && !isWritten(result)) {
       long offset = nextOffsets.getOffset(shard);
       if (format.framing() == StreamFormat.Framing.BLOCKS) {
-        nextOffsets.setOffset(shard, current.writer().writeBlocks(shard, result.records, offset, limitOffset));
+        nextOffsets.setOffset(
+            shard, current.writer().writeBlocks(shard, result.records, offset, limitOffset));
       } else {
         current.sink().awaitTimeSlice(result.getCpuClass());
         LineCache.Lines lines = resources.lineCache().getLines(shard, offset, result::resumeCursor);
@@ -241,9 +247,13 @@ final class ScoreStream implements BodyStream {
     int shard = result.shard;
     long endOffset = endOffsets.getOffset(shard);
     current.sink().awaitTimeSlice(result.getCpuClass());
-    ScoredCursor cursor = result.resumeCursor(nextOffsets.getOffset(shard));
+    // The result starts later if its read skipped a gap.
+    ScoredCursor cursor =
+        result.resumeCursor(
+            Math.max(nextOffsets.getOffset(shard), result.records.getFirstOffset()));
     ChunkIndex.Scan scan =
-        scansByShard.computeIfAbsent(shard, unused -> resources.chunkIndex().startScan(shard, filter.matchSpellings()));
+        scansByShard.computeIfAbsent(
+            shard, unused -> resources.chunkIndex().startScan(shard, filter.matchSpellings()));
     int writtenCount = 0;
     while (current.sink().isWritable() && cursor.next() && cursor.getOffset() < endOffset) {
       if (cursor.getOffset() % RECORDS_PER_TIME_CHECK == 0) {

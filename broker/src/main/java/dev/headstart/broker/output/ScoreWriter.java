@@ -1,13 +1,10 @@
 package dev.headstart.broker.output;
 
-import dev.headstart.core.record.BlockFrameEncoder;
-import dev.headstart.core.record.ScoredRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.headstart.core.message.MessageBlockWriter;
-import dev.headstart.core.message.MessageCursor;
-import dev.headstart.core.message.Utf8Slice;
+import dev.headstart.core.record.BlockFrameEncoder;
 import dev.headstart.core.record.ScoredCursor;
+import dev.headstart.core.record.ScoredRecords;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -76,7 +73,8 @@ public final class ScoreWriter implements Closeable {
   /** Writes one frame of stored blocks, and returns the offset after it. */
   long writeBlocks(int shard, ScoredRecords records, long firstOffset, long limitOffset)
       throws IOException {
-    BlockFrameEncoder.EncodedFrame frame = frames.encodeFrame(shard, records, firstOffset, limitOffset);
+    BlockFrameEncoder.EncodedFrame frame =
+        frames.encodeFrame(shard, records, firstOffset, limitOffset);
     output.write(frame.bytes());
     return frame.nextOffset();
   }

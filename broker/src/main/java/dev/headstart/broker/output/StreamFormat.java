@@ -1,7 +1,7 @@
 package dev.headstart.broker.output;
 
-import dev.headstart.core.record.BlockFrameEncoder;
 import dev.headstart.broker.http.ApiRequest;
+import dev.headstart.core.record.BlockFrameEncoder;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 

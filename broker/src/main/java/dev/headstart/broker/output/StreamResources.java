@@ -2,9 +2,15 @@ package dev.headstart.broker.output;
 
 import dev.headstart.broker.shard.ShardService;
 import java.util.concurrent.Semaphore;
+
 /** What all score streams of one broker share. */
-record StreamResources(ShardService shards, Semaphore largeReadPermits, ChunkIndex chunkIndex, LineCache lineCache) {
+record StreamResources(
+    ShardService shards, Semaphore largeReadPermits, ChunkIndex chunkIndex, LineCache lineCache) {
   static StreamResources create(ShardService shards) {
-    return new StreamResources(shards, new Semaphore(ReadBudget.LARGE_READS_PER_BROKER), new ChunkIndex(), new LineCache());
+    return new StreamResources(
+        shards,
+        new Semaphore(ReadBudget.LARGE_READS_PER_BROKER),
+        new ChunkIndex(),
+        new LineCache());
   }
 }

@@ -62,6 +62,11 @@ public interface ShardService {
   /** Returns a range that includes every retained record scored before this call. */
   CompletableFuture<OffsetRange> getOffsets(int shard);
 
+  /**
+   * Returns ascending ranges of scored offsets without a record of {@code match}; maybe not all.
+   */
+  CompletableFuture<List<OffsetGap>> findMatchGaps(int shard, String match);
+
   /** Returns the keys of {@code match} on all shards, sorted by player; empty if it is unknown. */
   CompletableFuture<List<PlayerSummary>> getMatchSummary(String match);
 

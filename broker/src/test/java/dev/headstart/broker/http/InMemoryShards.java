@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.Registration;
@@ -33,6 +34,7 @@ public final class InMemoryShards implements ShardService {
   public final AtomicLong highestReadOffset = new AtomicLong();
   public final AtomicLong largestReadBytes = new AtomicLong();
   public volatile long earliestOffset;
+  public volatile List<OffsetGap> shardZeroGaps = List.of();
   public volatile boolean localReplicaStale;
   public volatile boolean diskFull;
   public volatile boolean producerLimitReached;
@@ -115,6 +117,11 @@ public final class InMemoryShards implements ShardService {
                 new SyntheticRecords(
                     offset, Math.min(endOffsets.get(shard), offset + 5000), "goal"),
             CompletableFuture.delayedExecutor(delayMs, MILLISECONDS));
+  }
+
+  @Override
+  public CompletableFuture<List<OffsetGap>> findMatchGaps(int shard, String match) {
+    return completedFuture(shard == 0 ? shardZeroGaps : List.of());
   }
 
   @Override

@@ -1,11 +1,11 @@
 package dev.headstart.broker.http;
 
-import dev.headstart.core.record.SegmentRecord;
-import java.util.List;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.record.ScoredCursor;
 import dev.headstart.core.record.ScoredRecords;
+import dev.headstart.core.record.SegmentRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Even offsets are scored messages of m1 with every field; odd ones are errors of m2 with none. */

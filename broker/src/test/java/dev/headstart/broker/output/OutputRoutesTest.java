@@ -10,6 +10,7 @@ import com.github.luben.zstd.ZstdInputStream;
 import dev.headstart.broker.http.InMemoryShards;
 import dev.headstart.broker.http.RawConnection;
 import dev.headstart.broker.http.TestServer;
+import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.config.HeadstartConfig;
 import java.io.BufferedReader;
@@ -101,6 +102,18 @@ class OutputRoutesTest {
     HttpResponse<String> response = server.sendGet("/v1/scores?" + query);
     assertThat(response.statusCode()).isEqualTo(status);
     assertThat(response.body()).contains(detail);
+  }
+
+  @Test
+  void doesNotReadTheGapsOfItsMatch() throws Exception {
+    long endOffset = 1_000_000_000_000L;
+    shards.endOffsets.set(0, endOffset);
+    shards.shardZeroGaps = List.of(new OffsetGap(2, endOffset - 2));
+
+    assertThat(server.sendGet("/v1/scores?follow=false&match=m1&positions=true").body().lines())
+        .satisfiesExactly(
+            line -> assertThat(line).contains("\"offset\":" + (endOffset - 2) + ","),
+            line -> assertThat(line).isEqualTo("{\"position\":\"0:" + endOffset + ",1:2\"}"));
   }
 
   @Test

@@ -24,7 +24,8 @@ class ScoreWriterTest {
     String expected = withEmoji ? text + "😀" : text;
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (ScoreWriter writer =
-        new ScoreWriter(output, new StreamFormat(StreamFormat.Framing.LINES, ContentCoding.IDENTITY))) {
+        new ScoreWriter(
+            output, new StreamFormat(StreamFormat.Framing.LINES, ContentCoding.IDENTITY))) {
       ScoredCursor cursor = new SyntheticRecords(0, 2, expected).openCursor();
       while (cursor.next()) {
         writer.writeRecord(0, cursor, new OffsetList(1));

@@ -1,11 +1,12 @@
 package dev.headstart.broker.output;
 
-import dev.headstart.broker.http.SyntheticRecords;
-import dev.headstart.core.record.ScoredCursor;
-import dev.headstart.core.message.Utf8Slice;
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.broker.http.SyntheticRecords;
+import dev.headstart.core.message.Utf8Slice;
+import dev.headstart.core.record.ScoredCursor;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class SharedReadsTest {
   private final LineCache cache = new LineCache();
@@ -18,7 +19,8 @@ class SharedReadsTest {
     readLines(0, 200_000);
     missCount = 0;
 
-    assertThat(readLines(1_000_007, 1_001_000).lines()).containsExactlyElementsOf(tail.lines().skip(7).toList());
+    assertThat(readLines(1_000_007, 1_001_000).lines())
+        .containsExactlyElementsOf(tail.lines().skip(7).toList());
     assertThat(missCount).isZero();
   }
 
@@ -61,7 +63,8 @@ class SharedReadsTest {
               offset,
               first -> {
                 missCount++;
-                return new SyntheticRecords(first, Math.min(endOffset, first + 500), "goal").openCursor();
+                return new SyntheticRecords(first, Math.min(endOffset, first + 500), "goal")
+                    .openCursor();
               });
       lines.appendRange(offset, lines.getEndOffset(), json);
       offset = lines.getEndOffset();

@@ -1,13 +1,14 @@
 package dev.headstart.core.record;
 
-import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.codec.BinaryReader;
-import org.jspecify.annotations.Nullable;
+import dev.headstart.core.io.CorruptDataException;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Decodes the frames of one {@link BlockFrameEncoder}, in order. Not thread-safe. */
 public final class BlockFrameDecoder {
   private final Map<Integer, SegmentRecord> lastMessageRecordByShard = new HashMap<>();

@@ -2,17 +2,18 @@ package dev.headstart.core.record;
 
 import dev.headstart.core.codec.BinaryWriter;
 import java.nio.ByteBuffer;
-import java.util.Set;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Encodes one stream of {@link #MEDIA_TYPE}, which carries stored records unchanged. Not
  * thread-safe.
  *
- * <p>A frame is its content's length (4 bytes), the shard (4), the first offset (8), the next offset
- * (8), and the lists of message records and score records that cover those offsets. A list omits a
- * record that the shard's previous frame ended inside. A frame without content is a keep-alive.
+ * <p>A frame is its content's length (4 bytes), the shard (4), the first offset (8), the next
+ * offset (8), and the lists of message records and score records that cover those offsets. A list
+ * omits a record that the shard's previous frame ended inside. A frame without content is a
+ * keep-alive.
  */
 public final class BlockFrameEncoder {
   /** A release that changes the frames or the stored records must raise this version. */
@@ -35,7 +36,8 @@ public final class BlockFrameEncoder {
    * Encodes a non-empty prefix of the offsets from {@code firstOffset} up to {@code limitOffset}.
    * {@code firstOffset} must be the next offset of the shard's previous frame, if there is one.
    */
-  public EncodedFrame encodeFrame(int shard, ScoredRecords records, long firstOffset, long limitOffset) {
+  public EncodedFrame encodeFrame(
+      int shard, ScoredRecords records, long firstOffset, long limitOffset) {
     long nextOffset =
         Math.min(
             findListEnd(records.messages(), firstOffset, limitOffset),

@@ -16,7 +16,9 @@ public interface ScoredCursor {
 
   long getChunkEndOffset();
 
-  /** Returns the current message, and decompresses its chunk if needed. Do not advance the result. */
+  /**
+   * Returns the current message, and decompresses its chunk if needed. Do not advance the result.
+   */
   MessageCursor getMessage();
 
   /** Returns why the message has no score, or null if it has one. */

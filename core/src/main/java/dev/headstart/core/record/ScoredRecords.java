@@ -1,6 +1,7 @@
 package dev.headstart.core.record;
 
 import java.util.List;
+
 /** Consecutive scored records of one shard, still compressed. Immutable. */
 public interface ScoredRecords {
   /** Returns the offset that was requested. */

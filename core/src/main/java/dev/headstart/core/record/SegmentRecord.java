@@ -1,15 +1,15 @@
 package dev.headstart.core.record;
 
-import org.jspecify.annotations.Nullable;
-import java.lang.ref.WeakReference;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.message.ZstdBlocks;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data of consecutive offsets, in the form that it has in memory, on disk and between brokers.

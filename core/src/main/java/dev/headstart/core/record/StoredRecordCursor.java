@@ -1,9 +1,9 @@
 package dev.headstart.core.record;
 
-import java.util.Objects;
 import dev.headstart.core.message.MessageCursor;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Joins message records with score records by offset. Not thread-safe. */

@@ -1,23 +1,23 @@
 package dev.headstart.system.http;
 
-import dev.headstart.client.Subscription;
-import dev.headstart.client.ScoredMessage;
-import dev.headstart.client.ScoreConsumer;
-import dev.headstart.client.HeadstartClient;
-import dev.headstart.core.record.BlockFrameEncoder;
-import java.net.HttpURLConnection;
-import java.net.URI;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.client.HeadstartClient;
+import dev.headstart.client.ScoreConsumer;
+import dev.headstart.client.ScoredMessage;
+import dev.headstart.client.Subscription;
+import dev.headstart.core.record.BlockFrameEncoder;
 import dev.headstart.system.TestCluster;
 import dev.headstart.workload.replay.ReplayResult;
 import dev.headstart.workload.replay.ReplaySettings;
 import dev.headstart.workload.replay.Replayer;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

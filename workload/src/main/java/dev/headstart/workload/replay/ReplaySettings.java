@@ -1,6 +1,5 @@
 package dev.headstart.workload.replay;
 
-import dev.headstart.client.Stripe;
 import dev.headstart.core.InvalidInputException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +19,6 @@ public record ReplaySettings(
     Path trace,
     double scale,
     int producerCount,
-    
     @Nullable Path textsFile,
     double ownTextRate,
     Duration drainTimeout,
@@ -45,7 +43,6 @@ public record ReplaySettings(
 
   public ReplaySettings {
     requireRange("producers", producerCount, MAX_PRODUCER_COUNT);
-    
   }
 
   public static ReplaySettings of(Path trace, double scale) {

@@ -3,7 +3,6 @@ package dev.headstart.workload.replay;
 import dev.headstart.client.OffsetSequenceException;
 import dev.headstart.client.ScoreConsumer;
 import dev.headstart.client.ScoredMessage;
-import dev.headstart.client.Stripe;
 import dev.headstart.client.Subscription;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.workload.TaskGroup;
@@ -26,7 +25,8 @@ final class ShardReceiver {
 
   private final ReplayContext context;
   private final ShardAuditor auditor;
-  private final BlockingQueue<List<ScoredMessage>> queue = new ArrayBlockingQueue<>(MAX_QUEUED_CHUNKS);
+  private final BlockingQueue<List<ScoredMessage>> queue =
+      new ArrayBlockingQueue<>(MAX_QUEUED_CHUNKS);
 
   private ShardReceiver(ReplayContext context, int shard) {
     this.context = context;

@@ -17,7 +17,8 @@ final class ReadExecutors implements AutoCloseable {
 
   private final ThreadPoolExecutor diskExecutor =
       createExecutor("shard-disk-read", DISK_THREAD_COUNT);
-  private final ThreadPoolExecutor catchUpExecutor = createExecutor("shard-catch-up-read", CATCH_UP_THREAD_COUNT);
+  private final ThreadPoolExecutor catchUpExecutor =
+      createExecutor("shard-catch-up-read", CATCH_UP_THREAD_COUNT);
   private final ThreadPoolExecutor wakeUpExecutor = createExecutor("shard-tail-read", 1);
 
   ReadExecutors() {

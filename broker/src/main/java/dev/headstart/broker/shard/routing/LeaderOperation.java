@@ -8,6 +8,7 @@ import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.MessageKey;
+import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.Registration;
@@ -81,6 +82,15 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           Codec.ofJson(OffsetRange.class),
           (replica, leader, shard) -> replica.getCommittedOffsets());
 
+  static final LeaderOperation<String, List<OffsetGap>> FIND_MATCH_GAPS =
+      declareQuery(
+          219,
+          "shard-find-match-gaps",
+          String.class,
+          new Codec<>(Json::encode, json -> List.of(Json.decode(json, OffsetGap[].class))),
+          (replica, leader, match) ->
+              CompletableFuture.completedFuture(replica.getState().findMatchGaps(match)));
+
   static final LeaderOperation<String, List<PlayerSummary>> SUMMARIZE_MATCH =
       declareQuery(
           205,
@@ -93,7 +103,14 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
                   .thenApplyAsync(ignored -> replica.getState().getKeys().summarizeMatch(match)));
 
   static final List<LeaderOperation<?, ?>> ALL =
-      List.of(SUBMIT, READ, FIND_LATEST_BATCH, RESERVE_KEYS, GET_OFFSETS, SUMMARIZE_MATCH);
+      List.of(
+          SUBMIT,
+          READ,
+          FIND_LATEST_BATCH,
+          RESERVE_KEYS,
+          GET_OFFSETS,
+          FIND_MATCH_GAPS,
+          SUMMARIZE_MATCH);
 
   private static final int INITIAL_BUFFER_BYTES = 128;
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.Registration;
@@ -169,6 +170,11 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   public CompletableFuture<ScoredRecords> read(
       int shard, long offset, int maxBytes, Duration maxWait) {
     return reads.read(shard, new ReadRequest(offset, maxBytes, maxWait.toMillis()));
+  }
+
+  @Override
+  public CompletableFuture<List<OffsetGap>> findMatchGaps(int shard, String match) {
+    return leaders.call(LeaderOperation.FIND_MATCH_GAPS, shard, match);
   }
 
   @Override

@@ -10,7 +10,9 @@ import java.util.List;
  * copies references, and another thread encodes them.
  *
  * @param logIndexes in the order of {@link ShardState#getLogs}; version 2 has only the first two
+ * @param matchIndex empty in version 2
  */
+@SuppressWarnings("ArrayRecordComponent")
 record Checkpoint(
     long clockMs,
     long producerClockMs,
@@ -19,6 +21,7 @@ record Checkpoint(
     List<ProducerTable.Row> appendedBatches,
     List<BlockAppender.Row> incompleteBlocks,
     List<KeyTable.Row> keys,
+    byte[] matchIndex,
     List<byte[]> logIndexes) {
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 3;
@@ -37,6 +40,7 @@ record Checkpoint(
         reader.readList(ProducerTable.Row::readFrom),
         version == 2 ? List.of() : reader.readList(BlockAppender.Row::readFrom),
         reader.readList(KeyTable.Row::readFrom),
+        version == 2 ? new byte[0] : reader.readBytes(),
         version == 2
             ? List.of(reader.readBytes(), reader.readBytes())
             : reader.readList(BinaryReader::readBytes));
@@ -52,6 +56,7 @@ record Checkpoint(
     writer.writeList(appendedBatches, ProducerTable.Row::writeTo);
     writer.writeList(incompleteBlocks, BlockAppender.Row::writeTo);
     writer.writeList(keys, KeyTable.Row::writeTo);
+    writer.writeBytes(matchIndex);
     writer.writeList(logIndexes, (index, output) -> output.writeBytes(index));
     return writer.toByteArray();
   }

@@ -16,11 +16,13 @@ final class ScoreApplier {
   private final MessageScanner scanner;
   private final SegmentLog scoreLog;
   private final KeyTable keys;
+  private final MatchIndex matchIndex;
 
-  ScoreApplier(MessageScanner scanner, SegmentLog scoreLog, KeyTable keys) {
+  ScoreApplier(MessageScanner scanner, SegmentLog scoreLog, KeyTable keys, MatchIndex matchIndex) {
     this.scanner = scanner;
     this.scoreLog = scoreLog;
     this.keys = keys;
+    this.matchIndex = matchIndex;
   }
 
   /**
@@ -71,6 +73,7 @@ final class ScoreApplier {
     long endOffset = scoreLog.getEndOffset() + count;
     indexByKey.forEach(
         (key, index) -> {
+          matchIndex.addRun(key.getMatch(), scoreLog.getEndOffset(), endOffset);
           KeyState state = states.get(index);
           keys.putRow(
               new KeyTable.Row(key, state.getSequence(), state.getScore(), endOffset, clockMs));

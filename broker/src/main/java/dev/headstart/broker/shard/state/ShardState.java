@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.RetentionOverride;
@@ -34,6 +35,7 @@ public final class ShardState {
 
   private final BlockAppender appender;
   private final KeyTable keys = new KeyTable();
+  private final MatchIndex matchIndex = new MatchIndex();
   private final SegmentLog messages;
   private final SegmentLog scores;
   private final List<SegmentLog> logs;
@@ -68,9 +70,10 @@ public final class ShardState {
       for (int index = 0; index < checkpoint.logIndexes().size(); index++) {
         logs.get(index).restoreIndex(checkpoint.logIndexes().get(index));
       }
+      matchIndex.restore(checkpoint.matchIndex(), scores.getEndOffset());
     }
     scanner = new MessageScanner(messages, repairer, scores.getEndOffset());
-    scoreApplier = new ScoreApplier(scanner, scores, keys);
+    scoreApplier = new ScoreApplier(scanner, scores, keys, matchIndex);
   }
 
   /**
@@ -106,6 +109,7 @@ public final class ShardState {
             appendedBatches.copyRows(),
             appender.copyRows(),
             keys.copyRows(),
+            matchIndex.encode(),
             logs.stream().map(SegmentLog::encodeIndex).toList());
     List<StateSnapshot.FilePrefix> files =
         logs.stream().flatMap(log -> log.listFilesForSnapshot().stream()).toList();
@@ -122,6 +126,10 @@ public final class ShardState {
 
   public KeyTable getKeys() {
     return keys;
+  }
+
+  public List<OffsetGap> findMatchGaps(String match) {
+    return matchIndex.findGaps(match, getScoredCount());
   }
 
   public List<SegmentLog> getLogs() {
@@ -205,6 +213,7 @@ public final class ShardState {
     scores.dropThroughClock(clockMs - retentionMs);
     long earliestOffset = scores.getFirstOffset();
     messages.dropBeforeOffset(earliestOffset);
+    matchIndex.expireRanges(earliestOffset);
     long stateRetentionMs = Math.max(retentionMs, settings.minStateRetentionMs());
     for (ProducerTable producers : List.of(registeredBatches, appendedBatches)) {
       producers.expireRows(producerClockMs, stateRetentionMs);

@@ -31,7 +31,8 @@ public final class StoredRecordReader {
         return new StoredRecords(range.earliest(), offset, nextOffset, ageMs, messages, scores);
       }
     }
-    return new StoredRecords(state.getOffsets().earliest(), offset, offset, 0, List.of(), List.of());
+    return new StoredRecords(
+        state.getOffsets().earliest(), offset, offset, 0, List.of(), List.of());
   }
 
   private static long getEndOffset(List<SegmentRecord> records, long defaultOffset) {
