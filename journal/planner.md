@@ -76,7 +76,7 @@ Both stay hedged, because other generators use them as a burst's only warning.
 - Spare workers were added only on machines smaller than the largest. With four equal machines none was added, and the
   loss of one made 14,564 messages late. Workers on equally large machines are now added in pairs.
 - The first planner enlarged the reserve by the share of failed resumes, but not the hedge. With 5% failing, 20 of 20
-  nights still held, with a worst window of 99.2%.
+  nights still held, with a worst window of 99.2%. Enlarging it costs 0.65 points there, and no message is late.
 
 ## Lost machines
 
