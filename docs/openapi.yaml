@@ -724,6 +724,7 @@ components:
               reachable: {type: boolean}
               stable_ms: {type: integer}
               accepts_leadership: {type: boolean}
+              problem: {type: string}
         groups:
           type: array
           items:

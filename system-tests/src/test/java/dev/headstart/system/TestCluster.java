@@ -50,9 +50,17 @@ public final class TestCluster implements AutoCloseable {
   /** Starts a cluster and waits until it is ready. */
   public static TestCluster start(String name, HeadstartConfig config, int brokerCount)
       throws Exception {
-    Path directory =
-        Files.createTempDirectory(
-            Files.createDirectories(Path.of("target", "clusters")), name + "-");
+    return start(createDirectory(name), config, brokerCount);
+  }
+
+  public static Path createDirectory(String name) throws IOException {
+    return Files.createTempDirectory(
+        Files.createDirectories(Path.of("target", "clusters")), name + "-");
+  }
+
+  /** Starts a cluster on the data that {@code directory} already holds, if any. */
+  public static TestCluster start(Path directory, HeadstartConfig config, int brokerCount)
+      throws Exception {
     TestCluster cluster =
         new TestCluster(
             LocalCluster.configureLoopback(

@@ -1,0 +1,96 @@
+package dev.headstart.system.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.system.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Opens the data directories of release 0.1.0, whose brokers were killed with two batches in their
+ * snapshots and a third only in their logs. The archive also holds that batch and the release's
+ * output.
+ */
+class UpgradeTest {
+  private final HttpClient client = HttpClient.newHttpClient();
+
+  @Test
+  void keepsTheOutputProducersKeysAndSettingsOfTheFirstRelease() throws Exception {
+    Path directory = TestCluster.createDirectory("upgrade");
+    extractArchive("release-0.1.zip", directory);
+    List<String> expectedLines =
+        Files.readAllLines(directory.resolve("scores.jsonl")).stream()
+            .filter(line -> !line.isEmpty())
+            .toList();
+    try (TestCluster cluster = TestCluster.start(directory, TestCluster.createPacedConfig(), 3)) {
+      for (URI url : cluster.getNodes().getUrls()) {
+        assertThat(readScores(url)).hasSize(90).containsExactlyInAnyOrderElementsOf(expectedLines);
+      }
+      URI url = cluster.getUrl(0);
+      assertThat(sendRequest(url, "GET", "/v1/settings", ""))
+          .contains("\"retention_ms\":172800000");
+      assertThat(sendRequest(url, "GET", "/v1/status", "")).contains("\"event\":\"goal\"");
+
+      String body = Files.readString(directory.resolve("batch-3.jsonl"));
+      sendRequest(url, "PUT", "/v1/producers/gateway/batches/3", body);
+      sendRequest(
+          url,
+          "PUT",
+          "/v1/producers/gateway/batches/4",
+          "{\"match\":\"m0\",\"player\":\"p0\",\"text\":\"upgraded\"}");
+      String record =
+          TestCluster.waitForValue(
+              "the new message is scored",
+              () -> readScores(url).stream().filter(line -> line.contains("upgraded")).findFirst());
+      assertThat(record)
+          .as("the key had nine messages, and the retry added none")
+          .contains("\"key_sequence\":10,");
+    }
+  }
+
+  private List<String> readScores(URI url) throws Exception {
+    return sendRequest(url, "GET", "/v1/scores?follow=false", "")
+        .lines()
+        .filter(line -> !line.isEmpty())
+        .toList();
+  }
+
+  private String sendRequest(URI url, String method, String path, String body) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(url.resolve(path))
+            .version(HttpClient.Version.HTTP_1_1)
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    HttpResponse<String> response =
+        TestCluster.waitForValue(
+            method + " " + path + " gets a final answer",
+            () ->
+                Optional.of(client.send(request, HttpResponse.BodyHandlers.ofString()))
+                    .filter(answer -> answer.statusCode() != 429 && answer.statusCode() != 503));
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return response.body();
+  }
+
+  private static void extractArchive(String resourceName, Path directory) throws IOException {
+    try (ZipInputStream archive =
+        new ZipInputStream(UpgradeTest.class.getResourceAsStream(resourceName))) {
+      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+        if (entry.isDirectory()) {
+          Files.createDirectories(directory.resolve(entry.getName()));
+        } else {
+          Files.copy(archive, directory.resolve(entry.getName()));
+        }
+      }
+    }
+  }
+}
