@@ -88,10 +88,15 @@ public final class Backtest {
 
   private List<BacktestRow> fitAndScore(
       Information information, List<PolicyKind> policies, List<Fold> fittedFolds) {
+    int threadsPerFit =
+        Math.max(1, threadCount / Math.max(1, policies.size() * fittedFolds.size()));
     List<Supplier<List<Run>>> fits = new ArrayList<>();
     for (PolicyKind policy : policies) {
       for (Fold fold : fittedFolds) {
-        fits.add(() -> listRuns(fold.scoredNights(), fitPolicy(policy, fold.trainingNights())));
+        fits.add(
+            () ->
+                listRuns(
+                    fold.scoredNights(), fitPolicy(policy, fold.trainingNights(), threadsPerFit)));
       }
     }
     List<Run> runs = new ArrayList<>();
@@ -107,9 +112,9 @@ public final class Backtest {
         .toList();
   }
 
-  private Trial fitPolicy(PolicyKind policy, List<Workload> nights) {
+  private Trial fitPolicy(PolicyKind policy, List<Workload> nights, int threadsPerFit) {
     return policy == PolicyKind.SIGNAL
-        ? Trial.ofConfiguredPolicy(Calibrator.calibrate(nights, config, 1).getConfig())
+        ? Trial.ofConfiguredPolicy(Calibrator.calibrate(nights, config, threadsPerFit).getConfig())
         : Tuner.findCheapestSetting(nights, new Trial(policy, config, true, Map.of()));
   }
 
