@@ -104,7 +104,7 @@ final class ReadinessCheck {
       if (broker.problem() != null) {
         addReason(
             Code.BROKER_UNFIT,
-            "Broker " + broker.id() + " hands over its leadership: " + broker.problem());
+            "Broker " + broker.id() + " hands over its leadership: " + broker.problem() + ".");
       }
       for (ClusterLayout.GroupView group : layout.groups()) {
         for (ClusterLayout.ReplicaView replica : group.replicas()) {
@@ -116,7 +116,8 @@ final class ReadinessCheck {
                     + " on broker "
                     + broker.id()
                     + " is not caught up: "
-                    + replica.problem());
+                    + replica.problem()
+                    + ".");
           }
         }
       }

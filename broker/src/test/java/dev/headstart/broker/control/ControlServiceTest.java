@@ -393,6 +393,6 @@ class ControlServiceTest {
         .contains(
             new Readiness.Reason(
                 Readiness.Code.REPLICA_BEHIND,
-                "The replica of shard-1 on broker 0 is not caught up: its disk has failed"));
+                "The replica of shard-1 on broker 0 is not caught up: its disk has failed."));
   }
 }

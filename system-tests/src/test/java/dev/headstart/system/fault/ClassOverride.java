@@ -3,6 +3,7 @@ package dev.headstart.system.fault;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
@@ -10,6 +11,7 @@ import dev.headstart.worker.agent.AgentCore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import net.bytebuddy.ByteBuddy;
@@ -61,9 +63,16 @@ public enum ClassOverride {
   static final class EarlyAck {
     @Advice.OnMethodExit
     static void replaceResult(@Advice.Return(readOnly = false) CompletableFuture<Void> result) {
-      if (!result.isDone()) {
-        result = CompletableFuture.completedFuture(null);
+      try {
+        result.getNow(null);
+      } catch (CompletionException e) {
+        // A broker that reaches no peer fails the save at once. That is no refusal, so it gets 200
+        // too.
+        if (e.getCause() instanceof ApiException) {
+          return;
+        }
       }
+      result = CompletableFuture.completedFuture(null);
     }
   }
 
