@@ -2,6 +2,7 @@ package dev.headstart.broker.output;
 
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.ScoredCursor;
+import dev.headstart.core.record.ScoredRecords;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -14,7 +15,7 @@ final class ChunkIndex {
   private static final int SLOT_BITS = 17;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
-  private record Entry(int shard, long firstOffset, long endOffset, long matchBits) {}
+  private record Entry(int shard, long firstOffset, long endOffset, int checksum, long matchBits) {}
 
   private final AtomicReferenceArray<Entry> entries = new AtomicReferenceArray<>(1 << SLOT_BITS);
 
@@ -23,6 +24,7 @@ final class ChunkIndex {
     private final int shard;
     private final long[] requestedBits;
     private long chunkEndOffset;
+    private int chunkChecksum;
     private boolean skipsChunk;
 
     /** The chunk's messages before this offset are in {@link #matchBits}. */
@@ -36,11 +38,12 @@ final class ChunkIndex {
     }
 
     /** Returns whether the record's chunk is known to lack the match. Offsets must ascend. */
-    boolean canSkipRecord(ScoredCursor record) {
+    boolean canSkipRecord(ScoredRecords records, ScoredCursor record) {
       if (requestedBits.length == 0) {
         return false;
       }
       if (record.getOffset() >= chunkEndOffset) {
+        chunkChecksum = records.findChecksums(record.getOffset()).messageChecksum();
         startChunk(record.getChunkFirstOffset(), record.getChunkEndOffset());
       }
       if (record.getOffset() == indexedEndOffset) {
@@ -48,7 +51,9 @@ final class ChunkIndex {
         indexedEndOffset++;
         if (indexedEndOffset == chunkEndOffset) {
           entries.set(
-              getSlot(), new Entry(shard, record.getChunkFirstOffset(), chunkEndOffset, matchBits));
+              getSlot(),
+              new Entry(
+                  shard, record.getChunkFirstOffset(), chunkEndOffset, chunkChecksum, matchBits));
         }
       }
       return skipsChunk;
@@ -58,7 +63,8 @@ final class ChunkIndex {
       chunkEndOffset = endOffset;
       Entry entry = entries.get(getSlot());
       if (entry != null
-          && entry.equals(new Entry(shard, firstOffset, endOffset, entry.matchBits()))) {
+          && entry.equals(
+              new Entry(shard, firstOffset, endOffset, chunkChecksum, entry.matchBits()))) {
         skipsChunk =
             Arrays.stream(requestedBits).noneMatch(bits -> (entry.matchBits() & bits) == bits);
         indexedEndOffset = -1;

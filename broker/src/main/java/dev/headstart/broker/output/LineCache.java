@@ -1,13 +1,16 @@
 package dev.headstart.broker.output;
 
+import dev.headstart.core.record.RecordChecksums;
 import dev.headstart.core.record.ScoredCursor;
+import dev.headstart.core.record.ScoredRecords;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ final class LineCache {
   private static final int MAX_CACHE_BYTES = 16 << 20;
   private static final int ENTRY_BYTES = 60 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 192;
+  private static final int SOURCE_BYTES = 40;
 
   /** A stream that is further behind the shard's newest entry adds none, so it evicts none. */
   private static final int MAX_OFFSET_DISTANCE = 1 << 16;
@@ -32,17 +36,25 @@ final class LineCache {
     /** The index in {@link #bytes} of each line's start, and then of the last line's end. */
     private final int[] boundaries;
 
-    private Lines(int shard, long firstOffset, ScoredCursor cursor, JsonBuffer json) {
+    private final List<RecordChecksums> sources = new ArrayList<>();
+
+    private Lines(ReadResult result, long firstOffset, JsonBuffer json) {
+      ScoredCursor cursor = result.resumeCursor(firstOffset);
       IntStream.Builder indexes = IntStream.builder().add(0);
       json.clear();
       while (json.getSize() < ENTRY_BYTES && cursor.next()) {
-        RecordJson.appendLine(json, shard, cursor);
+        RecordJson.appendLine(json, result.shard, cursor);
         indexes.add(json.getSize());
       }
-      this.shard = shard;
+      shard = result.shard;
       this.firstOffset = firstOffset;
       bytes = json.toByteArray();
       boundaries = indexes.build().toArray();
+      for (long offset = firstOffset; offset < getEndOffset(); ) {
+        RecordChecksums source = result.records.findChecksums(offset);
+        sources.add(source);
+        offset = source.endOffset();
+      }
     }
 
     long getEndOffset() {
@@ -54,8 +66,17 @@ final class LineCache {
       json.appendRange(bytes, start, boundaries[(int) (endOffset - firstOffset)] - start);
     }
 
+    /** A recovery replaces a suffix of the log, so only the last common offset is compared. */
+    private boolean isEncodedFrom(ScoredRecords records) {
+      return sources.contains(
+          records.findChecksums(Math.min(getEndOffset(), records.getNextOffset()) - 1));
+    }
+
     private int getMemoryBytes() {
-      return bytes.length + Integer.BYTES * boundaries.length + ENTRY_OVERHEAD_BYTES;
+      return bytes.length
+          + Integer.BYTES * boundaries.length
+          + SOURCE_BYTES * sources.size()
+          + ENTRY_OVERHEAD_BYTES;
     }
   }
 
@@ -68,24 +89,20 @@ final class LineCache {
   private final Queue<Lines> insertionOrder = new ArrayDeque<>();
   private long cacheBytes;
 
-  /**
-   * Returns lines that include {@code offset}.
-   *
-   * @param cursorOpener returns a cursor whose next record has the given offset; called on a miss
-   */
-  Lines getLines(int shard, long offset, LongFunction<ScoredCursor> cursorOpener) {
-    ShardLines cached = getShardLines(shard);
-    Lines lines = findLines(cached, offset);
+  /** Returns lines that include {@code offset}. They are valid up to the end of {@code result}. */
+  Lines getLines(ReadResult result, long offset) {
+    ShardLines cached = getShardLines(result.shard);
+    Lines lines = findLines(cached, result.records, offset);
     if (lines != null) {
       return lines;
     }
     if (cached.byFirstOffset().higherKey(offset + MAX_OFFSET_DISTANCE) != null) {
-      return new Lines(shard, offset, cursorOpener.apply(offset), new JsonBuffer());
+      return new Lines(result, offset, new JsonBuffer());
     }
     synchronized (cached.buffer()) {
-      lines = findLines(cached, offset);
+      lines = findLines(cached, result.records, offset);
       if (lines == null) {
-        lines = new Lines(shard, offset, cursorOpener.apply(offset), cached.buffer());
+        lines = new Lines(result, offset, cached.buffer());
         addLines(lines);
       }
       return lines;
@@ -97,9 +114,13 @@ final class LineCache {
         shard, unused -> new ShardLines(new ConcurrentSkipListMap<>(), new JsonBuffer()));
   }
 
-  private static @Nullable Lines findLines(ShardLines cached, long offset) {
+  private static @Nullable Lines findLines(ShardLines cached, ScoredRecords records, long offset) {
     Map.Entry<Long, Lines> entry = cached.byFirstOffset().floorEntry(offset);
-    return entry != null && offset < entry.getValue().getEndOffset() ? entry.getValue() : null;
+    return entry != null
+            && offset < entry.getValue().getEndOffset()
+            && entry.getValue().isEncodedFrom(records)
+        ? entry.getValue()
+        : null;
   }
 
   private synchronized void addLines(Lines lines) {
@@ -108,7 +129,7 @@ final class LineCache {
     cacheBytes += lines.getMemoryBytes();
     while (cacheBytes > MAX_CACHE_BYTES) {
       Lines evicted = insertionOrder.remove();
-      getShardLines(evicted.shard).byFirstOffset().remove(evicted.firstOffset);
+      getShardLines(evicted.shard).byFirstOffset().remove(evicted.firstOffset, evicted);
       cacheBytes -= evicted.getMemoryBytes();
     }
   }

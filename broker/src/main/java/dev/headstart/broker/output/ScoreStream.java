@@ -236,7 +236,7 @@ final class ScoreStream implements BodyStream {
             shard, current.writer().writeBlocks(shard, result.records, offset, limitOffset));
       } else {
         current.sink().awaitTimeSlice(result.getCpuClass());
-        LineCache.Lines lines = resources.lineCache().getLines(shard, offset, result::resumeCursor);
+        LineCache.Lines lines = resources.lineCache().getLines(result, offset);
         current.writer().writeLines(shard, lines, limitOffset, nextOffsets);
       }
     }
@@ -260,7 +260,7 @@ final class ScoreStream implements BodyStream {
         current.sink().awaitTimeSlice(result.getCpuClass());
       }
       nextOffsets.setOffset(shard, cursor.getOffset() + 1);
-      if (!scan.canSkipRecord(cursor) && filter.acceptsRecord(cursor)) {
+      if (!scan.canSkipRecord(result.records, cursor) && filter.acceptsRecord(cursor)) {
         current.writer().writeRecord(shard, cursor, nextOffsets);
         writtenCount++;
       } else {

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BiFunction;
 
 /** Two shards whose output is {@link SyntheticRecords}, with faults that a test can switch on. */
 public final class InMemoryShards implements ShardService {
@@ -35,6 +36,8 @@ public final class InMemoryShards implements ShardService {
   public final AtomicLong largestReadBytes = new AtomicLong();
   public volatile long earliestOffset;
   public volatile List<OffsetGap> shardZeroGaps = List.of();
+  public volatile BiFunction<Long, Long, ScoredRecords> recordSource =
+      (firstOffset, endOffset) -> new SyntheticRecords(firstOffset, endOffset, "goal");
   public volatile boolean localReplicaStale;
   public volatile boolean diskFull;
   public volatile boolean producerLimitReached;
@@ -113,9 +116,7 @@ public final class InMemoryShards implements ShardService {
     long delayMs = offset < endOffsets.get(shard) ? 0 : maxWait.toMillis() / 10;
     return (shard == 1 ? shardOneAvailable : completedFuture(null))
         .thenApplyAsync(
-            unused ->
-                new SyntheticRecords(
-                    offset, Math.min(endOffsets.get(shard), offset + 5000), "goal"),
+            unused -> recordSource.apply(offset, Math.min(endOffsets.get(shard), offset + 5000)),
             CompletableFuture.delayedExecutor(delayMs, MILLISECONDS));
   }
 

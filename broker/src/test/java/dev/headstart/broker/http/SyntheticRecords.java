@@ -2,6 +2,7 @@ package dev.headstart.broker.http;
 
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.record.RecordChecksums;
 import dev.headstart.core.record.ScoredCursor;
 import dev.headstart.core.record.ScoredRecords;
 import dev.headstart.core.record.SegmentRecord;
@@ -28,6 +29,11 @@ public record SyntheticRecords(long first, long end, String text) implements Sco
   @Override
   public List<SegmentRecord> scores() {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public RecordChecksums findChecksums(long offset) {
+    return new RecordChecksums(Long.MAX_VALUE, text.hashCode(), 0);
   }
 
   @Override

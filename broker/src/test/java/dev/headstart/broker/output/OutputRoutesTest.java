@@ -11,8 +11,13 @@ import dev.headstart.broker.http.InMemoryShards;
 import dev.headstart.broker.http.RawConnection;
 import dev.headstart.broker.http.TestServer;
 import dev.headstart.broker.shard.OffsetGap;
+import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.record.KeyState;
+import dev.headstart.core.record.ScoreRun;
+import dev.headstart.core.record.SegmentRecord;
+import dev.headstart.core.record.StoredRecords;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +29,8 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -300,6 +307,43 @@ class OutputRoutesTest {
       connection.sendText("GET /v1/scores HTTP/1.0\r\n\r\n");
       assertThat(connection.readUntilClosed()).startsWith("HTTP/1.1 505");
     }
+  }
+
+  @Test
+  void servesTheNewRecordsAfterARecoveryReusesOffsets() throws Exception {
+    String path = "/v1/scores?follow=false";
+    for (String match : List.of("abandoned", "new")) {
+      for (float score : new float[] {0.25f, 0.5f}) {
+        shards.recordSource =
+            (firstOffset, endOffset) -> createStoredRecords(firstOffset, endOffset, match, score);
+        for (String filter : List.of("&match=" + match, "")) {
+          assertThat(server.sendGet(path + filter).body().lines())
+              .as("the response for \"%s\"", filter)
+              .hasSize(2)
+              .allSatisfy(line -> assertThat(line).contains(match, "\"score\":" + score));
+        }
+      }
+    }
+  }
+
+  /** Each offset has its own message record and score record. */
+  private static StoredRecords createStoredRecords(
+      long firstOffset, long endOffset, String match, float score) {
+    byte[] chunk =
+        ShardFixtures.encodeBlock(0, List.of(new ShardFixtures.Message(match, "p9", "goal")))
+            .chunks()
+            .get(0)
+            .compressedMessages();
+    byte[] run =
+        new ScoreRun(List.of(new KeyState(0, Double.NaN)), new float[] {score}, new byte[1])
+            .encode();
+    Function<byte[], List<SegmentRecord>> createRecords =
+        payload ->
+            LongStream.range(firstOffset, endOffset)
+                .mapToObj(offset -> SegmentRecord.create(offset, 1, 0, payload))
+                .toList();
+    return new StoredRecords(
+        0, firstOffset, endOffset, 0, createRecords.apply(chunk), createRecords.apply(run));
   }
 
   @Test

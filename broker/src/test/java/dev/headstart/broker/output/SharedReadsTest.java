@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.broker.http.SyntheticRecords;
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.ScoredCursor;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SharedReadsTest {
   private final LineCache cache = new LineCache();
   private final ChunkIndex index = new ChunkIndex();
+  private final Set<LineCache.Lines> encodedLines = new HashSet<>();
   private int missCount;
 
   @Test
@@ -46,10 +49,12 @@ class SharedReadsTest {
 
   private int countSkipped(int shard, String match, long startOffset) {
     ChunkIndex.Scan scan = index.startScan(shard, List.of(Utf8Slice.of(match)));
-    ScoredCursor cursor = new SyntheticRecords(0, 10, "goal").openCursor();
+    SyntheticRecords records = new SyntheticRecords(0, 10, "goal");
+    ScoredCursor cursor = records.openCursor();
     int skippedCount = 0;
     while (cursor.next()) {
-      skippedCount += cursor.getOffset() >= startOffset && scan.canSkipRecord(cursor) ? 1 : 0;
+      skippedCount +=
+          cursor.getOffset() >= startOffset && scan.canSkipRecord(records, cursor) ? 1 : 0;
     }
     return skippedCount;
   }
@@ -57,15 +62,10 @@ class SharedReadsTest {
   private String readLines(long startOffset, long endOffset) {
     JsonBuffer json = new JsonBuffer();
     for (long offset = startOffset; offset < endOffset; ) {
-      LineCache.Lines lines =
-          cache.getLines(
-              0,
-              offset,
-              first -> {
-                missCount++;
-                return new SyntheticRecords(first, Math.min(endOffset, first + 500), "goal")
-                    .openCursor();
-              });
+      SyntheticRecords records =
+          new SyntheticRecords(offset, Math.min(endOffset, offset + 500), "goal");
+      LineCache.Lines lines = cache.getLines(new ReadResult(0, records, 0, false), offset);
+      missCount += encodedLines.add(lines) ? 1 : 0;
       lines.appendRange(offset, lines.getEndOffset(), json);
       offset = lines.getEndOffset();
     }

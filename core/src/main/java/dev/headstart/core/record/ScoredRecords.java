@@ -16,6 +16,9 @@ public interface ScoredRecords {
   /** Returns the consecutive score records that cover the offsets. */
   List<SegmentRecord> scores();
 
+  /** Requires an {@code offset} from the first offset up to, but excluding, the next offset. */
+  RecordChecksums findChecksums(long offset);
+
   /** Returns the time from the first record's score to the shard's latest entry, or 0 if empty. */
   long ageMs();
 

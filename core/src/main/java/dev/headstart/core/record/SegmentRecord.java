@@ -116,6 +116,10 @@ public final class SegmentRecord {
     return clockMs;
   }
 
+  int getChecksum() {
+    return ByteBuffer.wrap(bytes).getInt();
+  }
+
   private static int computeChecksum(byte[] bytes) {
     return DurableFiles.computeChecksum(bytes, CHECKSUM_BYTES, bytes.length - CHECKSUM_BYTES);
   }

@@ -67,4 +67,28 @@ public record StoredRecords(
   public ScoredCursor openCursor() {
     return new StoredRecordCursor(firstOffset, nextOffset, messages, scores);
   }
+
+  @Override
+  public RecordChecksums findChecksums(long offset) {
+    SegmentRecord message = findRecord(messages, offset);
+    SegmentRecord score = findRecord(scores, offset);
+    return new RecordChecksums(
+        Math.min(message.getEndOffset(), score.getEndOffset()),
+        message.getChecksum(),
+        score.getChecksum());
+  }
+
+  private static SegmentRecord findRecord(List<SegmentRecord> records, long offset) {
+    int lowIndex = 0;
+    int highIndex = records.size() - 1;
+    while (lowIndex < highIndex) {
+      int middleIndex = (lowIndex + highIndex) >>> 1;
+      if (records.get(middleIndex).getEndOffset() <= offset) {
+        lowIndex = middleIndex + 1;
+      } else {
+        highIndex = middleIndex;
+      }
+    }
+    return records.get(lowIndex);
+  }
 }
