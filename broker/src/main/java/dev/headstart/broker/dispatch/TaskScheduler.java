@@ -98,6 +98,11 @@ public final class TaskScheduler {
     if (attempt != null) {
       double residenceMs = (result.queuedMicros() + result.busyMicros()) / 1000.0;
       sizer.recordRoundTrip(nowMs - attempt.sentMs - residenceMs, workers.getWorkerCount());
+      if (attempt.task.kind() == TaskKind.BATCH
+          && attempt.worker.scoredMessages > 0
+          && !attempt.overdue) {
+        sizer.recordBusyTime(attempt.worker, attempt.task.indexes().length, result.busyMicros() / 1000.0);
+      }
       attempts.completeAttempt(attempt, result, nowMs);
       balancer.recordResult(result, workers.getWorkerCount(), nowMs);
     }
@@ -177,9 +182,24 @@ public final class TaskScheduler {
               >= BacklogBalancer.getSamplingTaskCount(workers.getWorkerCount())) {
         return;
       }
-      int size = deferring ? 1 : sizer.getTaskSize(worker);
+      int size = deferring ? 1 : getTaskSize(worker);
       attempts.startAttempt(Task.coverSegment(feed.cutSegment(size, nowMs)), worker, nowMs);
     }
+  }
+
+  private int getTaskSize(WorkerSession worker) {
+    return sizer.getTaskSize(
+        worker,
+        attempts.getTimedAttemptCount(),
+        (double) countQueuedMessages() / workers.getWorkerCount());
+  }
+
+  private long countQueuedMessages() {
+    long count = 0;
+    for (FeedQueue feed : feeds) {
+      count += feed.getQueuedCount();
+    }
+    return count;
   }
 
   private @Nullable FeedQueue findOldestFeed() {
@@ -204,7 +224,7 @@ public final class TaskScheduler {
     statistics =
         new DispatchStatistics(
             workers.assessWorkers(nowMs),
-            feeds.stream().mapToLong(FeedQueue::getQueuedCount).sum(),
+            countQueuedMessages(),
             attempts.getReissuedTasks(),
             poison.getFailedMessages(),
             poison.countQuarantinedTexts());

@@ -5,6 +5,10 @@ import dev.headstart.core.task.TaskProtocol;
 /**
  * Chooses how many messages a worker's next task holds.
  *
+ * <p>Output is ordered, so each message waits for the slowest task before it. Tasks are therefore
+ * short, unless that would cost capacity: they grow to {@link TaskProtocol#TASK_DURATION_MS} with the
+ * backlog, with this dispatcher's task rate, and with the scorer's fixed cost per call.
+ *
  * <p>A worker stays busy only if its second task lasts until the first one's result has been
  * answered. So tasks grow when the network or a starved process keeps that round trip long. A
  * session's first task is short, because the announced rate may come from other texts, or from
@@ -29,6 +33,15 @@ final class TaskSizer {
 
   private static final int SAMPLES_PER_WORKER = 16;
 
+  private static final double MIN_TASK_DURATION_MS = 15;
+
+  /** Tasks per second. By Little's law, this bounds the broker's CPU time for dispatch. */
+  private static final double MAX_TASK_RATE = 10_000;
+
+  /** The share of a shortened task that the scorer's fixed cost per call may take. */
+  private static final double MAX_OVERHEAD_SHARE = 0.05;
+
+  private final CallOverheadEstimator callOverhead = new CallOverheadEstimator();
   private double meanRoundTripMs;
 
   /** {@code roundTripMs} is a task's turnaround less the time that it spent on its worker. */
@@ -37,15 +50,32 @@ final class TaskSizer {
     meanRoundTripMs += (sampleMs - meanRoundTripMs) / (SAMPLES_PER_WORKER * workerCount);
   }
 
-  int getTaskSize(WorkerSession worker) {
-    double durationMs = worker.scoredMessages == 0 ? FIRST_TASK_DURATION_MS : getTaskDurationMs();
+  void recordBusyTime(WorkerSession worker, int messageCount, double busyMs) {
+    callOverhead.recordTask(messageCount / worker.ratePerSecond, busyMs);
+  }
+
+  /**
+   * Returns the message count of the next task of {@code worker}.
+   *
+   * @param outstandingTaskCount this dispatcher's tasks on all workers
+   * @param queuedPerWorker this dispatcher's queued messages, divided by the worker count
+   */
+  int getTaskSize(WorkerSession worker, int outstandingTaskCount, double queuedPerWorker) {
+    double durationMs =
+        worker.scoredMessages == 0
+            ? FIRST_TASK_DURATION_MS
+            : getTaskDurationMs(
+                outstandingTaskCount, 1000 * queuedPerWorker / worker.ratePerSecond);
     long count = Math.round(worker.ratePerSecond * durationMs / 1000);
     return (int) Math.max(1, Math.min(count, MAX_TASK_MESSAGES));
   }
 
-  private double getTaskDurationMs() {
+  private double getTaskDurationMs(int outstandingTaskCount, double backlogMs) {
+    double loadDurationMs = Math.max(backlogMs, 1000.0 * outstandingTaskCount / MAX_TASK_RATE);
+    double minDurationMs =
+        Math.max(MIN_TASK_DURATION_MS, callOverhead.getOverheadMs() / MAX_OVERHEAD_SHARE);
     return Math.max(
-        TaskProtocol.TASK_DURATION_MS,
+        Math.min(Math.max(minDurationMs, loadDurationMs), TaskProtocol.TASK_DURATION_MS),
         Math.min(DURATION_PER_ROUND_TRIP * meanRoundTripMs, MAX_TASK_DURATION_MS));
   }
 }

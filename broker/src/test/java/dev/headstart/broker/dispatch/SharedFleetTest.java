@@ -22,6 +22,18 @@ class SharedFleetTest {
   }
 
   @Test
+  void shortensTasksAtTheBaseline() {
+    SharedFleet fleet = new SharedFleet(3, 0);
+    fleet.addWorkers(44, 1);
+    fleet.runLoad(40_000, UNLIMITED, 5000);
+    fleet.latenciesMs.reset();
+
+    fleet.runLoad(40_000, UNLIMITED, 5000);
+
+    assertThat(fleet.latenciesMs.getValueAtPercentile(99)).isLessThan(70);
+  }
+
+  @Test
   void keepsOtherBrokersOnTimeBesideABacklogBeyondTheDeadline() {
     SharedFleet fleet = new SharedFleet(3, 0.7);
     fleet.addWorkers(50, 1);

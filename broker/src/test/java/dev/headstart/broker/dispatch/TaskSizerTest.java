@@ -1,0 +1,61 @@
+package dev.headstart.broker.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.task.WorkerHello;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.headstart.core.task.TaskRequest;
+
+class TaskSizerTest {
+  private static final class UnusedLink implements WorkerLink {
+    @Override
+    public void sendTask(TaskRequest task) {}
+
+    @Override
+    public void close() {}
+  }
+
+  private final TaskSizer sizer = new TaskSizer();
+
+  /** Scores one message per millisecond, so a task's size equals its duration. */
+  private final WorkerSession worker =
+      new WorkerSession(new WorkerHello("w0", 1000), new UnusedLink(), 0);
+
+  @BeforeEach
+  void completeFirstTask() {
+    worker.scoredMessages = 1;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, 15", "0, 30, 30", "0, 1000, 50", "5000, 0, 50"})
+  void tasksGrowWithTheBacklogAndTheTaskRate(
+      int outstandingTaskCount, double queuedPerWorker, int expectedSize) {
+    recordTasks(0);
+    assertThat(sizer.getTaskSize(worker, outstandingTaskCount, queuedPerWorker))
+        .isEqualTo(expectedSize);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.5, 15", "1.5, 30", "20, 50"})
+  void tasksGrowWithTheFixedCostPerCall(double overheadMs, int expectedSize) {
+    recordTasks(overheadMs);
+    assertThat(sizer.getTaskSize(worker, 0, 0)).isEqualTo(expectedSize);
+  }
+
+  @Test
+  void tasksStayLongWhileTheFixedCostIsUnknown() {
+    for (int index = 0; index < 500; index++) {
+      sizer.recordBusyTime(worker, 50, 50);
+    }
+    assertThat(sizer.getTaskSize(worker, 0, 0)).isEqualTo(50);
+  }
+
+  private void recordTasks(double overheadMs) {
+    for (int size = 1; size <= 100; size++) {
+      sizer.recordBusyTime(worker, size, overheadMs + size);
+    }
+  }
+}
