@@ -101,7 +101,8 @@ public final class TaskScheduler {
       if (attempt.task.kind() == TaskKind.BATCH
           && attempt.worker.scoredMessages > 0
           && !attempt.overdue) {
-        sizer.recordBusyTime(attempt.worker, attempt.task.indexes().length, result.busyMicros() / 1000.0);
+        sizer.recordBusyTime(
+            attempt.worker, attempt.task.indexes().length, result.busyMicros() / 1000.0);
       }
       attempts.completeAttempt(attempt, result, nowMs);
       balancer.recordResult(result, workers.getWorkerCount(), nowMs);

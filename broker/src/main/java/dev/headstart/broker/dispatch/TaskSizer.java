@@ -6,8 +6,8 @@ import dev.headstart.core.task.TaskProtocol;
  * Chooses how many messages a worker's next task holds.
  *
  * <p>Output is ordered, so each message waits for the slowest task before it. Tasks are therefore
- * short, unless that would cost capacity: they grow to {@link TaskProtocol#TASK_DURATION_MS} with the
- * backlog, with this dispatcher's task rate, and with the scorer's fixed cost per call.
+ * short, unless that would cost capacity: they grow to {@link TaskProtocol#TASK_DURATION_MS} with
+ * the backlog, with this dispatcher's task rate, and with the scorer's fixed cost per call.
  *
  * <p>A worker stays busy only if its second task lasts until the first one's result has been
  * answered. So tasks grow when the network or a starved process keeps that round trip long. A

@@ -2,12 +2,12 @@ package dev.headstart.broker.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.WorkerHello;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import dev.headstart.core.task.TaskRequest;
 
 class TaskSizerTest {
   private static final class UnusedLink implements WorkerLink {

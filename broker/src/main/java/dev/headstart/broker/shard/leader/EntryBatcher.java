@@ -28,16 +28,13 @@ import org.jspecify.annotations.Nullable;
  * Packs the commands and scores of one leadership into few, large log entries, because the cost of
  * replication follows the entry count.
  *
- * <p>An entry is appended as soon as there is work, {@code entry_interval} has passed since the
- * last one, and fewer than {@link #MAX_ENTRIES_IN_FLIGHT} are uncommitted. So a single command
- * waits for nothing, and entries grow when the disk is slow. While commits take longer than {@code
- * entry_interval}, the interval follows them, which saves CPU on brokers that lack it. An idle
- * shard gets one empty entry a second, which advances the log clock. Thread-safe; no method blocks.
+ * <p>An entry is appended as soon as there is work, the {@link EntryPacer} allows it, and fewer
+ * than {@link #MAX_ENTRIES_IN_FLIGHT} are uncommitted. So a single batch waits for nothing, and
+ * entries grow when the disk is slow. An idle shard gets one empty entry a second, which advances
+ * the log clock. Thread-safe; no method blocks.
  */
 final class EntryBatcher implements AutoCloseable {
   static final int MAX_ENTRIES_IN_FLIGHT = 4;
-  private static final int MAX_INTERVAL_MULTIPLIER = 3;
-  private static final int COMMIT_LATENCY_SAMPLE_COUNT = 16;
   private static final int TARGET_ENTRY_BYTES = 2 << 20;
   private static final long MAX_QUEUED_BYTES = 64L << 20;
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
@@ -51,7 +48,7 @@ final class EntryBatcher implements AutoCloseable {
 
   private final GroupId group;
   private final Function<LogEntry, CompletableFuture<byte[]>> appendToLog;
-  private final StorageConfig config;
+  private final EntryPacer pacer;
   private final LeaderClock clock;
   private final LongSupplier scoredCount;
   private final Thread thread;
@@ -59,7 +56,6 @@ final class EntryBatcher implements AutoCloseable {
   private final PendingScores scores = new PendingScores();
   private long queuedBytes;
   private int entriesInFlight;
-  private long meanCommitLatencyNs;
   private volatile boolean isClosed;
 
   EntryBatcher(
@@ -70,7 +66,7 @@ final class EntryBatcher implements AutoCloseable {
       LongSupplier scoredCount) {
     this.group = group;
     this.appendToLog = appendToLog;
-    this.config = config;
+    pacer = new EntryPacer(config.entryInterval(), System.nanoTime());
     this.clock = clock;
     this.scoredCount = scoredCount;
     thread = LoopGuard.createThread(group + "-batcher", this::runLoop, () -> isClosed);
@@ -127,34 +123,24 @@ final class EntryBatcher implements AutoCloseable {
     long lastEntryNs = System.nanoTime() - IDLE_INTERVAL_NS;
     while (!isClosed) {
       long nowNs = System.nanoTime();
-      long delayNs = getDelayNs(nowNs - lastEntryNs);
+      long delayNs = getDelayNs(nowNs, lastEntryNs);
       if (delayNs > 0) {
         LockSupport.parkNanos(delayNs);
       } else {
         lastEntryNs = nowNs;
-        appendEntry(takeSubmissions());
+        appendEntry(takeSubmissions(nowNs));
       }
     }
   }
 
-  private synchronized long getDelayNs(long sinceLastEntryNs) {
+  private synchronized long getDelayNs(long nowNs, long lastEntryNs) {
     if (entriesInFlight >= MAX_ENTRIES_IN_FLIGHT) {
       return IDLE_INTERVAL_NS;
     }
-    return (hasWork() ? getEntryIntervalNs() : IDLE_INTERVAL_NS) - sinceLastEntryNs;
+    return hasWork() ? pacer.getDelayNs(nowNs) : IDLE_INTERVAL_NS - (nowNs - lastEntryNs);
   }
 
-  synchronized long getEntryIntervalNs() {
-    long minIntervalNs = config.entryInterval().toNanos();
-    return Math.max(
-        minIntervalNs, Math.min(meanCommitLatencyNs, MAX_INTERVAL_MULTIPLIER * minIntervalNs));
-  }
-
-  synchronized void recordCommitLatency(long latencyNs) {
-    meanCommitLatencyNs += (latencyNs - meanCommitLatencyNs) / COMMIT_LATENCY_SAMPLE_COUNT;
-  }
-
-  private synchronized List<Submission> takeSubmissions() {
+  private synchronized List<Submission> takeSubmissions(long nowNs) {
     List<Submission> submissions = new ArrayList<>();
     long entryBytes = 0;
     while (!queue.isEmpty()
@@ -168,6 +154,7 @@ final class EntryBatcher implements AutoCloseable {
       submissions.add(new Submission(scores.takeProposal()));
     }
     entriesInFlight++;
+    pacer.recordEntry(nowNs);
     return submissions;
   }
 
@@ -178,15 +165,14 @@ final class EntryBatcher implements AutoCloseable {
     appendToLog
         .apply(entry)
         .whenComplete(
-            (results, failure) -> {
-              recordCommitLatency(System.nanoTime() - startNs);
-              completeEntry(submissions, results, failure);
-            });
+            (results, failure) ->
+                completeEntry(submissions, System.nanoTime() - startNs, results, failure));
   }
 
   private void completeEntry(
-      List<Submission> submissions, byte[] results, @Nullable Throwable failure) {
+      List<Submission> submissions, long latencyNs, byte[] results, @Nullable Throwable failure) {
     synchronized (this) {
+      pacer.recordCommitLatency(latencyNs);
       scores.discardCommitted(scoredCount.getAsLong());
       if (failure != null) {
         scores.requeueProposed();

@@ -2,7 +2,6 @@ package dev.headstart.broker.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Registration;
@@ -23,8 +22,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class EntryBatcherTest {
   private record Proposal(LogEntry entry, CompletableFuture<byte[]> result) {
@@ -97,16 +94,6 @@ class EntryBatcherTest {
     batcher.close();
     assertThat(results).allMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(submitAppend(1)).isCompletedExceptionally();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 10", "20, 20", "500, 30"})
-  void intervalFollowsTheCommitLatencyWithinBounds(long latencyMs, double expectedMs) {
-    synchronized (batcher) { // Excludes the samples of idle entries.
-      IntStream.range(0, 200)
-          .forEach(i -> batcher.recordCommitLatency(TimeUnit.MILLISECONDS.toNanos(latencyMs)));
-      assertThat(batcher.getEntryIntervalNs() / 1e6).isCloseTo(expectedMs, within(0.1));
-    }
   }
 
   private List<Proposal> fillPipeline() throws InterruptedException {
