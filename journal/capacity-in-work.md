@@ -41,3 +41,16 @@ that the next burst's texts will be short. A sudden step in length is a rise wit
 ends.
 
 The default share stays 0. The reference worker is defined as 1,000 messages/s, and a share above 0 would make its bursts easier.
+
+## A bias with unequal workers
+
+An interval can lower a slow worker's estimate but not raise a fast one's. With rates spread over 2x, the first version therefore
+underestimated the fleet, and launched workers that release 0.1 had not needed (`repeated-bursts`, seeds 1 and 2):
+
+| Version | Launches | Of `static` |
+|---|---|---|
+| Intervals only | 50, 54 | 39.3%, 40.7% |
+| A worker that has scored only short texts is rated against measured workers on the same texts | 37, 40 | 38.2%, 39.5% |
+| And texts within 15% of the reference length count as exact | 0, 0 | 36.7%, 37.8% |
+
+The first change was expected to remove the whole bias. Most of it came from ordinary texts that were slightly short.

@@ -36,6 +36,8 @@ public final class WorkerRateEstimator {
     final MovingAverage lowerBound = new MovingAverage(WINDOW_BUSY_MS);
     final MovingAverage upperBound = new MovingAverage(WINDOW_BUSY_MS);
     final MovingAverage ordinaryTextRate = new MovingAverage(WINDOW_BUSY_MS);
+    // From the ratio to workers that have an ordinaryTextRate and score the same texts.
+    final MovingAverage inferredRate = new MovingAverage(WINDOW_BUSY_MS);
     double referenceRate;
   }
 
@@ -63,11 +65,13 @@ public final class WorkerRateEstimator {
     if (reports.isEmpty()) {
       return;
     }
-    for (WorkerThroughput report : reports) {
-      if (report.messageCount() >= MIN_REPORT_MESSAGE_COUNT && report.busyMs() > 0) {
-        addReport(report);
-      }
-    }
+    List<WorkerThroughput> usable =
+        reports.stream()
+            .filter(
+                report -> report.messageCount() >= MIN_REPORT_MESSAGE_COUNT && report.busyMs() > 0)
+            .toList();
+    double measuredSpeedup = measureSpeedup(usable);
+    usable.forEach(report -> addReport(report, measuredSpeedup));
     Map<String, Estimate> retained = new HashMap<>(2 * workers.size());
     MovingAverage referenceRates = new MovingAverage(Double.MAX_VALUE);
     MovingAverage ordinaryTextRates = new MovingAverage(Double.MAX_VALUE);
@@ -89,7 +93,20 @@ public final class WorkerRateEstimator {
     priorRate = ordinaryTextRates.getWeight() > 0 ? ordinaryTextRates.getMean() : priorRate;
   }
 
-  private void addReport(WorkerThroughput report) {
+  /** Returns the reported rates divided by those on ordinary texts, or 0 if none is known. */
+  private double measureSpeedup(List<WorkerThroughput> reports) {
+    MovingAverage speedup = new MovingAverage(Double.MAX_VALUE);
+    for (WorkerThroughput report : reports) {
+      Estimate estimate = estimatesByWorker.get(report.workerId());
+      if (estimate != null && estimate.ordinaryTextRate.getWeight() >= MIN_BUSY_MS) {
+        double rate = 1000 * report.messageCount() / report.busyMs();
+        speedup.addValue(rate / estimate.ordinaryTextRate.getMean(), report.busyMs());
+      }
+    }
+    return speedup.getMean();
+  }
+
+  private void addReport(WorkerThroughput report, double measuredSpeedup) {
     double busyMs = report.busyMs();
     double rate = 1000 * report.messageCount() / busyMs;
     double length =
@@ -103,16 +120,22 @@ public final class WorkerRateEstimator {
     estimate.lowerBound.addValue(rate * Math.min(1, length), busyMs);
     estimate.upperBound.addValue(rate * Math.max(1, length), busyMs);
     if (Math.abs(length - ordinaryLength) <= ORDINARY_LENGTH_TOLERANCE * ordinaryLength) {
-      estimate.ordinaryTextRate.addValue(clampBetween(configuredRate, rate, rate * length), busyMs);
+      boolean nearReference = length >= 1 - ORDINARY_LENGTH_TOLERANCE;
+      estimate.ordinaryTextRate.addValue(
+          nearReference ? rate : clampBetween(configuredRate, rate, rate * length), busyMs);
     } else if (length > 1) {
       estimate.ordinaryTextRate.addValue(
           clampBetween(getReferenceRate(report.workerId()), rate, rate * length), busyMs);
     }
+    estimate.inferredRate.addValue(
+        measuredSpeedup > 0 ? rate / measuredSpeedup : priorRate, busyMs);
     if (estimate.lowerBound.getWeight() >= MIN_BUSY_MS) {
       MovingAverage ordinary = estimate.ordinaryTextRate;
       estimate.referenceRate =
           clampBetween(
-              ordinary.getWeight() >= MIN_BUSY_MS ? ordinary.getMean() : priorRate,
+              ordinary.getWeight() >= MIN_BUSY_MS
+                  ? ordinary.getMean()
+                  : estimate.inferredRate.getMean(),
               estimate.lowerBound.getMean(),
               estimate.upperBound.getMean());
     }

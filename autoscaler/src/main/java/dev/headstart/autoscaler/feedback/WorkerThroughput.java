@@ -8,9 +8,4 @@ package dev.headstart.autoscaler.feedback;
  *     excluded
  */
 public record WorkerThroughput(
-    String workerId, double messageCount, double textByteCount, double busyMs) {
-  /** Reports texts of the reference length. */
-  public WorkerThroughput(String workerId, double messageCount, double busyMs) {
-    this(workerId, messageCount, messageCount * WorkerRateEstimator.REFERENCE_TEXT_BYTES, busyMs);
-  }
-}
+    String workerId, double messageCount, double textByteCount, double busyMs) {}

@@ -42,7 +42,9 @@ class EstimatorsTest {
   void assumesTheMeasuredMeanForUnmeasuredWorkers() {
     WorkerRateEstimator estimator = new WorkerRateEstimator(1000);
     estimator.addReports(
-        List.of(new WorkerThroughput("w0", 1000, 2000), new WorkerThroughput("w1", 900, 1000)),
+        List.of(
+            new WorkerThroughput("w0", 1000, 75_000, 2000),
+            new WorkerThroughput("w1", 900, 67_500, 1000)),
         createWorkers(3, PoolState.HOT, 0));
     assertThat(estimator.getRate("w0")).isEqualTo(500);
     assertThat(estimator.getRate("w2")).isEqualTo(700);
@@ -52,7 +54,7 @@ class EstimatorsTest {
   void learnsNoRateFromSingleMessages() {
     WorkerRateEstimator estimator = new WorkerRateEstimator(1000);
     estimator.addReports(
-        Collections.nCopies(500, new WorkerThroughput("w0", 1, 20)),
+        Collections.nCopies(500, new WorkerThroughput("w0", 1, 75, 20)),
         createWorkers(1, PoolState.HOT, 0));
     assertThat(estimator.getRate("w0")).isEqualTo(1000);
   }

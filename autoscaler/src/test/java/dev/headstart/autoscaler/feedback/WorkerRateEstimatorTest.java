@@ -63,6 +63,17 @@ class WorkerRateEstimatorTest {
   }
 
   @Test
+  void workerThatScoresOnlyShortTextsIsRatedAgainstMeasuredWorkers() {
+    reportSeconds(30, 1, 1000, 75);
+    estimator.addReports(
+        List.of(
+            new WorkerThroughput("w1", 2600, 2600 * 30, 1000),
+            new WorkerThroughput("w0", 2000, 2000 * 30, 1000)),
+        WORKERS);
+    assertThat(estimator.getRate("w1")).isCloseTo(1300, withinPercentage(1));
+  }
+
+  @Test
   void shortTextsRevealASlowWorker() {
     reportSeconds(30, 40, 600, 3);
     assertThat(estimator.getMeanRate()).isCloseTo(600, withinPercentage(1));

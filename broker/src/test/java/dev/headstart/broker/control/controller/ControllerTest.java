@@ -313,7 +313,7 @@ class ControllerTest {
     harness.dispatch =
         new LoadReport.Dispatch(
             harness.commands.get("b").workers().stream()
-                .map(intent -> new WorkerThroughput(intent.workerId(), 0, 0))
+                .map(intent -> new WorkerThroughput(intent.workerId(), 0, 0, 0))
                 .toList(),
             List.of(),
             0,

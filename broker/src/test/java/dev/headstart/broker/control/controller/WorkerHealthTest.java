@@ -76,7 +76,7 @@ class WorkerHealthTest {
       List<String> connectedIds, int scoredCount, List<String> failingIds) {
     return new LoadReport.Dispatch(
         connectedIds.stream()
-            .map(id -> new WorkerThroughput(id, scoredCount, scoredCount))
+            .map(id -> new WorkerThroughput(id, scoredCount, 0, scoredCount))
             .toList(),
         failingIds,
         0,
