@@ -203,6 +203,26 @@ class PeerRpcTest {
     waitUntil(() -> !first.isOpen());
   }
 
+  @Test
+  void replacesOnlyThePeerWhoseAddressChangedAndOpensNoneAfterClose() {
+    PeerIdentity identity = caller.getIdentity();
+    BrokerAddress unchanged = server.getAddress();
+    RpcPort port =
+        new RpcPort(SecurityConfig.DEFAULTS, identity, true, peer -> unchanged.getRaftPort());
+    try (port) {
+      port.updatePeers(identity, List.of(unchanged, new BrokerAddress(2, unchanged.host(), 1)));
+      PeerEndpoint endpoint = port.findEndpoint(1);
+      BrokerAddress moved = new BrokerAddress(2, unchanged.host(), 2);
+
+      port.updatePeers(identity, List.of(unchanged, moved));
+
+      assertThat(port.findEndpoint(1)).isNotNull().isSameAs(endpoint);
+      assertThat(port.findEndpoint(2).getTarget().broker()).isEqualTo(moved);
+    }
+    port.updatePeers(identity, List.of(unchanged));
+    assertThat(port.findEndpoint(1)).isNull();
+  }
+
   /** Makes broker 1's Raft port a listener with {@code handlers}, and returns its connections. */
   private BlockingQueue<Connection> replaceServer(int reportedId, MessageHandlers handlers) {
     BlockingQueue<Connection> connections = new LinkedBlockingQueue<>();

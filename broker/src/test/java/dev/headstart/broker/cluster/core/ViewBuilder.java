@@ -41,6 +41,7 @@ final class ViewBuilder {
 
   final List<Broker> brokers = new ArrayList<>();
   Topology topology;
+  long nowNs;
   private long configurationIndex;
 
   /** Every group starts on brokers 0 to 2, led by broker 0. */
@@ -118,7 +119,8 @@ final class ViewBuilder {
               List.of());
       peers.put(
           peers.size(),
-          new PeerState(response, topology, -broker.silenceNs, -broker.reachableForNs));
+          new PeerState(
+              response, topology, nowNs - broker.silenceNs, nowNs - broker.reachableForNs));
     }
     return new ClusterView(
         new Incarnation(selfId, 1, 0),
@@ -129,6 +131,6 @@ final class ViewBuilder {
         Map.of(),
         ShardTable.EMPTY,
         -HOUR_NS,
-        0);
+        nowNs);
   }
 }

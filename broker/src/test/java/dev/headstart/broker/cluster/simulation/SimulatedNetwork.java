@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
 
-/** Virtual time, and a network that delays, reorders, loses and misroutes packets. */
+/** Virtual time, and a network that delays, reorders, loses, duplicates and misroutes packets. */
 final class SimulatedNetwork {
   private static final int MAX_HOST_COUNT = 8;
+  private static final int MAX_DELAY_MS = 800;
 
   private record Task(long timeNs, long sequence, Runnable action) {}
 
@@ -65,12 +66,15 @@ final class SimulatedNetwork {
 
   /** Returns the duration of one packet, disk access or switch of threads. */
   long drawDelayMs() {
-    return random.nextInt(!reliable && random.nextInt(60) == 0 ? 800 : 15);
+    return random.nextInt(!reliable && random.nextInt(60) == 0 ? MAX_DELAY_MS : 15);
   }
 
   void sendPacket(SimulatedBroker sender, SimulatedBroker receiver, Runnable handler) {
     if (isConnected(sender, receiver) && (reliable || random.nextInt(50) > 0)) {
       schedule(receiver, drawDelayMs(), handler);
+      if (!reliable && random.nextInt(50) == 0) {
+        schedule(receiver, random.nextInt(MAX_DELAY_MS), handler);
+      }
     }
   }
 
