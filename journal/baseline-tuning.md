@@ -84,3 +84,10 @@ bisected on all nights. The table took 17 core-minutes.
 as a baseline. With `standing_hedge` 0.25 it holds the same eight real traces, and costs 0.0% to 0.2% less on each. On
 reference night 1 it costs 0.5%, 0.1% and 0.03% more at hedges of 0, 0.25 and 1. The difference at the first two, which both
 miss that night, is that it queues where the original refused.
+
+## Rivals with tiers
+
+Each tier but the slowest adds a parameter with 21 values, and five rivals on three tiers took 57 core-minutes. Ending a
+parameter's search after three worse values was rejected: it left `hedged` on the frozen tier alone, at 37.9% against 37.5%, and
+failed the test that a rival mixes tiers. Even the full search finds only local optima here. On the 20 scored nights it found a
+setting at 36.7%, which is cheaper than its answer for the three training nights. Comparisons use the cheaper one.
