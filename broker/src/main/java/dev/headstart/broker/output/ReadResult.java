@@ -10,9 +10,6 @@ import java.lang.ref.WeakReference;
  * weakly: a brief pause costs nothing, and a stalled consumer retains no decompressed chunk.
  */
 final class ReadResult {
-  /** A consumer that has only failed over or paused briefly is less far behind. */
-  private static final long CATCH_UP_AGE_MS = 5000;
-
   final int shard;
   final ScoredRecords records;
   final int requestedBytes;
@@ -29,12 +26,6 @@ final class ReadResult {
     this.records = records;
     this.requestedBytes = requestedBytes;
     this.limitsStream = limitsStream;
-  }
-
-  BodySink.CpuClass getCpuClass() {
-    return records.ageMs() > CATCH_UP_AGE_MS
-        ? BodySink.CpuClass.CATCH_UP
-        : BodySink.CpuClass.CURRENT;
   }
 
   /** Returns a cursor before {@code nextOffset}, which no earlier turn's cursor has passed. */

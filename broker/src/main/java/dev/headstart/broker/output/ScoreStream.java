@@ -49,6 +49,7 @@ final class ScoreStream implements BodyStream {
   private final StreamFormat format;
   private final ReadBudget budget;
   private final GapSkipper gaps;
+  private final CatchUpTracker catchUp = new CatchUpTracker();
   private final Runnable closeListener;
   private final Queue<ReadResult> results = new ArrayDeque<>();
   private final Map<Integer, Long> readStartNsByShard = new HashMap<>();
@@ -206,6 +207,7 @@ final class ScoreStream implements BodyStream {
    */
   private ReadResult takeResult(BodySink sink) {
     ReadResult result = results.remove();
+    catchUp.recordRead(result.shard, result.records.ageMs());
     startRead(result.shard, result.records.getNextOffset(), result.limitsStream, sink);
     return result;
   }
@@ -235,7 +237,7 @@ final class ScoreStream implements BodyStream {
         nextOffsets.setOffset(
             shard, current.writer().writeBlocks(shard, result.records, offset, limitOffset));
       } else {
-        current.sink().awaitTimeSlice(result.getCpuClass());
+        current.sink().awaitTimeSlice(catchUp.getCpuClass(shard));
         LineCache.Lines lines = resources.lineCache().getLines(result, offset);
         current.writer().writeLines(shard, lines, limitOffset, nextOffsets);
       }
@@ -246,7 +248,7 @@ final class ScoreStream implements BodyStream {
   private int writeFilteredRecords(ReadResult result, Output current) throws IOException {
     int shard = result.shard;
     long endOffset = endOffsets.getOffset(shard);
-    current.sink().awaitTimeSlice(result.getCpuClass());
+    current.sink().awaitTimeSlice(catchUp.getCpuClass(shard));
     // The result starts later if its read skipped a gap.
     ScoredCursor cursor =
         result.resumeCursor(
@@ -257,7 +259,7 @@ final class ScoreStream implements BodyStream {
     int writtenCount = 0;
     while (current.sink().isWritable() && cursor.next() && cursor.getOffset() < endOffset) {
       if (cursor.getOffset() % RECORDS_PER_TIME_CHECK == 0) {
-        current.sink().awaitTimeSlice(result.getCpuClass());
+        current.sink().awaitTimeSlice(catchUp.getCpuClass(shard));
       }
       nextOffsets.setOffset(shard, cursor.getOffset() + 1);
       if (!scan.canSkipRecord(result.records, cursor) && filter.acceptsRecord(cursor)) {
