@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 final class BatchSizer {
   static final int INITIAL_LINE_LIMIT = 500;
 
-  private static final int MAX_SCALE = 32;
+  private static final int MAX_SCALE = 64;
   private static final int INITIAL_BYTE_LIMIT = 512 << 10;
   private static final int BYTES_PER_SCALE = 96 << 10;
 

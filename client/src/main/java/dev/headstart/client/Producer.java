@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * Batches messages and sends them in order from a background thread. Thread-safe.
  *
  * <p>A batch is whatever accumulated while the previous one was in flight. Its limit grows from 500
- * to 16,000 lines while full batches are saved quickly. Sending blocks when 8,500 lines or three
- * full batches, whichever is more, or 9 MiB are unsaved. A 429 is retried. A message that the
+ * to 32,000 lines while full batches are saved quickly. Sending blocks when 8,500 lines or three
+ * full batches, whichever is more, or 12 MiB are unsaved. A 429 is retried. A message that the
  * broker rejects fails alone. Any other permanent failure stops the producer and fails all later
  * messages, so the acknowledged messages are always a prefix of those that were not rejected.
  */
@@ -27,7 +27,7 @@ public final class Producer implements Closeable {
 
   static final int MIN_QUEUE_CAPACITY_LINES = 8500;
   private static final int QUEUE_CAPACITY_BATCHES = 3;
-  private static final int QUEUE_CAPACITY_BYTES = 9 << 20;
+  private static final int QUEUE_CAPACITY_BYTES = 12 << 20;
 
   /**
    * How much of the input is saved. Lines include blank ones, and messages do not.

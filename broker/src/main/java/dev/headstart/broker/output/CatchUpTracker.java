@@ -1,7 +1,8 @@
 package dev.headstart.broker.output;
 
-import java.util.BitSet;
 import dev.headstart.broker.http.BodySink;
+import java.util.BitSet;
+
 /**
  * Decides in which shards one stream is catching up. That state lasts until the stream reaches the
  * tail, or else a crowd that is nearly there would starve the current streams. Not thread-safe.
@@ -15,7 +16,8 @@ final class CatchUpTracker {
   private final BitSet catchingUpShards = new BitSet();
 
   void recordRead(int shard, long ageMs) {
-    catchingUpShards.set(shard, ageMs > (catchingUpShards.get(shard) ? TAIL_AGE_MS : CATCH_UP_AGE_MS));
+    catchingUpShards.set(
+        shard, ageMs > (catchingUpShards.get(shard) ? TAIL_AGE_MS : CATCH_UP_AGE_MS));
   }
 
   BodySink.CpuClass getCpuClass(int shard) {

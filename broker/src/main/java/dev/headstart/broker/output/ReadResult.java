@@ -1,6 +1,5 @@
 package dev.headstart.broker.output;
 
-import dev.headstart.broker.http.BodySink;
 import dev.headstart.core.record.ScoredCursor;
 import dev.headstart.core.record.ScoredRecords;
 import java.lang.ref.WeakReference;

@@ -1,9 +1,10 @@
 package dev.headstart.broker.output;
 
-import org.junit.jupiter.api.Test;
 import static dev.headstart.broker.http.BodySink.CpuClass.CATCH_UP;
 import static dev.headstart.broker.http.BodySink.CpuClass.CURRENT;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class CatchUpTrackerTest {
   @Test
