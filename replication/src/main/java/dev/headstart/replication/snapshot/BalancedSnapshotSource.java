@@ -1,5 +1,6 @@
 package dev.headstart.replication.snapshot;
 
+import dev.headstart.core.Failures;
 import dev.headstart.core.net.RemoteException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -98,7 +99,7 @@ public final class BalancedSnapshotSource implements SnapshotSource {
     } else if (state.source.equals(primary)) {
       request.chunk().completeExceptionally(failure);
     } else {
-      if (!(failure instanceof RemoteException) && !request.name().equals(state.failedName)) {
+      if (!(Failures.unwrapFailure(failure) instanceof RemoteException) && !request.name().equals(state.failedName)) {
         state.unansweredFileCount++;
       }
       state.failedName = request.name();

@@ -1,5 +1,6 @@
 package dev.headstart.replication.snapshot;
 
+import java.util.concurrent.CompletionException;
 import static dev.headstart.replication.snapshot.BalancedSnapshotSource.MAX_REQUESTS_PER_SOURCE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -75,18 +76,20 @@ class BalancedSnapshotSourceTest {
   void anUnreachableSourceDelaysOnlyTheFirstFiles() {
     RecordingSource unreachable =
         new RecordingSource(name -> failedFuture(new IOException("closed")));
-    Map<String, CompletableFuture<byte[]>> responseByName = new HashMap<>();
-    SnapshotSource balanced =
-        new BalancedSnapshotSource(List.of(new RecordingSource(responseByName::get), unreachable));
-    for (int index = 0; index < 10; index++) {
-      String name = "file" + index;
-      responseByName.put(name, new CompletableFuture<>());
-      var chunks = fetchChunks(balanced, name);
-      responseByName.get(name).complete(CHUNK);
-      assertThat(chunks).allSatisfy(chunk -> assertThat(chunk).isCompletedWithValue(CHUNK));
-    }
+    fetchFiles(unreachable, 10);
 
     assertThat(unreachable.requestedNames()).hasSize(BalancedSnapshotSource.MAX_UNANSWERED_FILES);
+  }
+
+  @Test
+  void aWrappedRemoteExceptionDoesNotCountAsUnanswered() {
+    RecordingSource empty =
+        new RecordingSource(
+            name -> failedFuture(new CompletionException(new RemoteException("no chunk"))));
+
+    fetchFiles(empty, 10);
+
+    assertThat(empty.requestedNames()).hasSize(10);
   }
 
   @Test
@@ -97,6 +100,19 @@ class BalancedSnapshotSourceTest {
 
     primaryResponse.completeExceptionally(new RemoteException("no chunk"));
     assertThat(chunks).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  private static void fetchFiles(SnapshotSource secondary, int fileCount) {
+    Map<String, CompletableFuture<byte[]>> responseByName = new HashMap<>();
+    SnapshotSource balanced =
+        new BalancedSnapshotSource(List.of(new RecordingSource(responseByName::get), secondary));
+    for (int index = 0; index < fileCount; index++) {
+      String name = "file" + index;
+      responseByName.put(name, new CompletableFuture<>());
+      var chunks = fetchChunks(balanced, name);
+      responseByName.get(name).complete(CHUNK);
+      assertThat(chunks).allSatisfy(chunk -> assertThat(chunk).isCompletedWithValue(CHUNK));
+    }
   }
 
   private void assertCompleteWithPrimary(List<CompletableFuture<byte[]>> chunks) {
