@@ -5,7 +5,7 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.io.DurableFiles;
-import dev.headstart.core.net.TransportDialer;
+import dev.headstart.core.net.Transport;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.worker.agent.AgentCore;
 import dev.headstart.worker.agent.AgentHandlers;
@@ -48,7 +48,7 @@ final class EmbeddedAgent implements WorkerDriver, FenceStore {
     this.config = config;
     this.fenceFile = fenceFile;
     this.timer = timer;
-    brokers = new BrokerLinks(new TransportDialer(config.security()));
+    brokers = new BrokerLinks(Transport.createForAgent(config.security()));
     AgentCore core =
         new AgentCore(
             new AgentSettings(agentId, agentId, 1, config.agent()),

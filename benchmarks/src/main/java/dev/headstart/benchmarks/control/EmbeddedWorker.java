@@ -2,7 +2,7 @@ package dev.headstart.benchmarks.control;
 
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.net.Connection;
-import dev.headstart.core.net.TransportDialer;
+import dev.headstart.core.net.Transport;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
@@ -34,7 +34,7 @@ final class EmbeddedWorker implements AutoCloseable {
   EmbeddedWorker(String workerId, HeadstartConfig config, ScheduledExecutorService timer) {
     this.workerId = workerId;
     this.timer = timer;
-    brokers = new BrokerLinks(new TransportDialer(config.security()));
+    brokers = new BrokerLinks(Transport.createForAgent(config.security()));
     brokers
         .getHandlers()
         .onMessage(

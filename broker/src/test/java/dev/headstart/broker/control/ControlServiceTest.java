@@ -307,7 +307,7 @@ class ControlServiceTest {
     Connection connection =
         transport.connect(address.host(), address.getInternalPort(), handlers).join();
     transport
-        .getEventLoops()
+        .getTimer()
         .scheduleAtFixedRate(
             () -> {
               AgentCommand last =

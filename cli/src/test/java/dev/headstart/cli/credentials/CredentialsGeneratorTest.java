@@ -1,5 +1,6 @@
 package dev.headstart.cli.credentials;
 
+import dev.headstart.core.net.Reconnector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,12 +67,12 @@ class CredentialsGeneratorTest {
     Dialer dialer = resources.add(new SocketDialer(getSecurity("agent")));
     CompletableFuture<Connection> mismatched = new CompletableFuture<>();
     CompletableFuture<Connection> matched = new CompletableFuture<>();
-    dialer.maintainConnection(
+    Reconnector.start(dialer, 
         "localhost",
         port,
         new MessageHandlers(),
         opened -> CompletableFuture.completedFuture(mismatched.complete(opened)));
-    dialer.maintainConnection(
+    Reconnector.start(dialer, 
         HOST,
         port,
         new MessageHandlers(),

@@ -44,13 +44,13 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
 
   private final Channel channel;
   private final MessageHandlers handlers;
-  private final Map<Integer, CompletableFuture<byte[]>> pendingRequests = new ConcurrentHashMap<>();
-  private final AtomicInteger lastRequestId = new AtomicInteger();
+  private final PendingRequests requests;
   private @Nullable Boolean peerIsBroker;
 
   private ChannelConnection(Channel channel, MessageHandlers handlers) {
     this.channel = channel;
     this.handlers = handlers;
+ requests = new PendingRequests(this, channel.eventLoop());
   }
 
   static ChannelConnection attach(Channel channel, MessageHandlers handlers) {
@@ -62,7 +62,7 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
             new FlushConsolidationHandler(64, true),
             new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
             connection);
-    connection.onClose(() -> connection.pendingRequests.values().forEach(connection::failAsClosed));
+    connection.onClose(connection.requests::failRequests);
     return connection;
   }
 
@@ -73,38 +73,7 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
 
   @Override
   public CompletableFuture<byte[]> request(MessageType type, byte[] payload, Duration timeout) {
-    int requestId = lastRequestId.incrementAndGet();
-    CompletableFuture<byte[]> response = new CompletableFuture<>();
-    pendingRequests.put(requestId, response);
-    try {
-      Future<?> timer =
-          channel
-              .eventLoop()
-              .schedule(
-                  () ->
-                      response.completeExceptionally(
-                          new TimeoutException(
-                              type.name()
-                                  + " to "
-                                  + this
-                                  + " timed out after "
-                                  + timeout.toMillis()
-                                  + " ms")),
-                  timeout.toNanos(),
-                  TimeUnit.NANOSECONDS);
-      response.whenComplete(
-          (result, failure) -> {
-            pendingRequests.remove(requestId);
-            timer.cancel(false);
-          });
-      writeFrame(REQUEST, type.code(), requestId, payload);
-    } catch (RejectedExecutionException e) {
-      failAsClosed(response);
-    }
-    if (!isOpen()) {
-      failAsClosed(response);
-    }
-    return response;
+    return requests.sendRequest(type, timeout, id -> writeFrame(REQUEST, type.code(), id, payload));
   }
 
   @Override
@@ -143,7 +112,7 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
     switch (kind) {
       case MESSAGE -> handleMessage(code, payload);
       case REQUEST -> handleRequest(code, requestId, payload);
-      case RESPONSE, FAILURE -> handleResponse(kind, requestId, payload);
+      case RESPONSE, FAILURE -> requests.completeRequest(requestId, kind == FAILURE, payload);
       default -> throw new CorruptDataException("unknown frame kind " + kind);
     }
   }
@@ -204,18 +173,6 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
             });
   }
 
-  private void handleResponse(byte kind, int requestId, byte[] payload) {
-    CompletableFuture<byte[]> response = pendingRequests.get(requestId);
-    if (response == null) {
-      return;
-    }
-    if (kind == RESPONSE) {
-      response.complete(payload);
-    } else {
-      response.completeExceptionally(RemoteException.decodeFailure(payload));
-    }
-  }
-
   private CompletableFuture<byte[]> dispatchFrame(int code, byte[] payload) {
     if (peerIsBroker == null) {
       peerIsBroker = InternalTls.isBrokerPeer(channel);
@@ -242,7 +199,5 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
     channel.writeAndFlush(frame, channel.voidPromise());
   }
 
-  private void failAsClosed(CompletableFuture<byte[]> response) {
-    response.completeExceptionally(new IOException("the connection to " + this + " is closed"));
-  }
+  
 }

@@ -2,22 +2,13 @@ package dev.headstart.core.net;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Function;
 
-/** Keeps an agent's or a worker's connections to brokers open. Thread-safe. */
+/** Opens connections to brokers. Closing it also closes them. Thread-safe. */
 public interface Dialer extends AutoCloseable {
-  /**
-   * Connects, and reconnects after every loss until the returned action runs. {@code handshake}
-   * receives each new connection. If its future fails, the connection is closed and the next
-   * attempt waits longer.
-   */
-  Runnable maintainConnection(
-      String host,
-      int port,
-      MessageHandlers handlers,
-      Function<Connection, CompletableFuture<?>> handshake);
+  /** Opens a connection whose incoming messages go to {@code handlers}. Does not block. */
+  CompletableFuture<Connection> connect(String host, int port, MessageHandlers handlers);
 
-  /** Returns an executor with one thread, for short tasks. */
+  /** Returns an executor for short tasks. In an agent or a worker it has one thread. */
   ScheduledExecutorService getTimer();
 
   @Override

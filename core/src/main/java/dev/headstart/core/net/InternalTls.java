@@ -36,7 +36,17 @@ final class InternalTls {
                 .clientAuth(ClientAuth.REQUIRE));
   }
 
-  static SslContext createClientContext(Credentials credentials, Path certificate, Path key) {
+  /** Returns the client context of a broker. */
+  static SslContext createBrokerContext(Credentials files) {
+    return createClientContext(files, files.getBrokerCertificate(), files.getBrokerKey());
+  }
+
+  /** Returns the client context of an agent or a worker. */
+  static SslContext createAgentContext(Credentials files) {
+    return createClientContext(files, files.getAgentCertificate(), files.getAgentKey());
+  }
+
+  private static SslContext createClientContext(Credentials credentials, Path certificate, Path key) {
     return buildContext(
         credentials,
         () ->

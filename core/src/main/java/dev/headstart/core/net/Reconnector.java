@@ -1,5 +1,7 @@
 package dev.headstart.core.net;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.net.UnknownHostException;
 import dev.headstart.core.Failures;
 import java.nio.channels.UnresolvedAddressException;
 import java.util.concurrent.CompletableFuture;
@@ -13,16 +15,14 @@ import org.slf4j.LoggerFactory;
 /** Keeps one connection to an address open until it is closed. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored") // Each attempt's callback handles its failure.
 public final class Reconnector implements AutoCloseable {
-  static final long MIN_RETRY_DELAY_MS = 50;
-  static final long MAX_RETRY_DELAY_MS = 1000;
-
-  private static final Logger LOG = LoggerFactory.getLogger(Reconnector.class);
+  private static final long MIN_RETRY_DELAY_MS = 50;
+  private static final long MAX_RETRY_DELAY_MS = 1000;
   private static final LogThrottle THROTTLE = new LogThrottle();
 
   /** Shorter outages are normal while nodes start or restart. */
   private static final long MIN_LOGGED_OUTAGE_SECONDS = 10;
 
-  private final Transport transport;
+  private final Dialer dialer;
   private final String host;
   private final int port;
   private final MessageHandlers handlers;
@@ -32,12 +32,12 @@ public final class Reconnector implements AutoCloseable {
   private volatile long outageStartNs = System.nanoTime();
 
   private Reconnector(
-      Transport transport,
+      Dialer dialer,
       String host,
       int port,
       MessageHandlers handlers,
       Function<Connection, CompletableFuture<?>> handshake) {
-    this.transport = transport;
+    this.dialer = dialer;
     this.host = host;
     this.port = port;
     this.handlers = handlers;
@@ -49,12 +49,12 @@ public final class Reconnector implements AutoCloseable {
    * connection is closed and the next attempt waits longer.
    */
   public static Reconnector start(
-      Transport transport,
+      Dialer dialer,
       String host,
       int port,
       MessageHandlers handlers,
       Function<Connection, CompletableFuture<?>> handshake) {
-    Reconnector reconnector = new Reconnector(transport, host, port, handlers, handshake);
+    Reconnector reconnector = new Reconnector(dialer, host, port, handlers, handshake);
     reconnector.attemptConnection(MIN_RETRY_DELAY_MS);
     return reconnector;
   }
@@ -74,7 +74,7 @@ public final class Reconnector implements AutoCloseable {
   }
 
   private void attemptConnection(long retryDelayMs) {
-    transport
+    dialer
         .connect(host, port, handlers)
         .whenComplete(
             (connection, failure) -> {
@@ -124,21 +124,25 @@ public final class Reconnector implements AutoCloseable {
         && !isClosed
         && THROTTLE.tryAcquire(host + ":" + port, nowNs)) {
       String reason =
-          cause instanceof UnresolvedAddressException
+          cause instanceof UnresolvedAddressException || cause instanceof UnknownHostException
               ? "the host name does not resolve"
               : Failures.describeFailure(cause);
-      LOG.warn("No connection to {}:{} for {} s: {}{}", host, port, outageSeconds, reason, advice);
+      // A static logger would make every worker initialize the logging library at its start.
+      LoggerFactory.getLogger(Reconnector.class).warn("No connection to {}:{} for {} s: {}{}", host, port, outageSeconds, reason, advice);
     }
   }
 
   private void scheduleAttempt(long delayMs) {
-    if (!isClosed && !transport.getEventLoops().isShuttingDown()) {
-      transport
-          .getEventLoops()
-          .schedule(
+    if (isClosed) {
+      return;
+    }
+    try {
+      dialer.getTimer().schedule(
               () -> attemptConnection(Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)),
               ThreadLocalRandom.current().nextLong(delayMs / 2, delayMs),
               TimeUnit.MILLISECONDS);
+    } catch (RejectedExecutionException dialerClosed) {
+      isClosed = true;
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.headstart.core.net;
 
+import dev.headstart.core.Failures;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -27,11 +28,11 @@ public final class RemoteException extends IOException {
 
   /** Encodes a handler's failure as its error code (1 byte) and its UTF-8 message. */
   static byte[] encodeFailure(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    Throwable cause = Failures.unwrapFailure(failure);
     RemoteException error =
         cause instanceof RemoteException remote
             ? remote
-            : new RemoteException(String.valueOf(cause));
+            : new RemoteException(cause.toString());
     byte[] message = String.valueOf(error.getMessage()).getBytes(UTF_8);
     return ByteBuffer.allocate(1 + message.length).put(error.code.getValue()).put(message).array();
   }

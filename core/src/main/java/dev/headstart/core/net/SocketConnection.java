@@ -23,21 +23,19 @@ import java.util.function.Consumer;
  * a full socket buffer, so the caller must keep its unanswered data to a few kilobytes, as task
  * credits do.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Timers and close callbacks have no result.
+@SuppressWarnings("FutureReturnValueIgnored") // Close callbacks have no result.
 final class SocketConnection implements Connection {
   private final Socket tcpSocket;
   private final DataInputStream input;
   private final OutputStream output;
-  private final ScheduledExecutorService timer;
-  private final Map<Integer, CompletableFuture<byte[]>> pendingRequests = new ConcurrentHashMap<>();
-  private final AtomicInteger lastRequestId = new AtomicInteger();
+  private final PendingRequests requests;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   /** {@code streamSocket} is {@code tcpSocket}, or its TLS layer, whose close could block. */
   SocketConnection(Socket tcpSocket, Socket streamSocket, ScheduledExecutorService timer)
       throws IOException {
     this.tcpSocket = tcpSocket;
-    this.timer = timer;
+    requests = new PendingRequests(this, timer);
     input = new DataInputStream(new BufferedInputStream(streamSocket.getInputStream(), 16 << 10));
     output = streamSocket.getOutputStream();
   }
@@ -51,7 +49,7 @@ final class SocketConnection implements Connection {
       }
     } finally {
       close();
-      pendingRequests.values().forEach(SocketConnection::failAsClosed);
+      requests.failRequests();
       closed.complete(true);
     }
   }
@@ -63,24 +61,7 @@ final class SocketConnection implements Connection {
 
   @Override
   public CompletableFuture<byte[]> request(MessageType type, byte[] payload, Duration timeout) {
-    CompletableFuture<byte[]> response = new CompletableFuture<>();
-    int requestId = lastRequestId.incrementAndGet();
-    pendingRequests.put(requestId, response);
-    timer.schedule(
-        () -> {
-          if (pendingRequests.remove(requestId) != null) {
-            response.completeExceptionally(
-                new TimeoutException(
-                    type.name() + " timed out after " + timeout.toMillis() + " ms"));
-          }
-        },
-        timeout.toNanos(),
-        TimeUnit.NANOSECONDS);
-    writeFrame(ChannelConnection.REQUEST, type, requestId, payload);
-    if (!isOpen()) {
-      failAsClosed(response);
-    }
-    return response;
+    return requests.sendRequest(type, timeout, id -> writeFrame(ChannelConnection.REQUEST, type, id, payload));
   }
 
   @Override
@@ -101,6 +82,11 @@ final class SocketConnection implements Connection {
   @Override
   public void close() {
     closeSocket(tcpSocket);
+  }
+
+  @Override
+  public String toString() {
+    return String.valueOf(tcpSocket.getRemoteSocketAddress());
   }
 
   static void closeSocket(Socket socket) {
@@ -128,12 +114,7 @@ final class SocketConnection implements Connection {
     if (kind != ChannelConnection.RESPONSE && kind != ChannelConnection.FAILURE) {
       throw new IOException("unexpected frame kind " + kind);
     }
-    CompletableFuture<byte[]> response = pendingRequests.remove(requestId);
-    if (response != null && kind == ChannelConnection.RESPONSE) {
-      response.complete(payload);
-    } else if (response != null) {
-      response.completeExceptionally(RemoteException.decodeFailure(payload));
-    }
+    requests.completeRequest(requestId, kind == ChannelConnection.FAILURE, payload);
   }
 
   private synchronized void writeFrame(byte kind, MessageType type, int requestId, byte[] payload) {
@@ -147,7 +128,5 @@ final class SocketConnection implements Connection {
     }
   }
 
-  private static void failAsClosed(CompletableFuture<byte[]> response) {
-    response.completeExceptionally(new IOException("the connection is closed"));
-  }
+  
 }

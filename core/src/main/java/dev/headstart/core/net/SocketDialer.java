@@ -1,5 +1,7 @@
 package dev.headstart.core.net;
 
+import java.util.concurrent.ExecutorService;
+import java.util.Set;
 import dev.headstart.core.config.SecurityConfig;
 import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
@@ -33,36 +35,22 @@ public final class SocketDialer implements Dialer {
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
 
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-  private final Map<Thread, CompletableFuture<Boolean>> stopSignals = new ConcurrentHashMap<>();
+  private final ExecutorService readers = Executors.newCachedThreadPool(task -> new Thread(task, "socket-reader"));
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Optional<SSLSocketFactory> tls;
 
   public SocketDialer(SecurityConfig security) {
     tls =
         security
             .getCredentials()
-            .map(
-                files ->
-                    ((JdkSslContext)
-                            InternalTls.createClientContext(
-                                files, files.getAgentCertificate(), files.getAgentKey()))
-                        .context()
-                        .getSocketFactory());
+            .map(InternalTls::createAgentContext).map(context -> ((JdkSslContext) context).context().getSocketFactory());
   }
 
   @Override
-  public Runnable maintainConnection(
-      String host,
-      int port,
-      MessageHandlers handlers,
-      Function<Connection, CompletableFuture<?>> handshake) {
-    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
-    Thread reader =
-        new Thread(
-            () -> runConnections(host, port, handlers, handshake, stopped),
-            "reader-" + host + ":" + port);
-    stopSignals.put(reader, stopped);
-    reader.start();
-    return () -> stopped.complete(true);
+  public CompletableFuture<Connection> connect(String host, int port, MessageHandlers handlers) {
+    CompletableFuture<Connection> result = new CompletableFuture<>();
+    readers.execute(() -> runConnection(host, port, handlers, result));
+    return result;
   }
 
   @Override
@@ -72,51 +60,25 @@ public final class SocketDialer implements Dialer {
 
   @Override
   public void close() {
-    stopSignals.values().forEach(stopped -> stopped.complete(true));
     timer.shutdownNow();
+ readers.shutdown();
+ sockets.forEach(SocketConnection::closeSocket);
   }
 
-  private void runConnections(
-      String host,
-      int port,
-      MessageHandlers handlers,
-      Function<Connection, CompletableFuture<?>> handshake,
-      CompletableFuture<Boolean> stopped) {
-    AtomicReference<Socket> current = new AtomicReference<>(new Socket(Proxy.NO_PROXY));
-    var unused =
-        stopped.thenRun(() -> SocketConnection.closeSocket(Objects.requireNonNull(current.get())));
-    long retryDelayMs = Reconnector.MIN_RETRY_DELAY_MS;
-    while (!stopped.isDone()) {
-      AtomicBoolean wasEstablished = new AtomicBoolean();
-      try (Socket socket = Objects.requireNonNull(current.get())) {
-        new SocketConnection(socket, connectSocket(socket, host, port), timer)
-            .readFrames(
-                handlers,
-                connection -> {
-                  var unusedResult =
-                      handshake
-                          .apply(connection)
-                          .whenComplete(
-                              (result, failure) -> {
-                                if (failure == null) {
-                                  wasEstablished.set(true);
-                                } else {
-                                  connection.close();
-                                }
-                              });
-                });
-      } catch (IOException | RuntimeException e) {
-        retryDelayMs =
-            wasEstablished.get()
-                ? Reconnector.MIN_RETRY_DELAY_MS
-                : Math.min(2 * retryDelayMs, Reconnector.MAX_RETRY_DELAY_MS);
+  /** Completes {@code result}, and then reads frames until the connection ends. */
+  private void runConnection(String host, int port, MessageHandlers handlers, CompletableFuture<Connection> result) {
+    Socket socket = new Socket(Proxy.NO_PROXY);
+    sockets.add(socket);
+    try (socket) {
+      if (readers.isShutdown()) {
+        throw new IOException("the dialer is closed");
       }
-      LockSupport.parkNanos(
-          TimeUnit.MILLISECONDS.toNanos(
-              ThreadLocalRandom.current().nextLong(retryDelayMs / 2, retryDelayMs)));
-      current.set(new Socket(Proxy.NO_PROXY));
+      new SocketConnection(socket, connectSocket(socket, host, port), timer).readFrames(handlers, result::complete);
+    } catch (IOException | RuntimeException e) {
+      result.completeExceptionally(e);
+    } finally {
+      sockets.remove(socket);
     }
-    stopSignals.remove(Thread.currentThread());
   }
 
   /** Connects {@code socket}, and returns it or the TLS socket on top of it. */

@@ -37,7 +37,7 @@ import jdk.net.ExtendedSocketOptions;
  * heartbeats and closes a silent connection.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Listeners receive the outcome of each future.
-public final class Transport implements AutoCloseable {
+public final class Transport implements Dialer {
   static final int CONNECT_TIMEOUT_MS = 3000;
   static final int KEEP_ALIVE_SECONDS = 15;
   private static final AttributeKey<Connection> CONNECTION =
@@ -66,9 +66,7 @@ public final class Transport implements AutoCloseable {
         security
             .getCredentials()
             .map(
-                c ->
-                    InternalTls.createClientContext(
-                        c, c.getBrokerCertificate(), c.getBrokerKey())));
+                InternalTls::createBrokerContext));
   }
 
   /** Creates the one-thread transport of an agent or a worker. */
@@ -79,15 +77,16 @@ public final class Transport implements AutoCloseable {
         security
             .getCredentials()
             .map(
-                c -> InternalTls.createClientContext(c, c.getAgentCertificate(), c.getAgentKey())));
+                InternalTls::createAgentContext));
   }
 
   /** Returns the I/O threads, which also run short timers. */
-  public EventLoopGroup getEventLoops() {
+  @Override
+  public EventLoopGroup getTimer() {
     return eventLoops;
   }
 
-  /** Opens a connection whose incoming messages go to {@code handlers}. */
+  @Override
   public CompletableFuture<Connection> connect(String host, int port, MessageHandlers handlers) {
     EventLoop eventLoop = eventLoops.next();
     Bootstrap bootstrap =

@@ -58,7 +58,7 @@ public final class DispatchNode implements AutoCloseable {
   /** Stops all I/O and leaves the sockets open, until the returned resource is closed. */
   AutoCloseable freezeNetwork() {
     CompletableFuture<Boolean> released = new CompletableFuture<>();
-    transport.getEventLoops().forEach(eventLoop -> eventLoop.execute(released::join));
+    transport.getTimer().forEach(eventLoop -> eventLoop.execute(released::join));
     return () -> released.complete(true);
   }
 

@@ -7,7 +7,7 @@ import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.io.DirectoryLock;
 import dev.headstart.core.io.ResourceStack;
-import dev.headstart.core.net.TransportDialer;
+import dev.headstart.core.net.Transport;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.worker.process.BrokerLinks;
 import dev.headstart.worker.process.WorkerStatus;
@@ -51,7 +51,7 @@ public final class Agent implements AutoCloseable {
             fence.position().term(),
             fence.position().index()));
 
-    BrokerLinks brokers = resources.add(new BrokerLinks(new TransportDialer(config.security())));
+    BrokerLinks brokers = resources.add(new BrokerLinks(Transport.createForAgent(config.security())));
     boolean remote = config.provisioner().hasCommands();
     WorkerDriver driver =
         remote

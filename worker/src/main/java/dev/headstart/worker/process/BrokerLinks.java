@@ -1,5 +1,6 @@
 package dev.headstart.worker.process;
 
+import dev.headstart.core.net.Reconnector;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.Dialer;
@@ -145,6 +146,7 @@ public final class BrokerLinks implements AutoCloseable {
   // Confined to the timer's thread.
   private boolean firstIntervalElapsed;
 
+  /** The timer of {@code dialer} must have one thread. */
   public BrokerLinks(Dialer dialer) {
     this.dialer = dialer;
   }
@@ -276,8 +278,8 @@ public final class BrokerLinks implements AutoCloseable {
       Link link = new Link();
       links.put(broker, link);
       link.disconnect =
-          dialer.maintainConnection(
-              broker.host(), broker.getInternalPort(), handlers, link::openSession);
+          Reconnector.start(dialer, 
+              broker.host(), broker.getInternalPort(), handlers, link::openSession)::close;
     }
   }
 }

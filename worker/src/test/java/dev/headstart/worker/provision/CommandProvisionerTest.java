@@ -9,7 +9,7 @@ import dev.headstart.core.config.SecurityConfig;
 import dev.headstart.core.config.WarmTier;
 import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.io.ResourceStack;
-import dev.headstart.core.net.TransportDialer;
+import dev.headstart.core.net.Transport;
 import dev.headstart.worker.process.BrokerLinks;
 import dev.headstart.worker.process.WorkerStatus;
 import java.io.IOException;
@@ -168,7 +168,7 @@ class CommandProvisionerTest implements WorkerListener {
         new CommandProvisioner(
             "a",
             config,
-            resources.add(new BrokerLinks(new TransportDialer(SecurityConfig.DEFAULTS))),
+            resources.add(new BrokerLinks(Transport.createForAgent(SecurityConfig.DEFAULTS))),
             this));
   }
 
