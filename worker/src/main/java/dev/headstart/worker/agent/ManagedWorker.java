@@ -10,14 +10,14 @@ import dev.headstart.worker.process.WorkerStatus;
 import dev.headstart.worker.provision.CallFailure;
 import dev.headstart.worker.provision.WorkerDriver;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machine of one worker inside an {@link AgentCore}. It polls the provisioner's futures
- * instead of attaching callbacks, so all its code runs on the core's thread.
+ * The state machine of one worker inside an {@link AgentCore}. Not thread-safe.
  *
  * <p>A failing suspend or resume call, or an omission from the provisioner's list, never ends a
  * worker by itself. Each needs a second piece of evidence that this machine is at fault.
@@ -44,6 +44,8 @@ final class ManagedWorker {
   private final WorkerDriver driver;
   private final AgentHealth health;
   private final Consumer<AgentEvent> history;
+ private final DirectiveChannel channel;
+ private final CallTracker call;
 
   private WorkerState state = WorkerState.STARTING;
   private long stateSinceMs;
@@ -56,17 +58,6 @@ final class ManagedWorker {
   /** The tier of the latest suspension. */
   private TierSettings tier = TierSettings.DEFAULT;
 
-  private WorkerDirective directive = new WorkerDirective(0, false);
-  private @Nullable WorkerStatus status;
-
-  /** The provisioner call of the current state; null while the worker is hot or draining. */
-  private @Nullable CompletableFuture<Void> operation;
-
-  /** The last failed attempt of {@code operation}, while the driver retries it. */
-  private @Nullable CallFailure callFailure;
-
-  private long callFailingSinceMs;
-  private long operationStartMs;
   private long launchMs;
   private long activationMs;
   private long unassignedSinceMs;
@@ -88,13 +79,15 @@ final class ManagedWorker {
     this.driver = driver;
     this.health = health;
     this.history = history;
+    channel = new DirectiveChannel(directive -> driver.sendDirective(workerId, directive));
+    call = new CallTracker(() -> driver.findCallFailure(workerId));
   }
 
   void launch(long nowMs) {
     history.accept(new AgentEvent.Transition(workerId, null, state, "command"));
     beginActivation(settings.config().coldStartDelay(), nowMs);
     launchMs = nowMs;
-    operation = driver.launch(workerId);
+    call.trackCall(driver.launch(workerId), nowMs);
   }
 
   void setTarget(WorkerTarget target, TierSettings targetTier) {
@@ -112,9 +105,7 @@ final class ManagedWorker {
 
   /** Returns one failure while the call that launches or resumes this worker is being retried. */
   LaunchFailures getRetriedLaunch() {
-    return isActivating() && callFailure != null
-        ? new LaunchFailures(1, callFailure.message())
-        : LaunchFailures.NONE;
+    return call.findAttemptFailure().filter(failure -> isActivating()).map(failure -> new LaunchFailures(1, failure.message())).orElse(LaunchFailures.NONE);
   }
 
   boolean isHot() {
@@ -122,7 +113,7 @@ final class ManagedWorker {
   }
 
   boolean isSilent(long nowMs) {
-    return status == null || nowMs - lastStatusMs >= UNAVAILABLE_AFTER_MS;
+    return !channel.hasStatus() || nowMs - lastStatusMs >= UNAVAILABLE_AFTER_MS;
   }
 
   boolean contradictsList(Set<String> listedIds, long nowMs) {
@@ -137,20 +128,15 @@ final class ManagedWorker {
   }
 
   boolean isTerminated() {
-    return state == WorkerState.STOPPING && hasOperationSucceeded();
+    return state == WorkerState.STOPPING && call.hasSucceeded();
   }
 
   void recordStatus(WorkerStatus reported, long nowMs) {
     lastStatusMs = nowMs;
     listings.recordResponse();
-    if (reported.sequence() == directive.sequence()) {
-      status = reported;
-      if (reported.assigned()) {
-        unassignedSinceMs = nowMs;
-      }
-    } else {
-      driver.sendDirective(workerId, directive);
-    }
+    if (channel.acceptStatus(reported) && reported.assigned()) {
+ unassignedSinceMs = nowMs;
+ }
   }
 
   /** Discounts a pause of the agent itself, during which it could not read any status. */
@@ -158,7 +144,7 @@ final class ManagedWorker {
     if (state != WorkerState.WARM) {
       lastStatusMs += pauseMs;
     }
-    if (isAssigned()) {
+    if (channel.isAssigned()) {
       unassignedSinceMs += pauseMs;
     }
   }
@@ -168,17 +154,15 @@ final class ManagedWorker {
     if (state != WorkerState.STOPPING) {
       enterState(WorkerState.STOPPING, reason, nowMs);
     }
-    operationStartMs = nowMs;
-    operation = driver.terminate(workerId);
+    call.trackCall(driver.terminate(workerId), nowMs);
   }
 
   void advanceState(long nowMs) {
-    if (operation != null && operation.isCompletedExceptionally()) {
-      if (state != WorkerState.STOPPING || nowMs - operationStartMs >= TERMINATE_RETRY_MS) {
+    Optional<Throwable> failure = call.findFinalFailure();
+ if (failure.isPresent()) {
+      if (state != WorkerState.STOPPING || call.getAgeMs(nowMs) >= TERMINATE_RETRY_MS) {
         terminateAfterFailure(
-            operation
-                .handle((result, failure) -> "provisioner_failure: " + failure.getMessage())
-                .join(),
+            "provisioner_failure: " + failure.get().getMessage(),
             nowMs);
       }
       return;
@@ -190,8 +174,8 @@ final class ManagedWorker {
       case SUSPENDING -> advanceSuspension(nowMs);
       case WARM -> advanceWarm(nowMs);
       case STOPPING -> {
-        if (operation == null
-            && (isDirectiveApplied() || nowMs - stateSinceMs >= DRAIN_TIMEOUT_MS)) {
+        if (!call.hasCall()
+            && (channel.isDirectiveApplied() || nowMs - stateSinceMs >= DRAIN_TIMEOUT_MS)) {
           terminate("command", nowMs);
         }
       }
@@ -200,45 +184,39 @@ final class ManagedWorker {
         (isSilent(nowMs) || mayBeStopping)
             && (isHot()
                 || (state != WorkerState.STARTING
-                    && hasCallFailedFor(UNAVAILABLE_AFTER_MS, nowMs)));
+                    && call.hasFailedFor(UNAVAILABLE_AFTER_MS, nowMs)));
   }
 
   private void pollCallFailure(long nowMs) {
-    if (callFailure == null) {
-      callFailingSinceMs = nowMs;
-    }
-    callFailure = operation == null ? null : driver.findCallFailure(workerId).orElse(null);
+    call.pollAttemptFailure(nowMs);
     // While the provider starts no machine at all, its failures do not count against this one.
-    if (callFailure != null
-        && state != WorkerState.STARTING
-        && !health.hasActivatedSince(callFailingSinceMs + UNAVAILABLE_AFTER_MS)) {
+    if (call.findAttemptFailure().isPresent() && state != WorkerState.STARTING
+        && !health.hasActivatedSince(call.getFailingSinceMs() + UNAVAILABLE_AFTER_MS)) {
       unassignedSinceMs = nowMs;
     }
   }
 
   private void advanceActivation(long nowMs) {
-    mayBeStopping &= !isSilent(nowMs) && !hasOperationSucceeded();
-    if (isAssigned()) {
+    mayBeStopping &= !isSilent(nowMs) && !call.hasSucceeded();
+    if (channel.isAssigned()) {
       enterState(WorkerState.HOT, "assigned", nowMs);
       health.recordActivation(nowMs);
     } else if (isAssignmentOverdue(nowMs) || hasLaunchFailed(nowMs)) {
       terminateAfterFailure(
-          callFailure == null
-              ? "assignment_timeout"
-              : "provisioner_failure: " + callFailure.message(),
+          call.findAttemptFailure().map(failure -> "provisioner_failure: " + failure.message()).orElse("assignment_timeout"),
           nowMs);
     } else if (unavailable && listings.isMissing()) {
       terminate("missing", nowMs);
     } else if (target == null) {
       terminate("command", nowMs);
-    } else if (status != null && !mayBeStopping && nowMs >= activationMs && !directive.active()) {
-      sendDirective(true);
+    } else if (channel.hasStatus() && !mayBeStopping && nowMs >= activationMs && !channel.isDirectiveActive()) {
+      channel.sendDirective(true);
     }
   }
 
   private void advanceHot(long nowMs) {
     scored |=
-        (status != null && status.scoredLiveTask()) || nowMs - stateSinceMs >= LIVE_TASK_TIMEOUT_MS;
+        channel.hasScoredLiveTask() || nowMs - stateSinceMs >= LIVE_TASK_TIMEOUT_MS;
     if (measureUnansweredMs(lastStatusMs, nowMs) >= STATUS_TIMEOUT_MS) {
       terminate("status_timeout", nowMs);
     } else if (unavailable && listings.isMissing()) {
@@ -248,17 +226,17 @@ final class ManagedWorker {
     } else if (target == null
         || (target == WorkerTarget.WARM && scored && nowMs - launchMs >= targetTier.minAgeMs())) {
       enterState(target == null ? WorkerState.STOPPING : WorkerState.SUSPENDING, "command", nowMs);
-      sendDirective(false);
+      channel.sendDirective(false);
     }
   }
 
   private void advanceSuspension(long nowMs) {
     // A cloud's call may return while the machine is still stopping.
-    if (hasOperationSucceeded() && nowMs - operationStartMs >= tier.suspendMs()) {
+    if (call.hasSucceeded() && call.getAgeMs(nowMs) >= tier.suspendMs()) {
       enterState(WorkerState.WARM, "suspended", nowMs);
       mayBeStopping = true;
       advanceWarm(nowMs);
-    } else if (operation != null) {
+    } else if (call.hasCall()) {
       if (target == null) {
         terminate("command", nowMs);
       } else if (target == WorkerTarget.HOT && driver.cancelQueuedCall(workerId)) {
@@ -272,7 +250,7 @@ final class ManagedWorker {
     } else if (target == WorkerTarget.HOT) {
       enterState(WorkerState.RESUMING, "command", nowMs);
       beginActivation(Duration.ZERO, nowMs);
-    } else if (isDirectiveApplied()) {
+    } else if (channel.isDirectiveApplied()) {
       suspend(nowMs);
     } else if (measureUnansweredMs(stateSinceMs, nowMs) >= DRAIN_TIMEOUT_MS) {
       terminate("drain_timeout", nowMs);
@@ -295,14 +273,13 @@ final class ManagedWorker {
 
   private void suspend(long nowMs) {
     tier = targetTier;
-    operationStartMs = nowMs;
-    operation = driver.suspend(workerId, tier);
+    call.trackCall(driver.suspend(workerId, tier), nowMs);
   }
 
   private void resume(Duration delay, String reason, long nowMs) {
     enterState(WorkerState.RESUMING, reason, nowMs);
     beginActivation(delay, nowMs);
-    operation = driver.resume(workerId, tier);
+    call.trackCall(driver.resume(workerId, tier), nowMs);
     advanceActivation(nowMs);
   }
 
@@ -329,18 +306,11 @@ final class ManagedWorker {
     history.accept(new AgentEvent.Transition(workerId, state, next, reason));
     state = next;
     stateSinceMs = nowMs;
-    if (operation != null) {
-      operation.cancel(false);
-    }
-    operation = null;
-    callFailure = null;
+    call.cancelCall();
     unavailable = false;
   }
 
-  private void sendDirective(boolean active) {
-    directive = new WorkerDirective(directive.sequence() + 1, active);
-    driver.sendDirective(workerId, directive);
-  }
+  
 
   /** Excludes the silence of most remote workers, which may be the agent's own network failure. */
   private long measureUnansweredMs(long sinceMs, long nowMs) {
@@ -353,30 +323,13 @@ final class ManagedWorker {
   }
 
   private boolean hasLaunchFailed(long nowMs) {
-    return status == null
-        && !listings.wasListed()
-        && callFailure != null
-        && !callFailure.throttled()
-        && hasCallFailedFor(LAUNCH_RETRY_TIMEOUT_MS, nowMs);
-  }
-
-  private boolean hasCallFailedFor(long durationMs, long nowMs) {
-    return callFailure != null && nowMs - callFailingSinceMs >= durationMs;
-  }
-
-  private boolean isDirectiveApplied() {
-    return status != null && status.sequence() == directive.sequence();
-  }
-
-  private boolean isAssigned() {
-    return status != null && status.assigned() && isDirectiveApplied() && directive.active();
+    return !channel.hasStatus() && !listings.wasListed() && call.findAttemptFailure().filter(failure -> !failure.throttled()).isPresent()
+        && call.hasFailedFor(LAUNCH_RETRY_TIMEOUT_MS, nowMs);
   }
 
   private boolean isAssignmentOverdue(long nowMs) {
     return nowMs - unassignedSinceMs >= settings.config().assignmentTimeout().toMillis();
   }
 
-  private boolean hasOperationSucceeded() {
-    return operation != null && operation.isDone() && !operation.isCompletedExceptionally();
-  }
+  
 }
