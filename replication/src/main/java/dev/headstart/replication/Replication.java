@@ -23,15 +23,5 @@ public interface Replication {
   /** True if the broker is this one or has answered within the last second. */
   boolean isReachable(int brokerId);
 
-  /** True once the cluster has formed and every local replica is caught up and voting. */
-  boolean isReady();
-
-  /** Planned moves of leaders and replicas wait while {@code burstExpected} is true. */
-  void setBurstSignal(BooleanSupplier burstExpected);
-
-  /**
-   * Supplies the highest controller epoch that this broker or any agent connected to it has seen.
-   * {@code recover --accept-data-loss} raises the control group's term above it.
-   */
-  void setHighestEpochSource(LongSupplier highestEpoch);
+  
 }

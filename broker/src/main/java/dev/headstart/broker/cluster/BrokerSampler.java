@@ -51,11 +51,16 @@ public final class BrokerSampler {
     this.leadershipVeto = leadershipVeto;
   }
 
-  void setBurstSignal(BooleanSupplier burstExpected) {
+  /** Planned moves of leaders and replicas wait while {@code burstExpected} is true. */
+  public void setBurstSignal(BooleanSupplier burstExpected) {
     this.burstExpected = burstExpected;
   }
 
-  void setHighestEpochSource(LongSupplier highestEpoch) {
+  /**
+   * Supplies the highest controller epoch that this broker or any agent connected to it has seen.
+   * {@code recover --accept-data-loss} raises the control group's term above it.
+   */
+  public void setHighestEpochSource(LongSupplier highestEpoch) {
     this.highestEpoch = highestEpoch;
   }
 

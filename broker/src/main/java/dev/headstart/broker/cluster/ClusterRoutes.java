@@ -1,5 +1,6 @@
 package dev.headstart.broker.cluster;
 
+import static dev.headstart.broker.http.ApiRequest.requireField;
 import dev.headstart.broker.http.AccessRole;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
@@ -31,8 +32,8 @@ public final class ClusterRoutes {
           return admin.addBroker(
               new BrokerAddress(
                   parseId(request, "id"),
-                  requireField(body.host(), "host"),
-                  requireField(body.port(), "port")));
+                  requireField("host", body.host()),
+                  requireField("port", body.port())));
         });
     addRoute(
         router,
@@ -51,7 +52,7 @@ public final class ClusterRoutes {
         request ->
             admin.moveShard(
                 parseId(request, "shard"),
-                requireField(request.parseJsonBody(MoveTarget.class).to(), "to")));
+                requireField("to", request.parseJsonBody(MoveTarget.class).to())));
     addRoute(
         router,
         "POST",
@@ -85,10 +86,5 @@ public final class ClusterRoutes {
     return Integer.parseInt(text);
   }
 
-  private static <T> T requireField(@Nullable T value, String name) {
-    if (value == null) {
-      throw new ApiException(400, "field \"" + name + "\" is required");
-    }
-    return value;
-  }
+  
 }

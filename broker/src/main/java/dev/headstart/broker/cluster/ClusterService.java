@@ -123,20 +123,12 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
     return brokerId == getView().getSelfId() || getView().isReachable(brokerId);
   }
 
-  @Override
+  /** True once the cluster has formed and every local replica is caught up and voting. */
   public boolean isReady() {
     return getView().findProblem().isEmpty();
   }
 
-  @Override
-  public void setBurstSignal(BooleanSupplier burstExpected) {
-    sampler.setBurstSignal(burstExpected);
-  }
-
-  @Override
-  public void setHighestEpochSource(LongSupplier highestEpoch) {
-    sampler.setHighestEpochSource(highestEpoch);
-  }
+  
 
   @Override
   public boolean isDiskFull() {

@@ -10,11 +10,19 @@ import java.util.Map;
 final class AcknowledgementMonitor {
   static final long MAX_NORMAL_DELAY_MS = 400;
 
+  /**
+   * The saves of one interval.
+   *
+   * @param producersDelayed whether a producer was delayed at any time
+   * @param longestSaveMs the longest duration that a save has reached
+   */
+  record Delays(boolean producersDelayed, long longestSaveMs) {}
+
   /** Oldest first. {@code limits.max_connections} and the operation timeout bound its size. */
   private final Map<Long, Long> startMsBySaveId = new LinkedHashMap<>();
 
   private long lastSaveId;
-  private boolean hasDelayedResult;
+  private boolean hasUnavailableResult;
   private long longestSaveMs;
 
   /** Returns the id for {@link #endSave}. */
@@ -25,27 +33,18 @@ final class AcknowledgementMonitor {
 
   /** {@code unavailable} means that the outcome is unknown, so the producer must retry. */
   synchronized void endSave(long saveId, boolean unavailable, long nowMs) {
-    hasDelayedResult |= unavailable || isOldestSaveOverdue(nowMs);
+    hasUnavailableResult |= unavailable;
     longestSaveMs = Math.max(longestSaveMs, getOldestSaveAgeMs(nowMs));
     startMsBySaveId.remove(saveId);
   }
 
-  /** Returns the longest duration that a save has reached since the previous call. */
-  synchronized long pollLongestSaveMs(long nowMs) {
+  /** Returns the delays since the previous call. */
+  synchronized Delays pollDelays(long nowMs) {
     long durationMs = Math.max(longestSaveMs, getOldestSaveAgeMs(nowMs));
+    Delays delays = new Delays(hasUnavailableResult || durationMs > MAX_NORMAL_DELAY_MS, durationMs);
     longestSaveMs = 0;
-    return durationMs;
-  }
-
-  /** Returns whether a producer was delayed at any time since the previous call. */
-  synchronized boolean pollDelayed(long nowMs) {
-    boolean delayed = hasDelayedResult || isOldestSaveOverdue(nowMs);
-    hasDelayedResult = false;
-    return delayed;
-  }
-
-  private boolean isOldestSaveOverdue(long nowMs) {
-    return getOldestSaveAgeMs(nowMs) > MAX_NORMAL_DELAY_MS;
+    hasUnavailableResult = false;
+    return delays;
   }
 
   private long getOldestSaveAgeMs(long nowMs) {

@@ -7,7 +7,6 @@ import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.LoadReport;
-import dev.headstart.broker.control.state.ControlStateMachine;
 import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.WorkerStatistics;
@@ -124,8 +123,6 @@ public final class ControlService implements AutoCloseable {
     StatusRoutes.registerRoutes(router, service.status, service.history, client);
     EventRoute.registerRoute(router, client);
     new SettingsRoutes(context.config(), client, shards, service.retention).registerRoutes(router);
-    replication.setBurstSignal(service.status::isBurstExpected);
-    replication.setHighestEpochSource(service::getHighestEpoch);
     replication.register(
         GroupId.Kind.CONTROL, (group, directory, snapshot) -> service.openReplica(group, snapshot));
     service.reportTimer.scheduleRepeating(0, service::finishInterval);
@@ -139,6 +136,17 @@ public final class ControlService implements AutoCloseable {
   /** Returns the number of agents that are reporting to this broker. Thread-safe. */
   public int countReachableAgents() {
     return agents.countReachableAgents(IntervalTimer.getNowMs());
+  }
+
+  /** Returns whether the last known phase is an alert, a burst or its decay. Thread-safe. */
+  public boolean isBurstExpected() {
+    return status.isBurstExpected();
+  }
+
+  /** Returns the highest controller epoch that this broker or its agents have seen. Thread-safe. */
+  public long getHighestEpoch() {
+    return Math.max(
+        fence.getHighestEpoch(), agents.findHighestFence().map(AgentReport::epoch).orElse(0L));
   }
 
   public ClusterStatus getStatus() {
@@ -157,16 +165,15 @@ public final class ControlService implements AutoCloseable {
   public void close() {
     reportTimer.close();
     diskTimer.close();
-    getRunner().ifPresent(ControllerRunner::onClosed);
+    getRunner().ifPresent(ControllerRunner::close);
     client.close();
   }
 
-  private ControlStateMachine openReplica(ReplicatedGroup group, Optional<StateSnapshot> snapshot) {
-    ControllerRunner opened = new ControllerRunner(context, group, agents, shards::getStatistics);
-    ControlStateMachine stateMachine = new ControlStateMachine(snapshot, opened);
+  private ControllerRunner openReplica(ReplicatedGroup group, Optional<StateSnapshot> snapshot) {
+    ControllerRunner opened = new ControllerRunner(context, group, snapshot, agents, shards::getStatistics);
     opened.startDeciding();
     runner = opened;
-    return stateMachine;
+    return opened;
   }
 
   private void registerHandlers(PeerRpc rpc) {
@@ -217,12 +224,12 @@ public final class ControlService implements AutoCloseable {
     long nowMs = IntervalTimer.getNowMs();
 
     DispatchStatistics dispatch = dispatcher.getStatistics();
-    LoadReport report =
-        reporter.createReport(
+    AcknowledgementMonitor.Delays delays = gate.pollDelays(nowMs);
+ LoadReport report = reporter.createReport(
             shards.getStatistics(),
             dispatch,
-            gate.pollProducersDelayed(nowMs),
-            gate.pollLongestSaveMs(nowMs),
+            delays.producersDelayed(),
+            delays.longestSaveMs(),
             nowMs);
     workerConnected = !dispatch.workers().stream().allMatch(WorkerStatistics::needsReplacement);
     LoadReport admissionOnly =
@@ -255,10 +262,7 @@ public final class ControlService implements AutoCloseable {
     }
   }
 
-  private long getHighestEpoch() {
-    return Math.max(
-        fence.getHighestEpoch(), agents.findHighestFence().map(AgentReport::epoch).orElse(0L));
-  }
+  
 
   private Optional<ControllerRunner> getRunner() {
     return Optional.ofNullable(runner);

@@ -1,5 +1,10 @@
 package dev.headstart.broker.control;
 
+import dev.headstart.core.control.LogPosition;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import dev.headstart.replication.StateSnapshot;
+import dev.headstart.replication.ReplicatedStateMachine;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.control.controller.Controller;
 import dev.headstart.broker.control.controller.ControllerOutput;
@@ -8,7 +13,6 @@ import dev.headstart.broker.control.controller.LoadReport;
 import dev.headstart.broker.control.state.ControlCodec;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
-import dev.headstart.broker.control.state.ControlStateMachine;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardStatistics;
@@ -32,13 +36,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the {@link Controller} of one local control replica on its own thread, and connects it to
- * the log and the network. Thread-safe.
+ * One local replica of the control log. It runs its {@link Controller} on its own thread, and connects it to the log and the network. It holds no files: a snapshot is the encoded state. Thread-safe.
  *
  * <p>Inputs wait in bounded slots rather than in a task queue: the latest replica state, the latest
  * report of each agent, and a bounded queue of broker reports.
  */
-final class ControllerRunner implements ControlStateMachine.Listener, ControllerOutput {
+final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerRunner.class);
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_QUEUED_BROKER_REPORTS = 256;
@@ -59,8 +62,7 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
       new ArrayBlockingQueue<>(MAX_QUEUED_BROKER_REPORTS);
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final AtomicLong viewCount = new AtomicLong();
-  private volatile ReplicaView replica =
-      new ReplicaView(ControlState.INITIAL, OptionalLong.empty());
+  private volatile ReplicaView replica;
 
   // Confined to the timer's thread.
   private final Controller controller;
@@ -68,13 +70,17 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
 
   ControllerRunner(
       BrokerContext context,
-      ReplicatedGroup group,
-      AgentConnections agents,
+      ReplicatedGroup group, Optional<StateSnapshot> snapshot, AgentConnections agents,
       Supplier<List<ShardStatistics>> shardStatistics) {
     this.group = group;
     this.agents = agents;
     this.rpc = context.rpc();
     this.shardStatistics = shardStatistics;
+    ControlState state =
+        snapshot
+            .map(saved -> ControlCodec.decodeValue(saved.checkpoint(), ControlState.class))
+            .orElse(ControlState.INITIAL);
+    replica = new ReplicaView(state, OptionalLong.empty());
     controller = new Controller(context.address().id(), context.config(), this, lastDecisionMs);
   }
 
@@ -141,9 +147,20 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
   }
 
   @Override
-  public void onStateChanged(ControlState state) {
+  public byte[] apply(long term, long index, ByteBuffer encodedEntry) {
+    byte[] bytes = new byte[encodedEntry.remaining()];
+    encodedEntry.duplicate().get(bytes);
+    ControlEntry entry = ControlCodec.decodeValue(bytes, ControlEntry.class);
+    ControlState state = getState().applyEntry(entry, new LogPosition(term, index));
     replica = new ReplicaView(state, replica.epoch());
     scheduleDrain();
+    return new byte[0];
+  }
+
+  @Override
+  public CompletableFuture<StateSnapshot> takeSnapshot() {
+    return CompletableFuture.completedFuture(
+        new StateSnapshot(ControlCodec.encodeValue(getState()), List.of()));
   }
 
   @Override
@@ -159,7 +176,7 @@ final class ControllerRunner implements ControlStateMachine.Listener, Controller
   }
 
   @Override
-  public void onClosed() {
+  public void close() {
     timer.close();
   }
 

@@ -1,5 +1,6 @@
 package dev.headstart.broker.control;
 
+import static dev.headstart.broker.http.ApiRequest.requireField;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.RecordedEvent;
@@ -52,15 +53,11 @@ final class EventRoute {
 
   private static MatchEvent parseEvent(ApiRequest request) {
     Body body = request.parseJsonBody(Body.class);
-    if (body.match() == null || body.match().isEmpty()) {
-      throw new ApiException(400, "field \"match\" is required");
-    }
-    if (body.event() == null) {
-      throw new ApiException(400, "field \"event\" is required");
-    }
-    checkLength("match", body.match());
+    String match = requireField("match", "".equals(body.match()) ? null : body.match());
+    String event = requireField("event", body.event());
+    checkLength("match", match);
     checkLength("player", body.player());
-    return new MatchEvent(body.match(), MatchEventType.parse(body.event()), body.player());
+    return new MatchEvent(match, MatchEventType.parse(event), body.player());
   }
 
   private static void checkLength(String field, @Nullable String value) {

@@ -140,13 +140,9 @@ final class SamplingGate implements IngressGate {
                     IntervalTimer.getNowMs()));
   }
 
-  /** Returns whether this broker has delayed a producer since the previous call. */
-  boolean pollProducersDelayed(long nowMs) {
-    return acknowledgements.pollDelayed(nowMs);
-  }
-
-  long pollLongestSaveMs(long nowMs) {
-    return acknowledgements.pollLongestSaveMs(nowMs);
+  /** Returns how this broker has delayed its producers since the previous call. */
+  AcknowledgementMonitor.Delays pollDelays(long nowMs) {
+    return acknowledgements.pollDelays(nowMs);
   }
 
   private void sampleMessage(MessageCursor cursor, List<MatchSelector> selectors) {

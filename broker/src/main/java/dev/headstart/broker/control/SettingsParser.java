@@ -1,5 +1,6 @@
 package dev.headstart.broker.control;
 
+import static dev.headstart.broker.http.ApiRequest.requireField;
 import dev.headstart.autoscaler.RuntimeSettings;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
@@ -75,10 +76,5 @@ final class SettingsParser {
     return new RuntimeSettings.Pin(workerCount, System.currentTimeMillis() + duration.toMillis());
   }
 
-  private static <T> T requireField(String name, @Nullable T value) {
-    if (value == null) {
-      throw new ApiException(400, "field \"" + name + "\" is required");
-    }
-    return value;
-  }
+  
 }

@@ -1,5 +1,6 @@
 package dev.headstart.broker.control;
 
+import java.util.Objects;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.StatusCalculator;
@@ -74,57 +75,31 @@ final class StatusSource {
   ClusterStatus getStatus() {
     ReceivedUpdate received = latest;
     long nowMs = IntervalTimer.getNowMs();
-    String policy = StatusCalculator.formatName(config.autoscaler().policy());
-    List<ClusterStatus.Broker> brokers = describeBrokers();
     Map<Integer, ShardStatistics> statistics =
         shardService.getStatistics().stream()
             .collect(Collectors.toMap(ShardStatistics::shard, shard -> shard));
-    List<ClusterStatus.Shard> shards = describeShards(statistics);
+    List<ClusterStatus.Shard> shards = IntStream.range(0, config.cluster().shards()).mapToObj(shard -> describeShard(shard, statistics.get(shard))).toList();
     ControllerUpdate current =
         received != null && nowMs - received.receivedMs() <= UPDATE_TIMEOUT_MS
             ? received.update()
             : null;
     Readiness readiness = checkReadiness(current, shards, statistics, nowMs);
-    if (received == null) {
-      return new ClusterStatus(
-          System.currentTimeMillis(),
-          null,
-          null,
-          brokers,
-          new ClusterStatus.Workers(0, 0, 0),
-          policy,
-          "unknown",
-          initialCeiling,
-          LoadStatus.EMPTY,
-          FleetStatus.EMPTY,
-          CostStatus.ZERO,
-          List.of(),
-          List.of(),
-          List.of(),
-          shards,
-          ClusterStatus.Parameters.fromConfig(config),
-          config.cluster().singleMachine(),
-          readiness,
-          readiness.listMessages());
-    }
-    ControllerUpdate update = received.update();
-    long ageMs = nowMs - received.receivedMs();
-
+    Optional<ControllerUpdate> update = Optional.ofNullable(received).map(ReceivedUpdate::update);
     return new ClusterStatus(
         System.currentTimeMillis(),
-        ageMs,
+        received == null ? null : Long.valueOf(nowMs - received.receivedMs()),
         current == null ? null : current.controller(),
-        brokers,
-        update.workers(),
-        policy,
-        StatusCalculator.formatName(update.phase()),
-        update.ceiling(),
-        update.load(),
-        update.fleet(),
-        update.cost(),
-        update.matches(),
-        update.events(),
-        update.signals(),
+        describeBrokers(),
+        update.map(ControllerUpdate::workers).orElse(new ClusterStatus.Workers(0, 0, 0)),
+        StatusCalculator.formatName(config.autoscaler().policy()),
+        update.map(ControllerUpdate::phase).map(StatusCalculator::formatName).orElse("unknown"),
+        update.map(ControllerUpdate::ceiling).orElse(initialCeiling),
+        update.map(ControllerUpdate::load).orElse(LoadStatus.EMPTY),
+        update.map(ControllerUpdate::fleet).orElse(FleetStatus.EMPTY),
+        update.map(ControllerUpdate::cost).orElse(CostStatus.ZERO),
+        update.map(ControllerUpdate::matches).orElse(List.of()),
+        update.map(ControllerUpdate::events).orElse(List.of()),
+        update.map(ControllerUpdate::signals).orElse(List.of()),
         shards,
         ClusterStatus.Parameters.fromConfig(config),
         config.cluster().singleMachine(),
@@ -186,24 +161,14 @@ final class StatusSource {
     return check.getReadiness();
   }
 
-  private List<ClusterStatus.Shard> describeShards(Map<Integer, ShardStatistics> statistics) {
-    Map<Integer, Long> lateCounts =
-        statistics.values().stream()
-            .filter(
-                shard ->
-                    replication
-                        .getLeaderId(GroupId.ofShard(shard.shard()))
-                        .equals(Optional.of(shard.leaderId())))
-            .collect(Collectors.toMap(ShardStatistics::shard, ShardStatistics::lateCount));
-    return IntStream.range(0, config.cluster().shards())
-        .mapToObj(
-            shard ->
-                new ClusterStatus.Shard(
-                    shard,
-                    replication.getLeaderId(GroupId.ofShard(shard)).orElse(null),
-                    replication.getReplicaIds(GroupId.ofShard(shard)),
-                    statistics.containsKey(shard) ? statistics.get(shard).getBacklog() : 0,
-                    lateCounts.getOrDefault(shard, 0L)))
-        .toList();
+  private ClusterStatus.Shard describeShard(int shard, @Nullable ShardStatistics statistics) {
+    GroupId group = GroupId.ofShard(shard);
+    Integer leaderId = replication.getLeaderId(group).orElse(null);
+    return new ClusterStatus.Shard(
+        shard,
+        leaderId,
+        replication.getReplicaIds(group),
+        statistics == null ? 0 : statistics.getBacklog(),
+        statistics != null && Objects.equals(leaderId, statistics.leaderId()) ? statistics.lateCount() : 0);
   }
 }

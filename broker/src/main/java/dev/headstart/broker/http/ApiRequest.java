@@ -1,5 +1,6 @@
 package dev.headstart.broker.http;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,14 @@ public final class ApiRequest {
           name + " must be an integer from 0 to " + Long.MAX_VALUE + ", found \"" + text + "\"");
     }
     return Long.parseLong(text);
+  }
+
+  /** Returns {@code value}, the body's field {@code name}; an absent field gets 400. */
+  public static <T> T requireField(String name, @Nullable T value) {
+    if (value == null) {
+      throw new ApiException(400, "field \"" + name + "\" is required");
+    }
+    return value;
   }
 
   /** Returns the percent-decoded segment that matched {@code {name}} in the route's template. */

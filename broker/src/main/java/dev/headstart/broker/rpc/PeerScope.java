@@ -4,10 +4,8 @@ package dev.headstart.broker.rpc;
 public enum PeerScope {
   /** Either end may have no cluster id yet. Brokers of different clusters have no connection. */
   ANY_BROKER,
-  /** Both ends have the same cluster id. Either may be unclaimed or superseded. */
-  SAME_CLUSTER,
   /**
-   * Both ends are also the latest known incarnations of their broker ids. A replaced process can
+   * Both ends have the same cluster id, and are the latest known incarnations of their broker ids. A replaced process can
    * resume at any time, and two voters with one id could form two disjoint majorities.
    */
   LATEST_INCARNATION,

@@ -29,10 +29,8 @@ record PeerSession(
   boolean isInScope(PeerScope scope, PeerMembership membership) {
     return switch (scope) {
       case ANY_BROKER -> true;
-      // The handshake has refused two different ids.
-      case SAME_CLUSTER -> !local.clusterId().isEmpty() && !remote.clusterId().isEmpty();
-      case LATEST_INCARNATION ->
-          isInScope(PeerScope.SAME_CLUSTER, membership)
+      // The handshake has refused two different cluster ids.
+      case LATEST_INCARNATION -> !local.clusterId().isEmpty() && !remote.clusterId().isEmpty()
               && local.clusterId().equals(membership.clusterId())
               && local.incarnation().equals(membership.ownIncarnation())
               && membership.isLatest(local.incarnation())

@@ -94,7 +94,9 @@ public final class Broker implements AutoCloseable {
     sampler.setReachableCountSource(
         GroupId.Kind.SHARD, () -> dispatcher.getStatistics().countResponsiveWorkers());
     sampler.setReachableCountSource(GroupId.Kind.CONTROL, control::countReachableAgents);
-    sampler.setLeadershipVeto(failures::findRecentFailure);
+    sampler.setBurstSignal(control::isBurstExpected);
+ sampler.setHighestEpochSource(control::getHighestEpoch);
+ sampler.setLeadershipVeto(failures::findRecentFailure);
     rpc.listen();
     replication.start();
     HealthRoutes.registerRoutes(router, readinessChecks);

@@ -87,7 +87,7 @@ class PartialFailureTest extends ClusterTestBase {
       cluster.waitUntil(
           group + " has a leader", () -> cluster.getBroker(0).getLeaderId(group).isPresent());
       int fitId = (cluster.getBroker(0).getLeaderId(group).orElse(0) + 1) % 3;
-      IntStream.range(0, 3).forEach(id -> cluster.getBroker(id).setBurstSignal(() -> true));
+      IntStream.range(0, 3).forEach(id -> cluster.getBroker(id).getSampler().setBurstSignal(() -> true));
       cluster.getBroker(fitId).getSampler().setReachableCountSource(group.kind(), () -> 1);
       cluster.waitUntil(
           "broker " + fitId + " leads " + group,
@@ -138,7 +138,7 @@ class PartialFailureTest extends ClusterTestBase {
     int failedId = cluster.awaitLeader();
     cluster
         .getBroker(failedId)
-        .setHighestEpochSource(
+        .getSampler().setHighestEpochSource(
             () -> {
               throw new IllegalStateException("injected by the test");
             });

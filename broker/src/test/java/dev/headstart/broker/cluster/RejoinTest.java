@@ -81,7 +81,7 @@ class RejoinTest extends ClusterTestBase {
     cluster.assertConsistent(0, 1);
     cluster.close();
     FileTrees.deleteRecursively(cluster.getDataDirectory(1));
-    cluster.startBroker(1).setHighestEpochSource(() -> 5_000_000);
+    cluster.startBroker(1).getSampler().setHighestEpochSource(() -> 5_000_000);
     cluster.startBroker(2);
 
     recoverThrough(2);
@@ -101,7 +101,7 @@ class RejoinTest extends ClusterTestBase {
   void recoveryOfAWorkingClusterOnlyRaisesTheEpoch() throws Exception {
     cluster.startAll(3);
     cluster.appendValues(5);
-    cluster.getBroker(0).setHighestEpochSource(() -> 700);
+    cluster.getBroker(0).getSampler().setHighestEpochSource(() -> 700);
     assertThat(recoverThrough(0))
         .singleElement()
         .satisfies(

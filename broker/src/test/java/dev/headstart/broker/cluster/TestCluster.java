@@ -218,7 +218,7 @@ final class TestCluster implements AutoCloseable {
 
   void awaitReady() {
     waitUntil(
-        "all brokers are ready", () -> brokers.values().stream().allMatch(Replication::isReady));
+        "all brokers are ready", () -> brokers.values().stream().allMatch(ClusterService::isReady));
   }
 
   int awaitLeader() {

@@ -14,7 +14,7 @@ class AcknowledgementMonitorTest {
     for (long nowMs = 100; nowMs < 5000; nowMs += 100) {
       long saveId = monitor.beginSave(nowMs);
       monitor.endSave(previousId, /* unavailable= */ false, nowMs);
-      assertThat(monitor.pollDelayed(nowMs)).isFalse();
+      assertThat(monitor.pollDelays(nowMs).producersDelayed()).isFalse();
       previousId = saveId;
     }
   }
@@ -22,16 +22,16 @@ class AcknowledgementMonitorTest {
   @Test
   void reportsAnOverdueSaveUntilThePollAfterItsEnd() {
     long saveId = monitor.beginSave(0);
-    assertThat(monitor.pollDelayed(MAX_NORMAL_DELAY_MS)).isFalse();
-    assertThat(monitor.pollDelayed(MAX_NORMAL_DELAY_MS + 1)).isTrue();
+    assertThat(monitor.pollDelays(MAX_NORMAL_DELAY_MS).producersDelayed()).isFalse();
+    assertThat(monitor.pollDelays(MAX_NORMAL_DELAY_MS + 1).producersDelayed()).isTrue();
     monitor.endSave(saveId, /* unavailable= */ false, 1000);
-    assertThat(monitor.pollDelayed(1100)).isTrue();
-    assertThat(monitor.pollDelayed(1200)).isFalse();
+    assertThat(monitor.pollDelays(1100).producersDelayed()).isTrue();
+    assertThat(monitor.pollDelays(1200).producersDelayed()).isFalse();
   }
 
   @Test
   void reportsASaveThatFailsAtOnce() {
     monitor.endSave(monitor.beginSave(0), /* unavailable= */ true, 1);
-    assertThat(monitor.pollDelayed(2)).isTrue();
+    assertThat(monitor.pollDelays(2).producersDelayed()).isTrue();
   }
 }

@@ -63,16 +63,7 @@ public final class InMemoryReplication implements Replication, AutoCloseable {
     return brokerId == self.id();
   }
 
-  @Override
-  public boolean isReady() {
-    return groups.values().stream().allMatch(InMemoryGroup::isCaughtUp);
-  }
-
-  @Override
-  public void setBurstSignal(BooleanSupplier burstExpected) {}
-
-  @Override
-  public void setHighestEpochSource(LongSupplier highestEpoch) {}
+  
 
   @Override
   public void close() {

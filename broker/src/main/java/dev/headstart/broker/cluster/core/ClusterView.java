@@ -32,7 +32,9 @@ public final class ClusterView {
   final @Nullable BrokerAddress duplicateAddress;
 
   final long nowNs;
-  private final long startedAtNs;
+  /** A broker that has never responded counts as unreachable since this time. */
+  final long startedAtNs;
+
   private final Map<GroupId, ReplicaRun> runs;
   private final ShardTable shards;
 
@@ -162,7 +164,7 @@ public final class ClusterView {
   }
 
   public ClusterLayout describeLayout() {
-    return new LayoutBuilder(this, startedAtNs).buildLayout();
+    return new LayoutBuilder(this).buildLayout();
   }
 
   /** Returns empty if this broker is a member, and every replica placed on it is caught up. */

@@ -19,12 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** Describes a {@link ClusterView} as a {@link ClusterLayout}. */
 final class LayoutBuilder {
   private final ClusterView view;
-  private final long startedAtNs;
-
-  /** A broker that has never responded counts as unreachable since {@code startedAtNs}. */
-  LayoutBuilder(ClusterView view, long startedAtNs) {
-    this.view = view;
-    this.startedAtNs = startedAtNs;
+  
+  LayoutBuilder(ClusterView view) {
+ this.view = view;
   }
 
   ClusterLayout buildLayout() {
@@ -53,7 +50,7 @@ final class LayoutBuilder {
   private BrokerView describeBroker(BrokerAddress address) {
     Optional<BrokerSample> sample = view.findSample(address.id());
     PeerState peer = view.peers.get(address.id());
-    long sinceNs = startedAtNs;
+    long sinceNs = view.startedAtNs;
     if (peer != null) {
       sinceNs = sample.isPresent() ? peer.reachableSinceNs() : peer.requestedAtNs();
     }
