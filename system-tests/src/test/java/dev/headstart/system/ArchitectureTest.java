@@ -95,8 +95,6 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideInAPackage("dev.headstart.broker..")
-        .and()
-        .doNotHaveSimpleName("ShardRouter") // Its only periodic task clears a set.
         .should()
         .callCodeUnitWhere(
             describe(

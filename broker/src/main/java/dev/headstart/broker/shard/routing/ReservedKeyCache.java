@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.routing;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.shard.MessageKey;
@@ -14,19 +16,28 @@ import java.util.function.Function;
 
 /**
  * The keys that leaders have recently accepted, so that only a batch with a new key costs a round
- * trip for the check of limits. It is cleared well before a reservation expires. Thread-safe.
+ * trip for the check of limits. A key expires here well before its reservation does. Thread-safe.
  */
 final class ReservedKeyCache {
-  static final long CLEAR_INTERVAL_MS = 10_000;
+  static final long LIFETIME_NS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_KEYS = 1 << 16;
 
-  private final Set<MessageKey> keys = ConcurrentHashMap.newKeySet();
+  private record Generation(Set<MessageKey> keys, long startNs) {}
+
+  private final LongSupplier clockNs;
+  private volatile Generation generation;
+
+  ReservedKeyCache(LongSupplier clockNs) {
+    this.clockNs = clockNs;
+    generation = new Generation(ConcurrentHashMap.newKeySet(), clockNs.getAsLong());
+  }
 
   /** Passes the uncached keys of {@code block}, if any, to {@code reserveKeys}. */
   CompletableFuture<Optional<StateLimit>> checkKeys(
       ShardBlock block,
       Function<List<MessageKey>, CompletableFuture<Optional<StateLimit>>> reserveKeys) {
-    if (keys.containsAll(block.keys())) {
+    Set<MessageKey> keys = getUnexpiredKeys();
+ if (keys.containsAll(block.keys())) {
       return completedFuture(Optional.empty());
     }
     List<MessageKey> missingKeys =
@@ -42,7 +53,12 @@ final class ReservedKeyCache {
             });
   }
 
-  void clear() {
-    keys.clear();
+  /** Concurrent callers may each replace the generation, which only causes cache misses. */
+  private Set<MessageKey> getUnexpiredKeys() {
+    long nowNs = clockNs.getAsLong();
+    if (nowNs - generation.startNs() >= LIFETIME_NS) {
+      generation = new Generation(ConcurrentHashMap.newKeySet(), nowNs);
+    }
+    return generation.keys();
   }
 }

@@ -42,9 +42,7 @@ import java.util.stream.IntStream;
 public final class ShardRouter implements ShardService, AutoCloseable {
 
   private final ResourceStack resources = new ResourceStack();
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("shard-router", true));
-  private final ReservedKeyCache reservedKeys = new ReservedKeyCache();
+  private final ReservedKeyCache reservedKeys = new ReservedKeyCache(System::nanoTime);
   private final int shardCount;
   private final LocalReplicas replicas;
   private final ShardClient leaders;
@@ -59,9 +57,6 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     leaders = resources.add(new ShardClient(context, replication));
     this.reports = reports;
     reads = new ReadRouter(replicas, leaders, reports);
-    var unused =
-        timer.scheduleWithFixedDelay(
-            reservedKeys::clear, 0, ReservedKeyCache.CLEAR_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
   /** Starts this broker's shard replicas in the background. */
@@ -213,7 +208,6 @@ public final class ShardRouter implements ShardService, AutoCloseable {
 
   @Override
   public void close() {
-    timer.shutdown();
     resources.close();
   }
 
