@@ -1,5 +1,8 @@
 package dev.headstart.broker.cluster;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.io.IOException;
 import dev.headstart.broker.cluster.core.ClusterAction;
 import dev.headstart.broker.cluster.core.ClusterCore;
 import dev.headstart.broker.cluster.core.ClusterEvent;
@@ -35,6 +38,7 @@ final class ClusterLoop implements AutoCloseable {
   private final ReplicaHost replicas;
   private final BrokerSampler sampler;
   private final BrokerDisk disk;
+  private final Set<CompletableFuture<?>> pendingReplies = ConcurrentHashMap.newKeySet();
   private long nextTickMs;
   private boolean failed;
 
@@ -69,7 +73,9 @@ final class ClusterLoop implements AutoCloseable {
 
   <T> CompletableFuture<T> submitRequest(Function<CompletableFuture<T>, ClusterEvent> request) {
     CompletableFuture<T> reply = new CompletableFuture<>();
-    submitEvent(request.apply(reply));
+    pendingReplies.add(reply);
+ var unused = reply.whenComplete((result, failure) -> pendingReplies.remove(reply));
+ submitEvent(request.apply(reply));
     return reply;
   }
 
@@ -98,6 +104,8 @@ final class ClusterLoop implements AutoCloseable {
   /** After an exception the core's state is unknown, so the broker leaves every group. */
   private void handleEvent(Supplier<ClusterEvent> event) {
     if (failed) {
+      IOException failure = new IOException("this broker has had an internal error; restart it");
+      pendingReplies.forEach(reply -> reply.completeExceptionally(failure));
       return;
     }
     try {

@@ -147,6 +147,8 @@ class PartialFailureTest extends ClusterTestBase {
     cluster.waitUntil(
         "the others miss it", () -> !cluster.getBroker((failedId + 1) % 3).isReachable(failedId));
     assertThat(cluster.getBroker(failedId).isReady()).isFalse();
+    assertThat(cluster.getBroker(failedId).getAdmin().drainBroker(failedId))
+        .failsWithin(60, SECONDS).withThrowableThat().withCauseInstanceOf(IOException.class);
     cluster.assertConsistent((failedId + 1) % 3, (failedId + 2) % 3);
   }
 
