@@ -35,7 +35,7 @@ final class NightCostEstimate {
   @Option(
       names = "--decoys",
       paramLabel = "N",
-      description = "Credible warnings that no burst follows (default: ${DEFAULT-VALUE}).")
+      description = "Warnings that raise an alert but precede no burst (default: ${DEFAULT-VALUE}).")
   int decoyCount = 18;
 
   String describeCost(HeadstartConfig config, Rate baseline, double coreHourPrice) {

@@ -109,7 +109,7 @@ public final class AdmissionGate {
     return Optional.empty();
   }
 
-  /** Returns whether a batch must be admitted in parts, to leave room for other batches. */
+  /** Returns whether a batch must be admitted in parts, to leave capacity for other batches. */
   public synchronized boolean isLargeBatch(int messageCount) {
     return limiter.isLargeBatch(messageCount)
         || messageCount
@@ -129,11 +129,11 @@ public final class AdmissionGate {
 
   /** Admits up to {@code remainingCount} messages of a large batch, and returns their number. */
   public synchronized int admitPart(int remainingCount, long nowMs) {
-    double queueRoom =
+    double freeQueueCapacity =
         getLargeBatchQueueLimit(capacity.getCapacity()) - backlog.getMessageCount(nowMs);
     // Other gates may be admitting parts too.
-    double room = queueRoom / demand.getBrokerCount();
-    int count = (int) Math.max(0, Math.min(remainingCount, Math.ceil(room)));
+    double brokerQuota = freeQueueCapacity / demand.getBrokerCount();
+    int count = (int) Math.max(0, Math.min(remainingCount, Math.ceil(brokerQuota)));
     limiter.debitLargeBatchMessages(count, nowMs);
     largeBatchCount += count;
     addToQueue(count, nowMs);

@@ -42,7 +42,7 @@ class ForeignClusterTest extends ClusterTestBase {
   }
 
   @Test
-  void blankBrokersFormTheirOwnCluster() throws Exception {
+  void brokersWithEmptyDirectoriesFormTheirOwnCluster() throws Exception {
     reuseForeignAddress();
     List<BrokerAddress> addresses = IntStream.range(0, 4).mapToObj(cluster::getAddress).toList();
     cluster.startBroker(2);

@@ -22,7 +22,7 @@ class RejoinTest extends ClusterTestBase {
   /** Plain Ratis lets brokers 1 and 2 elect a leader here, which erases the last ten entries. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void forgetfulReplicaWaitsForTheOnlyOtherHolder(boolean restoresOldCopy) throws Exception {
+  void replicaWithDataLossWaitsForTheOnlyOtherCopy(boolean restoresOldCopy) throws Exception {
     cluster.startAll(3);
     cluster.appendValues(10);
     cluster.stopBroker(1);

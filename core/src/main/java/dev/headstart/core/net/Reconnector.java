@@ -116,7 +116,7 @@ public final class Reconnector implements AutoCloseable {
             });
   }
 
-  private void logFailure(Throwable failure, String advice) {
+  private void logFailure(Throwable failure, String hint) {
     Throwable cause = Failures.unwrapFailure(failure);
     long nowNs = System.nanoTime();
     long outageSeconds = TimeUnit.NANOSECONDS.toSeconds(nowNs - outageStartNs);
@@ -128,7 +128,7 @@ public final class Reconnector implements AutoCloseable {
               ? "the host name does not resolve"
               : Failures.describeFailure(cause);
       // A static logger would make every worker initialize the logging library at its start.
-      LoggerFactory.getLogger(Reconnector.class).warn("No connection to {}:{} for {} s: {}{}", host, port, outageSeconds, reason, advice);
+      LoggerFactory.getLogger(Reconnector.class).warn("No connection to {}:{} for {} s: {}{}", host, port, outageSeconds, reason, hint);
     }
   }
 

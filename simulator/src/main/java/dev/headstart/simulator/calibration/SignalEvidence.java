@@ -45,9 +45,9 @@ final class SignalEvidence {
     config.signals().warningEvents().forEach(event -> selected.add(event.getWireName()));
     for (String signal : SIGNALS) {
       SignalWorth worth = measureWorth(signal, selected);
-      if (worth.isUseful()) {
+      if (worth.shouldEnable()) {
         selected.add(signal);
-      } else if (worth.isUseless()) {
+      } else if (worth.shouldDisable()) {
         selected.remove(signal);
       }
     }

@@ -15,14 +15,14 @@ record SignalWorth(
   private static final int MIN_NEEDED_COUNT = 2;
 
   /** Returns whether there is enough evidence that the signal only adds false alarms. */
-  boolean isUseless() {
+  boolean shouldDisable() {
     boolean unrelated = firingCount >= MIN_FIRING_COUNT && !exceedsChance();
     boolean redundant = RecordedWarning.isTextSignal(signal) && hitCount >= MIN_REDUNDANT_HIT_COUNT;
     return neededCount == 0 && (unrelated || redundant);
   }
 
   /** Returns whether there is enough evidence to enable the signal. */
-  boolean isUseful() {
+  boolean shouldEnable() {
     return neededCount >= MIN_NEEDED_COUNT && exceedsChance();
   }
 

@@ -6,7 +6,7 @@ final class ListingHistory {
 
   private boolean everListed;
   private int omissionCount;
-  private boolean disproved;
+  private boolean hasRespondedWhileMissing;
 
   void recordListing(boolean listed) {
     everListed |= listed;
@@ -15,7 +15,7 @@ final class ListingHistory {
 
   /** A missing worker that responds is never missing again: the lists may omit stopped machines. */
   void recordResponse() {
-    disproved |= isMissing();
+    hasRespondedWhileMissing |= isMissing();
   }
 
   /** A cloud's list can lag behind a launch, so an omission means nothing until this is true. */
@@ -24,6 +24,6 @@ final class ListingHistory {
   }
 
   boolean isMissing() {
-    return everListed && !disproved && omissionCount >= MISSING_AFTER_OMISSION_COUNT;
+    return everListed && !hasRespondedWhileMissing && omissionCount >= MISSING_AFTER_OMISSION_COUNT;
   }
 }

@@ -32,7 +32,7 @@ public record BrokerHealth(
   }
 
   /** Returns why the broker is unfit to lead any group. */
-  Optional<String> findDisqualification() {
+  Optional<String> findIneligibilityReason() {
     return disk == DiskState.FAILED
         ? Optional.of("its disk has failed")
         : Optional.ofNullable(leadershipVeto);
@@ -43,8 +43,8 @@ public record BrokerHealth(
    * relation is a strict partial order, so hand-overs that follow it end. The factor of two keeps
    * ordinary differences from moving anything.
    */
-  Optional<String> findDeficiency(GroupId.Kind kind, BrokerHealth other) {
-    if (other.findDisqualification().isPresent()) {
+  Optional<String> findHandoverReason(GroupId.Kind kind, BrokerHealth other) {
+    if (other.findIneligibilityReason().isPresent()) {
       return Optional.empty();
     }
     int ownCount = reachableCounts.getOrDefault(kind, 0);
@@ -53,6 +53,6 @@ public record BrokerHealth(
         ? Optional.of(
             "it reaches %d of %d %s"
                 .formatted(ownCount, otherCount, kind == GroupId.Kind.SHARD ? "workers" : "agents"))
-        : findDisqualification();
+        : findIneligibilityReason();
   }
 }

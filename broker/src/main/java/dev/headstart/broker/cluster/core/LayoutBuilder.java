@@ -67,9 +67,9 @@ final class LayoutBuilder {
         NANOSECONDS.toMillis(view.nowNs - sinceNs),
         sample
             .map(BrokerSample::health)
-            .filter(health -> !health.slow() && health.findDisqualification().isEmpty())
+            .filter(health -> !health.slow() && health.findIneligibilityReason().isEmpty())
             .isPresent(),
-        sample.map(BrokerSample::health).flatMap(BrokerHealth::findDisqualification).orElse(null));
+        sample.map(BrokerSample::health).flatMap(BrokerHealth::findIneligibilityReason).orElse(null));
   }
 
   private GroupView describeGroup(Topology.Placement placement) {

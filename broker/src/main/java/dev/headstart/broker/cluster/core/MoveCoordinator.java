@@ -87,7 +87,7 @@ final class MoveCoordinator {
     // Ratis gives up on a silent incoming replica only while the group is idle, or with its
     // leadership.
     for (Move move : listMoves()) {
-      if (move.kind() == Move.Kind.REPLICA && !burstExpected && planner.isStuck(move)) {
+      if (move.kind() == Move.Kind.REPLICA && !burstExpected && planner.isTargetUnavailable(move)) {
         actions.accept(new ClusterAction.CommandReplica(move.group(), new ReplicaCommand.Resign()));
       }
     }

@@ -40,14 +40,14 @@ public final class MovePlanner {
     List<Move> handovers = new ArrayList<>();
     for (GroupView group : getLedGroups().filter(led -> led.isLedBy(selfId)).toList()) {
       getHosts(group)
-          .filter(host -> canTakeOver(group, host) && isFittest(group, host))
+          .filter(host -> canTakeOver(group, host) && isBestCandidate(group, host))
           .sorted(
               Comparator.comparing(
                       (BrokerView host) -> host.draining() || !host.acceptsLeadership())
                   .thenComparingLong(host -> countShardLeaders(host.id())))
           .flatMap(
               to ->
-                  findDeficiency(group, selfId, to.id())
+                  findHandoverReason(group, selfId, to.id())
                       .map(
                           reason ->
                               createMove(group, Move.Kind.LEADERSHIP, selfId, to.id(), reason))
@@ -59,7 +59,7 @@ public final class MovePlanner {
   }
 
   /** True if the broker that {@code move} copies a replica to cannot receive it. */
-  boolean isStuck(Move move) {
+  boolean isTargetUnavailable(Move move) {
     return layout
         .findBroker(move.toId())
         .map(target -> isUnavailableFor(target, config.rebalanceAfter()))
@@ -170,10 +170,10 @@ public final class MovePlanner {
   }
 
   /** True if {@code candidate} would keep the leadership, because no other replica is fitter. */
-  private boolean isFittest(GroupView group, BrokerView candidate) {
+  private boolean isBestCandidate(GroupView group, BrokerView candidate) {
     return getHosts(group)
         .filter(host -> canTakeOver(group, host))
-        .allMatch(host -> findDeficiency(group, candidate.id(), host.id()).isEmpty());
+        .allMatch(host -> findHandoverReason(group, candidate.id(), host.id()).isEmpty());
   }
 
   private boolean canTakeOver(GroupView group, BrokerView host) {
@@ -184,10 +184,10 @@ public final class MovePlanner {
             .contains(GroupId.parseName(group.name()).kind());
   }
 
-  private Optional<String> findDeficiency(GroupView group, int brokerId, int otherId) {
+  private Optional<String> findHandoverReason(GroupView group, int brokerId, int otherId) {
     GroupId.Kind kind = GroupId.parseName(group.name()).kind();
     return findHealth(brokerId)
-        .flatMap(own -> findHealth(otherId).flatMap(other -> own.findDeficiency(kind, other)));
+        .flatMap(own -> findHealth(otherId).flatMap(other -> own.findHandoverReason(kind, other)));
   }
 
   private Optional<BrokerHealth> findHealth(int brokerId) {
@@ -234,7 +234,7 @@ public final class MovePlanner {
                             findHost(group, from)
                                 .filter(
                                     to ->
-                                        isSettled(to.stableMs())
+                                        isStable(to.stableMs())
                                             && countReplicas(from) - countReplicas(to) > 1)
                                 .flatMap(
                                     to ->
@@ -246,14 +246,14 @@ public final class MovePlanner {
   /** The control group stays where it is: it costs little, and a move would start a new epoch. */
   private Optional<Move> planLeaderBalance() {
     return getLedGroups()
-        .filter(group -> isShard(group) && isSettled(group.leaderAgeMs()))
+        .filter(group -> isShard(group) && isStable(group.leaderAgeMs()))
         .flatMap(
             group ->
                 getHosts(group)
                     .filter(host -> group.isLedBy(host.id()))
                     .flatMap(from -> planHandover(group, from, "leaders are unbalanced").stream()))
         .filter(move -> countShardLeaders(move.fromId()) - countShardLeaders(move.toId()) > 1)
-        .filter(move -> isSettled(layout.findBroker(move.toId()).orElseThrow().stableMs()))
+        .filter(move -> isStable(layout.findBroker(move.toId()).orElseThrow().stableMs()))
         .findFirst();
   }
 
@@ -269,7 +269,7 @@ public final class MovePlanner {
     return getHosts(group)
         .filter(host -> host.id() != from.id() && host.acceptsLeadership() && canLead(group, host))
         .filter(
-            host -> isFittest(group, host) && findDeficiency(group, host.id(), from.id()).isEmpty())
+            host -> isBestCandidate(group, host) && findHandoverReason(group, host.id(), from.id()).isEmpty())
         .min(Comparator.comparingLong(host -> countShardLeaders(host.id())))
         .map(to -> createMove(group, Move.Kind.LEADERSHIP, from.id(), to.id(), reason));
   }
@@ -288,7 +288,7 @@ public final class MovePlanner {
     return group.getReplicaIds().stream().flatMap(id -> layout.findBroker(id).stream());
   }
 
-  private boolean isSettled(long ageMs) {
+  private boolean isStable(long ageMs) {
     return ageMs >= config.rebalanceAfter().toMillis();
   }
 

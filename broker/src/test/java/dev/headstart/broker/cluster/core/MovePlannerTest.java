@@ -72,7 +72,7 @@ class MovePlannerTest {
   }
 
   @Test
-  void eachRoleIsHandedOverForItsOwnDeficiency() {
+  void eachRoleIsHandedOverForItsOwnReason() {
     cluster = new ViewBuilder(3, 1);
     setReachableCounts(GroupId.Kind.SHARD, 0, 0, 9);
     setReachableCounts(GroupId.Kind.CONTROL, 1, 3, 1);

@@ -21,7 +21,7 @@ class RejoinGuardTest {
   private RejoinGuard guard = new RejoinGuard(0);
 
   @Test
-  void oldDiskWaitsForMembersThatItHasNeverHeardOf() {
+  void oldDiskWaitsForMembersThatAreMissingFromItsLog() {
     LogState old = new LogState(1, new EntryPosition(1, 5), MEMBER_IDS, true);
     recordReports(new LogState(3, new EntryPosition(3, 90), List.of(0, 1, 3), true), 1);
     recordReports(old, 2);
