@@ -35,7 +35,8 @@ final class NightCostEstimate {
   @Option(
       names = "--decoys",
       paramLabel = "N",
-      description = "Warnings that raise an alert but precede no burst (default: ${DEFAULT-VALUE}).")
+      description =
+          "Warnings that raise an alert but precede no burst (default: ${DEFAULT-VALUE}).")
   int decoyCount = 18;
 
   String describeCost(HeadstartConfig config, Rate baseline, double coreHourPrice) {

@@ -3,8 +3,6 @@ package dev.headstart.replication;
 import dev.headstart.core.config.BrokerAddress;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 
 /** A broker's view of every replicated group, local or not. Thread-safe; no method blocks. */
 public interface Replication {
@@ -22,6 +20,4 @@ public interface Replication {
 
   /** True if the broker is this one or has answered within the last second. */
   boolean isReachable(int brokerId);
-
-  
 }

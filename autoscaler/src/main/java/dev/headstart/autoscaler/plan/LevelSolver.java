@@ -7,8 +7,8 @@ import java.util.function.LongToDoubleFunction;
  * Finds the least levels at which a FIFO queue serves every scenario within the allowed wait.
  *
  * <p>Level 0 is the hot capacity, and level k adds the first k warm tiers. Each level is minimized
- * in turn, most expensive first, with the slower tiers full. Matching a ramp's rate would need the whole
- * fleet hot; queueing within the deadline needs about three fifths of it.
+ * in turn, most expensive first, with the slower tiers full. Matching a ramp's rate would need the
+ * whole fleet hot; queueing within the deadline needs about three fifths of it.
  */
 final class LevelSolver {
   static final long STEP_MS = 50;

@@ -87,7 +87,9 @@ public final class PoolPlanner {
     }
   }
 
-  /** Terminates the most expensive warm workers first, and keeps the rest spread over the machines. */
+  /**
+   * Terminates the most expensive warm workers first, and keeps the rest spread over the machines.
+   */
   private static void planWarmSurplus(PoolTarget target, Fleet fleet, PoolPlan plan) {
     double surplusCapacity = fleet.getTotalCapacity() - target.getTotalCapacity() + Fleet.EPSILON;
     List<PoolWorker> candidates = new ArrayList<>();
@@ -101,7 +103,8 @@ public final class PoolPlanner {
         Comparator.comparingDouble(worker -> -fleet.getTier(fleet.getWarmLevel(worker)).price());
     List<PoolWorker> workers = new ArrayList<>();
     for (PoolWorker worker :
-        new MachineShares(fleet, PoolState.WARM).sortForBalance(candidates, byDescendingPrice, -1)) {
+        new MachineShares(fleet, PoolState.WARM)
+            .sortForBalance(candidates, byDescendingPrice, -1)) {
       if (fleet.getRate(worker) <= surplusCapacity) {
         workers.add(worker);
         surplusCapacity -= fleet.getRate(worker);

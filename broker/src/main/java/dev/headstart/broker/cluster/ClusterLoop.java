@@ -1,8 +1,5 @@
 package dev.headstart.broker.cluster;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.io.IOException;
 import dev.headstart.broker.cluster.core.ClusterAction;
 import dev.headstart.broker.cluster.core.ClusterCore;
 import dev.headstart.broker.cluster.core.ClusterEvent;
@@ -12,9 +9,12 @@ import dev.headstart.core.Failures;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.replication.ratis.SerialExecutor;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,7 +38,7 @@ final class ClusterLoop implements AutoCloseable {
   private final ReplicaHost replicas;
   private final BrokerSampler sampler;
   private final BrokerDisk disk;
-  private final Set<CompletableFuture<?>> pendingReplies = ConcurrentHashMap.newKeySet();
+  private final Queue<CompletableFuture<?>> pendingReplies = new ConcurrentLinkedQueue<>();
   private long nextTickMs;
   private boolean failed;
 
@@ -74,8 +74,7 @@ final class ClusterLoop implements AutoCloseable {
   <T> CompletableFuture<T> submitRequest(Function<CompletableFuture<T>, ClusterEvent> request) {
     CompletableFuture<T> reply = new CompletableFuture<>();
     pendingReplies.add(reply);
- var unused = reply.whenComplete((result, failure) -> pendingReplies.remove(reply));
- submitEvent(request.apply(reply));
+    submitEvent(request.apply(reply));
     return reply;
   }
 
@@ -98,6 +97,7 @@ final class ClusterLoop implements AutoCloseable {
     if (nowMs >= nextTickMs) {
       nextTickMs = (nowMs / ClusterCore.TICK_INTERVAL_MS + 1) * ClusterCore.TICK_INTERVAL_MS;
       handleEvent(ClusterEvent.Tick::new);
+      pendingReplies.removeIf(CompletableFuture::isDone);
     }
   }
 

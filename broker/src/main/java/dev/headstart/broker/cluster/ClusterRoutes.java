@@ -1,6 +1,7 @@
 package dev.headstart.broker.cluster;
 
 import static dev.headstart.broker.http.ApiRequest.requireField;
+
 import dev.headstart.broker.http.AccessRole;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
@@ -85,6 +86,4 @@ public final class ClusterRoutes {
     }
     return Integer.parseInt(text);
   }
-
-  
 }

@@ -29,8 +29,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,8 +125,6 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
   public boolean isReady() {
     return getView().findProblem().isEmpty();
   }
-
-  
 
   @Override
   public boolean isDiskFull() {

@@ -41,7 +41,8 @@ final class AcknowledgementMonitor {
   /** Returns the delays since the previous call. */
   synchronized Delays pollDelays(long nowMs) {
     long durationMs = Math.max(longestSaveMs, getOldestSaveAgeMs(nowMs));
-    Delays delays = new Delays(hasUnavailableResult || durationMs > MAX_NORMAL_DELAY_MS, durationMs);
+    Delays delays =
+        new Delays(hasUnavailableResult || durationMs > MAX_NORMAL_DELAY_MS, durationMs);
     longestSaveMs = 0;
     hasUnavailableResult = false;
     return delays;

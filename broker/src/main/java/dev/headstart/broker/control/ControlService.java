@@ -170,7 +170,8 @@ public final class ControlService implements AutoCloseable {
   }
 
   private ControllerRunner openReplica(ReplicatedGroup group, Optional<StateSnapshot> snapshot) {
-    ControllerRunner opened = new ControllerRunner(context, group, snapshot, agents, shards::getStatistics);
+    ControllerRunner opened =
+        new ControllerRunner(context, group, snapshot, agents, shards::getStatistics);
     opened.startDeciding();
     runner = opened;
     return opened;
@@ -225,7 +226,8 @@ public final class ControlService implements AutoCloseable {
 
     DispatchStatistics dispatch = dispatcher.getStatistics();
     AcknowledgementMonitor.Delays delays = gate.pollDelays(nowMs);
- LoadReport report = reporter.createReport(
+    LoadReport report =
+        reporter.createReport(
             shards.getStatistics(),
             dispatch,
             delays.producersDelayed(),
@@ -261,8 +263,6 @@ public final class ControlService implements AutoCloseable {
       }
     }
   }
-
-  
 
   private Optional<ControllerRunner> getRunner() {
     return Optional.ofNullable(runner);

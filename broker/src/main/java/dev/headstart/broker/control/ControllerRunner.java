@@ -1,10 +1,5 @@
 package dev.headstart.broker.control;
 
-import dev.headstart.core.control.LogPosition;
-import java.nio.ByteBuffer;
-import java.util.Optional;
-import dev.headstart.replication.StateSnapshot;
-import dev.headstart.replication.ReplicatedStateMachine;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.control.controller.Controller;
 import dev.headstart.broker.control.controller.ControllerOutput;
@@ -18,12 +13,17 @@ import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.LogPosition;
 import dev.headstart.replication.NotLeaderException;
 import dev.headstart.replication.ReplicatedGroup;
+import dev.headstart.replication.ReplicatedStateMachine;
+import dev.headstart.replication.StateSnapshot;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -36,7 +36,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One local replica of the control log. It runs its {@link Controller} on its own thread, and connects it to the log and the network. It holds no files: a snapshot is the encoded state. Thread-safe.
+ * One local replica of the control log. It runs its {@link Controller} on its own thread, and
+ * connects it to the log and the network. It holds no files: a snapshot is the encoded state.
+ * Thread-safe.
  *
  * <p>Inputs wait in bounded slots rather than in a task queue: the latest replica state, the latest
  * report of each agent, and a bounded queue of broker reports.
@@ -70,7 +72,9 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
 
   ControllerRunner(
       BrokerContext context,
-      ReplicatedGroup group, Optional<StateSnapshot> snapshot, AgentConnections agents,
+      ReplicatedGroup group,
+      Optional<StateSnapshot> snapshot,
+      AgentConnections agents,
       Supplier<List<ShardStatistics>> shardStatistics) {
     this.group = group;
     this.agents = agents;

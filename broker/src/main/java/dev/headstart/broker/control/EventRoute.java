@@ -1,6 +1,7 @@
 package dev.headstart.broker.control;
 
 import static dev.headstart.broker.http.ApiRequest.requireField;
+
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.RecordedEvent;

@@ -1,6 +1,7 @@
 package dev.headstart.broker.control;
 
 import static dev.headstart.broker.http.ApiRequest.requireField;
+
 import dev.headstart.autoscaler.RuntimeSettings;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
@@ -75,6 +76,4 @@ final class SettingsParser {
     }
     return new RuntimeSettings.Pin(workerCount, System.currentTimeMillis() + duration.toMillis());
   }
-
-  
 }

@@ -1,6 +1,5 @@
 package dev.headstart.broker.control;
 
-import java.util.Objects;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.StatusCalculator;
@@ -17,6 +16,7 @@ import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -78,7 +78,10 @@ final class StatusSource {
     Map<Integer, ShardStatistics> statistics =
         shardService.getStatistics().stream()
             .collect(Collectors.toMap(ShardStatistics::shard, shard -> shard));
-    List<ClusterStatus.Shard> shards = IntStream.range(0, config.cluster().shards()).mapToObj(shard -> describeShard(shard, statistics.get(shard))).toList();
+    List<ClusterStatus.Shard> shards =
+        IntStream.range(0, config.cluster().shards())
+            .mapToObj(shard -> describeShard(shard, statistics.get(shard)))
+            .toList();
     ControllerUpdate current =
         received != null && nowMs - received.receivedMs() <= UPDATE_TIMEOUT_MS
             ? received.update()
@@ -169,6 +172,8 @@ final class StatusSource {
         leaderId,
         replication.getReplicaIds(group),
         statistics == null ? 0 : statistics.getBacklog(),
-        statistics != null && Objects.equals(leaderId, statistics.leaderId()) ? statistics.lateCount() : 0);
+        statistics != null && Objects.equals(leaderId, statistics.leaderId())
+            ? statistics.lateCount()
+            : 0);
   }
 }

@@ -1,11 +1,11 @@
 package dev.headstart.broker.http;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** An authorized request whose body has been received and decompressed. */
 public final class ApiRequest {

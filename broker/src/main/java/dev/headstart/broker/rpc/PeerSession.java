@@ -30,7 +30,9 @@ record PeerSession(
     return switch (scope) {
       case ANY_BROKER -> true;
       // The handshake has refused two different cluster ids.
-      case LATEST_INCARNATION -> !local.clusterId().isEmpty() && !remote.clusterId().isEmpty()
+      case LATEST_INCARNATION ->
+          !local.clusterId().isEmpty()
+              && !remote.clusterId().isEmpty()
               && local.clusterId().equals(membership.clusterId())
               && local.incarnation().equals(membership.ownIncarnation())
               && membership.isLatest(local.incarnation())

@@ -95,8 +95,8 @@ public final class Broker implements AutoCloseable {
         GroupId.Kind.SHARD, () -> dispatcher.getStatistics().countResponsiveWorkers());
     sampler.setReachableCountSource(GroupId.Kind.CONTROL, control::countReachableAgents);
     sampler.setBurstSignal(control::isBurstExpected);
- sampler.setHighestEpochSource(control::getHighestEpoch);
- sampler.setLeadershipVeto(failures::findRecentFailure);
+    sampler.setHighestEpochSource(control::getHighestEpoch);
+    sampler.setLeadershipVeto(failures::findRecentFailure);
     rpc.listen();
     replication.start();
     HealthRoutes.registerRoutes(router, readinessChecks);

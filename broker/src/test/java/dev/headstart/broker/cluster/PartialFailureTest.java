@@ -87,7 +87,8 @@ class PartialFailureTest extends ClusterTestBase {
       cluster.waitUntil(
           group + " has a leader", () -> cluster.getBroker(0).getLeaderId(group).isPresent());
       int fitId = (cluster.getBroker(0).getLeaderId(group).orElse(0) + 1) % 3;
-      IntStream.range(0, 3).forEach(id -> cluster.getBroker(id).getSampler().setBurstSignal(() -> true));
+      IntStream.range(0, 3)
+          .forEach(id -> cluster.getBroker(id).getSampler().setBurstSignal(() -> true));
       cluster.getBroker(fitId).getSampler().setReachableCountSource(group.kind(), () -> 1);
       cluster.waitUntil(
           "broker " + fitId + " leads " + group,
@@ -138,7 +139,8 @@ class PartialFailureTest extends ClusterTestBase {
     int failedId = cluster.awaitLeader();
     cluster
         .getBroker(failedId)
-        .getSampler().setHighestEpochSource(
+        .getSampler()
+        .setHighestEpochSource(
             () -> {
               throw new IllegalStateException("injected by the test");
             });
@@ -148,7 +150,9 @@ class PartialFailureTest extends ClusterTestBase {
         "the others miss it", () -> !cluster.getBroker((failedId + 1) % 3).isReachable(failedId));
     assertThat(cluster.getBroker(failedId).isReady()).isFalse();
     assertThat(cluster.getBroker(failedId).getAdmin().drainBroker(failedId))
-        .failsWithin(60, SECONDS).withThrowableThat().withCauseInstanceOf(IOException.class);
+        .failsWithin(60, SECONDS)
+        .withThrowableThat()
+        .withCauseInstanceOf(IOException.class);
     cluster.assertConsistent((failedId + 1) % 3, (failedId + 2) % 3);
   }
 

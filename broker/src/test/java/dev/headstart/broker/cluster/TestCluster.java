@@ -10,7 +10,6 @@ import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.replication.GroupId;
-import dev.headstart.replication.Replication;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;

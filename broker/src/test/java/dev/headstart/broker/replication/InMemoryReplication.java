@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 
 /** A cluster of one broker that leads every group, with the logs in memory. */
 public final class InMemoryReplication implements Replication, AutoCloseable {
@@ -62,8 +60,6 @@ public final class InMemoryReplication implements Replication, AutoCloseable {
   public boolean isReachable(int brokerId) {
     return brokerId == self.id();
   }
-
-  
 
   @Override
   public void close() {

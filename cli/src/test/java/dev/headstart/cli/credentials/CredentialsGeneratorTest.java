@@ -1,6 +1,5 @@
 package dev.headstart.cli.credentials;
 
-import dev.headstart.core.net.Reconnector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.Dialer;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
+import dev.headstart.core.net.Reconnector;
 import dev.headstart.core.net.SocketDialer;
 import dev.headstart.core.net.Transport;
 import dev.headstart.core.security.Credentials;
@@ -67,12 +67,14 @@ class CredentialsGeneratorTest {
     Dialer dialer = resources.add(new SocketDialer(getSecurity("agent")));
     CompletableFuture<Connection> mismatched = new CompletableFuture<>();
     CompletableFuture<Connection> matched = new CompletableFuture<>();
-    Reconnector.start(dialer, 
+    Reconnector.start(
+        dialer,
         "localhost",
         port,
         new MessageHandlers(),
         opened -> CompletableFuture.completedFuture(mismatched.complete(opened)));
-    Reconnector.start(dialer, 
+    Reconnector.start(
+        dialer,
         HOST,
         port,
         new MessageHandlers(),

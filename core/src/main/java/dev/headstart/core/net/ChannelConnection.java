@@ -13,14 +13,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,7 +43,7 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   private ChannelConnection(Channel channel, MessageHandlers handlers) {
     this.channel = channel;
     this.handlers = handlers;
- requests = new PendingRequests(this, channel.eventLoop());
+    requests = new PendingRequests(this, channel.eventLoop());
   }
 
   static ChannelConnection attach(Channel channel, MessageHandlers handlers) {
@@ -198,6 +191,4 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
         .writeBytes(payload);
     channel.writeAndFlush(frame, channel.voidPromise());
   }
-
-  
 }

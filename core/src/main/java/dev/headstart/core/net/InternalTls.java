@@ -46,7 +46,8 @@ final class InternalTls {
     return createClientContext(files, files.getAgentCertificate(), files.getAgentKey());
   }
 
-  private static SslContext createClientContext(Credentials credentials, Path certificate, Path key) {
+  private static SslContext createClientContext(
+      Credentials credentials, Path certificate, Path key) {
     return buildContext(
         credentials,
         () ->

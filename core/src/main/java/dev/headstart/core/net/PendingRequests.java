@@ -26,14 +26,17 @@ final class PendingRequests {
   }
 
   /** Implements {@link Connection#request}. {@code frameWriter} receives the request id. */
-  CompletableFuture<byte[]> sendRequest(MessageType type, Duration timeout, IntConsumer frameWriter) {
+  CompletableFuture<byte[]> sendRequest(
+      MessageType type, Duration timeout, IntConsumer frameWriter) {
     int requestId = lastRequestId.incrementAndGet();
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     responsesById.put(requestId, response);
     try {
       Future<?> timeoutTask =
           timer.schedule(
-              () -> failAsTimedOut(response, type, timeout), timeout.toNanos(), TimeUnit.NANOSECONDS);
+              () -> failAsTimedOut(response, type, timeout),
+              timeout.toNanos(),
+              TimeUnit.NANOSECONDS);
       var unused =
           response.whenComplete(
               (result, failure) -> {
@@ -68,13 +71,16 @@ final class PendingRequests {
     responsesById.values().forEach(this::failAsClosed);
   }
 
-  private void failAsTimedOut(CompletableFuture<byte[]> response, MessageType type, Duration timeout) {
+  private void failAsTimedOut(
+      CompletableFuture<byte[]> response, MessageType type, Duration timeout) {
     response.completeExceptionally(
         new TimeoutException(
-            "%s to %s timed out after %s ms".formatted(type.name(), connection, timeout.toMillis())));
+            "%s to %s timed out after %s ms"
+                .formatted(type.name(), connection, timeout.toMillis())));
   }
 
   private void failAsClosed(CompletableFuture<byte[]> response) {
-    response.completeExceptionally(new IOException("the connection to " + connection + " is closed"));
+    response.completeExceptionally(
+        new IOException("the connection to " + connection + " is closed"));
   }
 }

@@ -1,15 +1,14 @@
 package dev.headstart.core.net;
 
-import java.util.concurrent.RejectedExecutionException;
-import java.net.UnknownHostException;
 import dev.headstart.core.Failures;
+import java.net.UnknownHostException;
 import java.nio.channels.UnresolvedAddressException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps one connection to an address open until it is closed. Thread-safe. */
@@ -128,7 +127,8 @@ public final class Reconnector implements AutoCloseable {
               ? "the host name does not resolve"
               : Failures.describeFailure(cause);
       // A static logger would make every worker initialize the logging library at its start.
-      LoggerFactory.getLogger(Reconnector.class).warn("No connection to {}:{} for {} s: {}{}", host, port, outageSeconds, reason, hint);
+      LoggerFactory.getLogger(Reconnector.class)
+          .warn("No connection to {}:{} for {} s: {}{}", host, port, outageSeconds, reason, hint);
     }
   }
 
@@ -137,7 +137,9 @@ public final class Reconnector implements AutoCloseable {
       return;
     }
     try {
-      dialer.getTimer().schedule(
+      dialer
+          .getTimer()
+          .schedule(
               () -> attemptConnection(Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)),
               ThreadLocalRandom.current().nextLong(delayMs / 2, delayMs),
               TimeUnit.MILLISECONDS);

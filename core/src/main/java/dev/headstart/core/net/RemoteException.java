@@ -1,11 +1,10 @@
 package dev.headstart.core.net;
 
-import dev.headstart.core.Failures;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.headstart.core.Failures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.concurrent.CompletionException;
 
 /** The peer received a request and failed it. */
 public final class RemoteException extends IOException {
@@ -30,9 +29,7 @@ public final class RemoteException extends IOException {
   static byte[] encodeFailure(Throwable failure) {
     Throwable cause = Failures.unwrapFailure(failure);
     RemoteException error =
-        cause instanceof RemoteException remote
-            ? remote
-            : new RemoteException(cause.toString());
+        cause instanceof RemoteException remote ? remote : new RemoteException(cause.toString());
     byte[] message = String.valueOf(error.getMessage()).getBytes(UTF_8);
     return ByteBuffer.allocate(1 + message.length).put(error.code.getValue()).put(message).array();
   }

@@ -8,13 +8,8 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -61,7 +56,8 @@ final class SocketConnection implements Connection {
 
   @Override
   public CompletableFuture<byte[]> request(MessageType type, byte[] payload, Duration timeout) {
-    return requests.sendRequest(type, timeout, id -> writeFrame(ChannelConnection.REQUEST, type, id, payload));
+    return requests.sendRequest(
+        type, timeout, id -> writeFrame(ChannelConnection.REQUEST, type, id, payload));
   }
 
   @Override
@@ -127,6 +123,4 @@ final class SocketConnection implements Connection {
       close();
     }
   }
-
-  
 }

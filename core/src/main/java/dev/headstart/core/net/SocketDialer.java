@@ -1,26 +1,18 @@
 package dev.headstart.core.net;
 
-import java.util.concurrent.ExecutorService;
-import java.util.Set;
 import dev.headstart.core.config.SecurityConfig;
 import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -35,7 +27,8 @@ public final class SocketDialer implements Dialer {
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
 
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-  private final ExecutorService readers = Executors.newCachedThreadPool(task -> new Thread(task, "socket-reader"));
+  private final ExecutorService readers =
+      Executors.newCachedThreadPool(task -> new Thread(task, "socket-reader"));
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Optional<SSLSocketFactory> tls;
 
@@ -43,7 +36,8 @@ public final class SocketDialer implements Dialer {
     tls =
         security
             .getCredentials()
-            .map(InternalTls::createAgentContext).map(context -> ((JdkSslContext) context).context().getSocketFactory());
+            .map(InternalTls::createAgentContext)
+            .map(context -> ((JdkSslContext) context).context().getSocketFactory());
   }
 
   @Override
@@ -61,19 +55,21 @@ public final class SocketDialer implements Dialer {
   @Override
   public void close() {
     timer.shutdownNow();
- readers.shutdown();
- sockets.forEach(SocketConnection::closeSocket);
+    readers.shutdown();
+    sockets.forEach(SocketConnection::closeSocket);
   }
 
   /** Completes {@code result}, and then reads frames until the connection ends. */
-  private void runConnection(String host, int port, MessageHandlers handlers, CompletableFuture<Connection> result) {
+  private void runConnection(
+      String host, int port, MessageHandlers handlers, CompletableFuture<Connection> result) {
     Socket socket = new Socket(Proxy.NO_PROXY);
     sockets.add(socket);
     try (socket) {
       if (readers.isShutdown()) {
         throw new IOException("the dialer is closed");
       }
-      new SocketConnection(socket, connectSocket(socket, host, port), timer).readFrames(handlers, result::complete);
+      new SocketConnection(socket, connectSocket(socket, host, port), timer)
+          .readFrames(handlers, result::complete);
     } catch (IOException | RuntimeException e) {
       result.completeExceptionally(e);
     } finally {

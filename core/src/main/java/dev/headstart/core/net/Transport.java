@@ -61,23 +61,13 @@ public final class Transport implements Dialer {
 
   public static Transport createForBroker(SecurityConfig security, int threadCount) {
     return new Transport(
-        threadCount,
-        security,
-        security
-            .getCredentials()
-            .map(
-                InternalTls::createBrokerContext));
+        threadCount, security, security.getCredentials().map(InternalTls::createBrokerContext));
   }
 
   /** Creates the one-thread transport of an agent or a worker. */
   public static Transport createForAgent(SecurityConfig security) {
     return new Transport(
-        1,
-        security,
-        security
-            .getCredentials()
-            .map(
-                InternalTls::createAgentContext));
+        1, security, security.getCredentials().map(InternalTls::createAgentContext));
   }
 
   /** Returns the I/O threads, which also run short timers. */

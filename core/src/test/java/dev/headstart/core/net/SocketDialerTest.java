@@ -39,7 +39,8 @@ class SocketDialerTest {
     new Random(1).nextBytes(payload);
     try (Transport transport = Transport.createForBroker(SecurityConfig.DEFAULTS, 1);
         Dialer dialer = new SocketDialer(SecurityConfig.DEFAULTS)) {
-      Reconnector.start(dialer, 
+      Reconnector.start(
+          dialer,
           HOST,
           transport.listen(HOST, 0, handlers).getPort(),
           new MessageHandlers(),

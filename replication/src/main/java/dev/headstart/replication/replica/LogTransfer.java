@@ -20,9 +20,9 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * Replaces a replica's log with another replica's, after an interrupted move. The copy is
- * verified first and committed by one rename, so a crash leaves one complete log. Methods block.
- * The public ones serve other replicas and are thread-safe; the others run on the replica's thread.
+ * Replaces a replica's log with another replica's, after an interrupted move. The copy is verified
+ * first and committed by one rename, so a crash leaves one complete log. Methods block. The public
+ * ones serve other replicas and are thread-safe; the others run on the replica's thread.
  */
 public final class LogTransfer {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);

@@ -99,7 +99,8 @@ public final class BalancedSnapshotSource implements SnapshotSource {
     } else if (state.source.equals(primary)) {
       request.chunk().completeExceptionally(failure);
     } else {
-      if (!(Failures.unwrapFailure(failure) instanceof RemoteException) && !request.name().equals(state.failedName)) {
+      if (!(Failures.unwrapFailure(failure) instanceof RemoteException)
+          && !request.name().equals(state.failedName)) {
         state.unansweredFileCount++;
       }
       state.failedName = request.name();

@@ -1,6 +1,5 @@
 package dev.headstart.replication.snapshot;
 
-import java.util.concurrent.CompletionException;
 import static dev.headstart.replication.snapshot.BalancedSnapshotSource.MAX_REQUESTS_PER_SOURCE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

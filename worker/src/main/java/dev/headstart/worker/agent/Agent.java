@@ -51,7 +51,8 @@ public final class Agent implements AutoCloseable {
             fence.position().term(),
             fence.position().index()));
 
-    BrokerLinks brokers = resources.add(new BrokerLinks(Transport.createForAgent(config.security())));
+    BrokerLinks brokers =
+        resources.add(new BrokerLinks(Transport.createForAgent(config.security())));
     boolean remote = config.provisioner().hasCommands();
     WorkerDriver driver =
         remote

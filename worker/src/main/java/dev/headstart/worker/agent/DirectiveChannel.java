@@ -5,7 +5,10 @@ import dev.headstart.worker.process.WorkerStatus;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The directives that an agent sends to one worker, and the statuses that answer them. Not thread-safe. */
+/**
+ * The directives that an agent sends to one worker, and the statuses that answer them. Not
+ * thread-safe.
+ */
 final class DirectiveChannel {
   private final Consumer<WorkerDirective> sender;
   private WorkerDirective directive = new WorkerDirective(0, false);

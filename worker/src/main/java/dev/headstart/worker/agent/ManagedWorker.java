@@ -5,14 +5,11 @@ import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.control.WorkerTarget;
-import dev.headstart.worker.process.WorkerDirective;
 import dev.headstart.worker.process.WorkerStatus;
-import dev.headstart.worker.provision.CallFailure;
 import dev.headstart.worker.provision.WorkerDriver;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +41,8 @@ final class ManagedWorker {
   private final WorkerDriver driver;
   private final AgentHealth health;
   private final Consumer<AgentEvent> history;
- private final DirectiveChannel channel;
- private final CallTracker call;
+  private final DirectiveChannel channel;
+  private final CallTracker call;
 
   private WorkerState state = WorkerState.STARTING;
   private long stateSinceMs;
@@ -105,7 +102,10 @@ final class ManagedWorker {
 
   /** Returns one failure while the call that launches or resumes this worker is being retried. */
   LaunchFailures getRetriedLaunch() {
-    return call.findAttemptFailure().filter(failure -> isActivating()).map(failure -> new LaunchFailures(1, failure.message())).orElse(LaunchFailures.NONE);
+    return call.findAttemptFailure()
+        .filter(failure -> isActivating())
+        .map(failure -> new LaunchFailures(1, failure.message()))
+        .orElse(LaunchFailures.NONE);
   }
 
   boolean isHot() {
@@ -135,8 +135,8 @@ final class ManagedWorker {
     lastStatusMs = nowMs;
     listings.recordResponse();
     if (channel.acceptStatus(reported) && reported.assigned()) {
- unassignedSinceMs = nowMs;
- }
+      unassignedSinceMs = nowMs;
+    }
   }
 
   /** Discounts a pause of the agent itself, during which it could not read any status. */
@@ -159,11 +159,9 @@ final class ManagedWorker {
 
   void advanceState(long nowMs) {
     Optional<Throwable> failure = call.findFinalFailure();
- if (failure.isPresent()) {
+    if (failure.isPresent()) {
       if (state != WorkerState.STOPPING || call.getAgeMs(nowMs) >= TERMINATE_RETRY_MS) {
-        terminateAfterFailure(
-            "provisioner_failure: " + failure.get().getMessage(),
-            nowMs);
+        terminateAfterFailure("provisioner_failure: " + failure.get().getMessage(), nowMs);
       }
       return;
     }
@@ -190,7 +188,8 @@ final class ManagedWorker {
   private void pollCallFailure(long nowMs) {
     call.pollAttemptFailure(nowMs);
     // While the provider starts no machine at all, its failures do not count against this one.
-    if (call.findAttemptFailure().isPresent() && state != WorkerState.STARTING
+    if (call.findAttemptFailure().isPresent()
+        && state != WorkerState.STARTING
         && !health.hasActivatedSince(call.getFailingSinceMs() + UNAVAILABLE_AFTER_MS)) {
       unassignedSinceMs = nowMs;
     }
@@ -203,20 +202,24 @@ final class ManagedWorker {
       health.recordActivation(nowMs);
     } else if (isAssignmentOverdue(nowMs) || hasLaunchFailed(nowMs)) {
       terminateAfterFailure(
-          call.findAttemptFailure().map(failure -> "provisioner_failure: " + failure.message()).orElse("assignment_timeout"),
+          call.findAttemptFailure()
+              .map(failure -> "provisioner_failure: " + failure.message())
+              .orElse("assignment_timeout"),
           nowMs);
     } else if (unavailable && listings.isMissing()) {
       terminate("missing", nowMs);
     } else if (target == null) {
       terminate("command", nowMs);
-    } else if (channel.hasStatus() && !mayBeStopping && nowMs >= activationMs && !channel.isDirectiveActive()) {
+    } else if (channel.hasStatus()
+        && !mayBeStopping
+        && nowMs >= activationMs
+        && !channel.isDirectiveActive()) {
       channel.sendDirective(true);
     }
   }
 
   private void advanceHot(long nowMs) {
-    scored |=
-        channel.hasScoredLiveTask() || nowMs - stateSinceMs >= LIVE_TASK_TIMEOUT_MS;
+    scored |= channel.hasScoredLiveTask() || nowMs - stateSinceMs >= LIVE_TASK_TIMEOUT_MS;
     if (measureUnansweredMs(lastStatusMs, nowMs) >= STATUS_TIMEOUT_MS) {
       terminate("status_timeout", nowMs);
     } else if (unavailable && listings.isMissing()) {
@@ -310,8 +313,6 @@ final class ManagedWorker {
     unavailable = false;
   }
 
-  
-
   /** Excludes the silence of most remote workers, which may be the agent's own network failure. */
   private long measureUnansweredMs(long sinceMs, long nowMs) {
     boolean remote = settings.machineId() == null;
@@ -323,13 +324,13 @@ final class ManagedWorker {
   }
 
   private boolean hasLaunchFailed(long nowMs) {
-    return !channel.hasStatus() && !listings.wasListed() && call.findAttemptFailure().filter(failure -> !failure.throttled()).isPresent()
+    return !channel.hasStatus()
+        && !listings.wasListed()
+        && call.findAttemptFailure().filter(failure -> !failure.throttled()).isPresent()
         && call.hasFailedFor(LAUNCH_RETRY_TIMEOUT_MS, nowMs);
   }
 
   private boolean isAssignmentOverdue(long nowMs) {
     return nowMs - unassignedSinceMs >= settings.config().assignmentTimeout().toMillis();
   }
-
-  
 }

@@ -1,6 +1,5 @@
 package dev.headstart.worker.process;
 
-import dev.headstart.core.net.Reconnector;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.net.Dialer;
@@ -8,6 +7,7 @@ import dev.headstart.core.net.Handshake;
 import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.MessageType;
 import dev.headstart.core.net.PeerIdentity;
+import dev.headstart.core.net.Reconnector;
 import dev.headstart.core.task.BrokerList;
 import dev.headstart.core.task.TaskProtocol;
 import java.time.Duration;
@@ -278,8 +278,9 @@ public final class BrokerLinks implements AutoCloseable {
       Link link = new Link();
       links.put(broker, link);
       link.disconnect =
-          Reconnector.start(dialer, 
-              broker.host(), broker.getInternalPort(), handlers, link::openSession)::close;
+          Reconnector.start(
+                  dialer, broker.host(), broker.getInternalPort(), handlers, link::openSession)
+              ::close;
     }
   }
 }

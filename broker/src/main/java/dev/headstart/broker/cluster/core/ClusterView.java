@@ -32,6 +32,7 @@ public final class ClusterView {
   final @Nullable BrokerAddress duplicateAddress;
 
   final long nowNs;
+
   /** A broker that has never responded counts as unreachable since this time. */
   final long startedAtNs;
 

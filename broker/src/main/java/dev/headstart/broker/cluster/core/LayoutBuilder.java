@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** Describes a {@link ClusterView} as a {@link ClusterLayout}. */
 final class LayoutBuilder {
   private final ClusterView view;
-  
+
   LayoutBuilder(ClusterView view) {
- this.view = view;
+    this.view = view;
   }
 
   ClusterLayout buildLayout() {
@@ -69,7 +69,10 @@ final class LayoutBuilder {
             .map(BrokerSample::health)
             .filter(health -> !health.slow() && health.findIneligibilityReason().isEmpty())
             .isPresent(),
-        sample.map(BrokerSample::health).flatMap(BrokerHealth::findIneligibilityReason).orElse(null));
+        sample
+            .map(BrokerSample::health)
+            .flatMap(BrokerHealth::findIneligibilityReason)
+            .orElse(null));
   }
 
   private GroupView describeGroup(Topology.Placement placement) {

@@ -269,7 +269,9 @@ public final class MovePlanner {
     return getHosts(group)
         .filter(host -> host.id() != from.id() && host.acceptsLeadership() && canLead(group, host))
         .filter(
-            host -> isBestCandidate(group, host) && findHandoverReason(group, host.id(), from.id()).isEmpty())
+            host ->
+                isBestCandidate(group, host)
+                    && findHandoverReason(group, host.id(), from.id()).isEmpty())
         .min(Comparator.comparingLong(host -> countShardLeaders(host.id())))
         .map(to -> createMove(group, Move.Kind.LEADERSHIP, from.id(), to.id(), reason));
   }

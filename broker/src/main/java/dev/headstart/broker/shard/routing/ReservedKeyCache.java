@@ -1,7 +1,5 @@
 package dev.headstart.broker.shard.routing;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.shard.MessageKey;
@@ -12,7 +10,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * The keys that leaders have recently accepted, so that only a batch with a new key costs a round
@@ -37,7 +37,7 @@ final class ReservedKeyCache {
       ShardBlock block,
       Function<List<MessageKey>, CompletableFuture<Optional<StateLimit>>> reserveKeys) {
     Set<MessageKey> keys = getUnexpiredKeys();
- if (keys.containsAll(block.keys())) {
+    if (keys.containsAll(block.keys())) {
       return completedFuture(Optional.empty());
     }
     List<MessageKey> missingKeys =

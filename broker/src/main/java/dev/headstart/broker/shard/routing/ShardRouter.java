@@ -26,16 +26,12 @@ import dev.headstart.core.message.ZstdBlocks;
 import dev.headstart.core.record.ScoredRecords;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** The {@link ShardService} of one broker, and the owner of its shard replicas' resources. */

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class ReservedKeyCacheTest {
   private static final ShardBlock BLOCK =
-      new ShardBlock(0, List.of(), Set.of(MessageKey.of(Utf8Slice.of("match"), Utf8Slice.of("player"))));
+      new ShardBlock(
+          0, List.of(), Set.of(MessageKey.of(Utf8Slice.of("match"), Utf8Slice.of("player"))));
 
   private long nowNs;
   private int requestCount;
@@ -32,9 +33,13 @@ class ReservedKeyCacheTest {
 
   private void checkKeysAt(long timeNs) {
     nowNs = timeNs;
-    assertThat(cache.checkKeys(BLOCK, keys -> {
-              requestCount++;
-              return CompletableFuture.completedFuture(Optional.empty());
-            })).isCompletedWithValue(Optional.empty());
+    assertThat(
+            cache.checkKeys(
+                BLOCK,
+                keys -> {
+                  requestCount++;
+                  return CompletableFuture.completedFuture(Optional.empty());
+                }))
+        .isCompletedWithValue(Optional.empty());
   }
 }
