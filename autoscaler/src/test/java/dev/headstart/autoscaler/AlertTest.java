@@ -100,6 +100,18 @@ class AlertTest {
   }
 
   @Test
+  void feedbackPolicyAtItsDefaultsIgnoresWarningsAndCoversOnlyUnwarnedRises() {
+    AutoscalerDriver feedback =
+        new AutoscalerDriver(HeadstartConfig.DEFAULTS.with("autoscaler.policy", "feedback"));
+    feedback.sendEvent(MatchEventType.GOAL);
+    feedback.sendWarningText(0.5, 20);
+    assertThat(feedback.countWorkers(PoolState.HOT)).isLessThan(50);
+    feedback.runBurst();
+    feedback.runSeconds(10);
+    assertThat(feedback.countWorkers(PoolState.HOT)).isLessThanOrEqualTo(125);
+  }
+
+  @Test
   void keepsAnAlertThroughABotSpike() {
     driver.sendEvent(MatchEventType.GOAL);
     driver.runSeconds(10);

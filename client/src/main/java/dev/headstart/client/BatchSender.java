@@ -57,24 +57,29 @@ public final class BatchSender {
       throw new IllegalStateException(
           "the outcome of sequence " + sequence + " is unknown; use a new producer id");
     }
-    Request request =
-        new Request(Role.PRODUCE, "PUT", targetPrefix + ++sequence, encodeBody(jsonLines, length));
+    sequence++;
+    Request request = createRequest(jsonLines, length);
     Failover failover = new Failover(transport, affinity, transport.config.retryTimeout());
     while (true) {
-      Response response =
-          failover.sendRequest(request, transport.getBatchTimeout(), () -> outcomeUnknown = true);
+      Response response = sendRequest(failover, request);
       JsonNode accepted = response.getField("accepted");
       if (response.isSuccess() && accepted.isInt()) {
         outcomeUnknown = false;
         return new Outcome(accepted.intValue(), null);
       }
-      if (response.status != 429) {
+      if (outcomeUnknown && response.getField("limit").isTextual()) {
+        // An empty batch takes the sequence, so that no earlier attempt can still be saved.
+        Response fence = sendRequest(failover, createRequest(jsonLines, 0));
+        if (fence.status != 409 && fence.status != 429) {
+          outcomeUnknown = !fence.isSuccess();
+          throw response.toException();
+        }
+        response = fence;
+      } else if (response.status != 429) {
         // An invalid body or line depends on the bytes alone, so no earlier attempt saved anything
-        // either. A limit on keys or producers may have been reached since.
+        // either.
         RequestRejectedException rejection = response.toException();
-        boolean hasInvalidLine =
-            !rejection.getLineNumbers().isEmpty() && response.getField("limit").isMissingNode();
-        outcomeUnknown &= response.status != 400 && !hasInvalidLine;
+        outcomeUnknown &= response.status != 400 && rejection.getLineNumbers().isEmpty();
         throw rejection;
       }
       if (policy == RefusalPolicy.ABANDON && !outcomeUnknown) {
@@ -89,6 +94,14 @@ public final class BatchSender {
   /** After an exception, returns whether any of the failed batch's messages may be saved. */
   public boolean isOutcomeUnknown() {
     return outcomeUnknown;
+  }
+
+  private Request createRequest(byte[] jsonLines, int length) throws IOException {
+    return new Request(Role.PRODUCE, "PUT", targetPrefix + sequence, encodeBody(jsonLines, length));
+  }
+
+  private Response sendRequest(Failover failover, Request request) throws IOException {
+    return failover.sendRequest(request, transport.getBatchTimeout(), () -> outcomeUnknown = true);
   }
 
   private HttpEntity encodeBody(byte[] jsonLines, int length) throws IOException {

@@ -66,6 +66,34 @@ class ProducerTest {
     }
   }
 
+  /** A 409 for the empty batch means that the first attempt has registered the sequence since. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 409})
+  void continuesAfterAKeyLimitThatFollowsAnUnknownOutcome(int emptyBatchStatus) throws IOException {
+    StubBroker.Reply keyLimit =
+        StubBroker.replyWith(413, "{\"limit\":\"storage.max_keys_per_shard\",\"lines\":[1]}");
+    try (StubBroker broker =
+            new StubBroker(
+                StubBroker.replyWith(503, ""),
+                keyLimit,
+                StubBroker.REFUSED,
+                keyLimit,
+                StubBroker.replyWith(emptyBatchStatus, "{\"accepted\":0}"),
+                ACCEPTED);
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker));
+        Producer producer = client.createProducer()) {
+      CompletableFuture<Void> first = producer.sendMessage(Message.of("m", "new", "goal"));
+      producer.flush();
+
+      assertThat(producer.sendMessage(Message.of("m", null, "goal")))
+          .succeedsWithin(Duration.ofSeconds(30));
+      assertThat(first.isCompletedExceptionally()).isEqualTo(emptyBatchStatus == 200);
+      assertThat(broker.requests.get(4)).endsWith("/batches/1 ");
+      assertThat(broker.requests.lastIndexOf(broker.requests.get(0)))
+          .isEqualTo(emptyBatchStatus == 200 ? 3 : 5);
+    }
+  }
+
   @Test
   void blocksTheCallerWhileItsQueueIsFull() throws Exception {
     CountDownLatch release = new CountDownLatch(1);

@@ -129,6 +129,13 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Test
+  void emptyBatchFencesADelayedAttempt() throws Exception {
+    assertThat(putBatch(1, "").statusCode()).isEqualTo(200);
+    assertThat(putBatch(1, BODY).statusCode()).isEqualTo(409);
+    assertThat(shards.countSavedMessages()).isZero();
+  }
+
+  @Test
   void savesNothingOfABatchWithAnInvalidLine() throws Exception {
     assertThat(putBatch(1, BODY + "{}").body()).contains("400", "line 21");
     assertThat(shards.countSavedMessages()).isZero();
