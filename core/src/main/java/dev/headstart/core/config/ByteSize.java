@@ -8,10 +8,6 @@ import java.util.List;
 public record ByteSize(long bytes) {
   private static final List<String> UNITS = List.of("B", "KiB", "MiB", "GiB", "TiB");
 
-  public static ByteSize ofKibibytes(long count) {
-    return new ByteSize(count << 10);
-  }
-
   public static ByteSize ofMebibytes(long count) {
     return new ByteSize(count << 20);
   }
