@@ -460,7 +460,7 @@ A scheduled move does nothing if its target already leads. Ten of 12 were real a
 ## The seventh run (84077c8)
 
 A verifier that wrote neither the system nor the checker repeated the sixth run after its one fix. Scenarios, limits and loads were the same, and
-nothing was rerun. [guarantees.md](../docs/guarantees.md#fault-results) has each window's figures and the catch-up times.
+nothing was rerun. Each window's figures and the catch-up times are [below](#figures-at-150000s-and-600000s).
 
 | Promise | Verdict |
 |---|---|
@@ -471,6 +471,57 @@ nothing was rerun. [guarantees.md](../docs/guarantees.md#fault-results) has each
 | A broker with an empty or old disk catches up before it answers | Held. |
 | Stall under 1 s | Held at 150,000/s, with 827 ms at worst, and in `broker-processes` at 600,000/s, with 777 ms. Not measured in `broker-machines`, where the outbound partition raised one second's median by 690 ms and its p99 by 1,030 ms. |
 | Stall under 250 ms | Held at 150,000/s, with 243 ms in fleet growth and 164 ms in a move. Nothing fixed the sixth run's **279 ms**, so that miss stands. |
+
+### Figures at 150,000/s and 600,000/s
+
+| Fault | Stall limit | Stall | On time | Also |
+|---|---|---|---|---|
+| SIGKILL of the hot shard's leader | 1 s | 437 ms | 100% | |
+| It is frozen for 15 s; for 90 s | 1 s | 637; 646 ms | 100% | |
+| It is partitioned for 15 s | 1 s | 739 ms | 100% | |
+| Its packets to the other brokers are dropped; from them | 1 s | 827; 827 ms | 100% | |
+| Its disk does 20 operations/s and 2 MiB/s for 20 s | 1 s | 243 ms | 100% | |
+| It loses power | 1 s | 543 ms | 100% | |
+| All brokers lose power, and start 5 s later | | 12.4 s | **51.7%** | No target applies. Latency reaches 25 s. The recorder had 10% to 45% CPU steal. |
+| A follower of the hot shard returns with an empty disk; an old copy | 1 s | 465; 497 ms | 100% | Each led another shard. |
+| A broker does so while the only other holder is down for 20 s | | 26; 27 s | | No broker is ready and nothing is acknowledged until the holder returns. |
+| Rolling restart | 1 s | 371 ms | 100% | |
+| A follower restarts in the cluster of four, early; late in the run | 1 s | 177; 160 ms | 100% | Ready after 5.0; 4.8 s. |
+| 10% of workers are killed | 2 s | 81 ms | 100% | |
+| 10% of workers are frozen | 2 s | 289 ms | **40.1%** | The target is 99% of admitted. See below. |
+| One worker is 20 times slower | 2 s | 321 ms | 100% | |
+| A message makes the scorer throw; ends its process | 2 s | 77; 929 ms | 100% | |
+| The controller is killed at the first warning; frozen | 1 s | 444; 647 ms | 100% | Its successor has the alert after 0.8 s. |
+| An agent is restarted; cut off for 130 s † | 2 s | 193; 339 ms | 100% | |
+| Two of eight agents are killed † | | 184 ms | 100% | No worker process remains after 3 s. |
+| 16 s later, the controller dies during the launches † | 2 s | 461 ms | 100% | |
+| A backlog of 550,000 messages | | | | An event raises its alert in 140 ms and a text warning in 310 ms; without a backlog, 24 and 332 ms. |
+| Twice the ceiling through all brokers; through one | 2 s | 150; 198 ms | 100% of admitted | 107%; 99.5% of the ceiling is admitted over 25 s, and the rest gets 429. Latency reaches 1,841 ms. |
+| One disk is filled to the watermark, then completely | | | 100% of admitted | Batches get 429 `disk` until space is freed. |
+| 20 consumers stop reading | 1 s | 102 ms | 100% | |
+| Clocks of brokers and agents step by ±5 minutes | 1 s | 237 ms | 100% | |
+| The load grows 15 times, from 7 to 89 workers, on four clusters | 250 ms | 109, 116, 174, 243 ms | 100% | **279 ms** at commit 976eeaa. See below. |
+| Six moves of the hot shard's leadership, two to a broker without a replica | 250 ms | at most 164 ms | 100% | |
+| Twelve retention periods of 30 s | | | | From the third period on, a broker with the hot shard stores 398 to 555 MiB. At most 3,006 MiB is resident, with a 2.5 GiB heap. |
+
+† At 60,000/s, with `admission.refuse_over_capacity: false`.
+
+| Scenario | Faults | On time, per minute | Also |
+|---|---|---|---|
+| `broker-processes` | SIGKILL, freezes of 15 s and 90 s, clock steps, rolling restart | 100% | No stall exceeds 777 ms, against a limit of 1 s. The p99 is 627 ms, and 1,463 ms in the worst second. |
+| `broker-machines` | Two-way, outbound and inbound partitions, a slow disk, power loss on one broker | No message is late or refused | The p99 is 1,263 ms in the worst second. |
+| | All brokers lose power, and start 5 s later | **76.5%, 96.8%** | No target applies, but `replay` reports a **missed contract**. The stall is 10.2 s; 4.4 million messages are late and 5.2 million refused. |
+
+Seconds until `/readyz` answered 200:
+
+| After | 150,000/s | 600,000/s |
+|---|---|---|
+| SIGKILL, and 5 s down | 7 | 11 |
+| A freeze of 15 s; of 90 s | 2; 4 | 6; 13 |
+| A partition of 15 s | 2 to 3 | 3 to 7 |
+| A slow disk for 20 s | 2 | 7 |
+| A stop in a rolling restart | 4 to 5 | 5 to 6 |
+| An empty disk; an old copy | 8; 8 | Not run |
 
 ### The miss with frozen workers
 
@@ -511,3 +562,72 @@ Six of 12 scheduled moves were real at 150,000/s; neither `leader-move` window h
 into the first. The test then gave each goal its own player. The old assertion was wrong, because a duplicate must cost at most one alert.
 But the replacement was narrower: no duplicated event crossed a failover any more. The simulation now runs both workloads, and
 holds a duplicate to its original's 30 s. Both pass seeds 1 to 300.
+
+## The eighth run (987a861)
+
+This was the first run on separate machines after the rewrites of broker coordination, RPC, the Ratis guards, deduplication, admission, scorer
+failures, the agents and the planner. A verifier that wrote none of them ran the six unchanged scenarios, `worker-machines` and `partial-failures` once at
+150,000/s, and `broker-processes` and `broker-machines` once at 600,000/s. It wrote `partial-failures` before the run, with the limits of every other
+single-broker fault: 99% of offered messages on time, and no stall of 1 s.
+
+| Promise | Verdict |
+|---|---|
+| On two machines, exactly once; per-key order | Held, over 300,927,850 messages with the checker and 400,550,880 with the audit. |
+| One controller per epoch; assigned or released in 2 minutes | Held on all 80 agents. The longest wait ended with the release after 115.2 s. No command was stale. |
+| 99% within 2 s | **Missed in five windows at 150,000/s.** At 600,000/s, only the power loss on all brokers made messages late: **76.0% and 94.8%** were on time in its two minutes. |
+| Explicit refusal | Held at twice the ceiling and with a full disk. |
+| A broker with an empty or old disk catches up before it answers | Held. It was ready after 11 and 17 s, against 8 s in the seventh run. |
+| `PROGRESS` | **Violated once**: in `limits`, the consumer that reads 10 s late fell behind the 30 s retention, and got 410. |
+| Stall under 1 s | **Missed when a broker was cut off from the workers.** At 600,000/s, `broker-processes` had 712 ms at worst. |
+| Stall under 250 ms | **Missed in two of five fleet growths, and in both moves with a copy.** `partial-failures` also had **299 ms** in a move's window, although the target already led. |
+
+| Fault | Stall limit | Stall, ms | On time |
+|---|---|---|---|
+| SIGKILL of the hot shard's leader | 1 s | 448 | 100% |
+| It is frozen for 15 s; for 90 s | 1 s | 656; 690 | 100% |
+| It is partitioned for 15 s: both ways; outbound; inbound | 1 s | 649; 834; 826 | 100% |
+| Its disk does 20 operations/s for 20 s | 1 s | 415 | 100% |
+| It loses power | 1 s | 637 | 100% |
+| It is cut off from the workers only | 1 s | **1,851** | **96.2%** |
+| Its disk fails; another broker is killed after the spare has taken over; the disk returns | 1 s | 914; 469; 346 | **46.6%**; 100%; 100% |
+| A broker returns with an empty disk; an old copy | 1 s | 678; 659 | 99.11%; 99.99% |
+| Rolling restart | 1 s | 734 | **97.5%** |
+| One of four brokers restarts, early; late in the run | 1 s | 251; 131 | 100% |
+| The controller is killed at a warning; frozen | 1 s | 546; 628 | 100% |
+| It is cut off from the agents and workers only; reconnected | 1 s | **1,688**; 309 | 99.94%; 99.86% |
+| It is killed during launches † | 2 s | 509 | 100% |
+| 10% of workers are killed; frozen | 2 s | 230; 457 | 100% |
+| A scorer is 20 times slower; throws; ends its process | 2 s | 452; 197; 1,136 | 100% |
+| A worker machine is cut off; killed, at the baseline | 1 s | 125; 475 | 100% |
+| It is killed in a burst | 2 s | 166 | 100% |
+| An agent is restarted; cut off for 130 s † | 2 s | 160; 357 | 100% |
+| Twice the ceiling, through all brokers; through one | 2 s | 150; 170 | **98.4%**; **50.7%** |
+| 20 consumers stop reading | 1 s | 107 | 100% |
+| Clocks step by ±5 minutes | 1 s | 123 | 100% |
+| The fleet grows to its peak, on five clusters | 250 ms | 199; 138; **445**; **283**; 239 | 100% |
+| Moves of the hot shard, on three clusters; the last with copies | 250 ms | 126; 150; **616** | 100% |
+| All brokers lose power, and start 5 s later | None | 14,895 | **53.7%** |
+
+† At 60,000/s, with `admission.refuse_over_capacity: false`. Rows with a 2 s limit count acknowledged messages, and the others offered ones.
+
+CPU steal averaged at most 11% on each machine, except for 55% on one broker of `partial-failures`. Warm-ups stalled for up to 1.7 s, with 95.8% on time at worst.
+
+### Findings
+
+| Symptom | Evidence and cause |
+|---|---|
+| A leader without workers stalls for 1.85 s, and 86,550 messages get 429 below the ceiling | The hand-over began 1.5 s after the cut: 800 ms without an answer, a 200 ms assessment interval, and 500 ms of confirmation. At 480 messages/s that delay had made nothing late. |
+| A second stall, 27 s later | The new leader resigned over a slow disk to its most advanced follower, which was the broker without workers. In the rolling restart, rebalancing likewise chose a broker 0.1 s after its SIGTERM. |
+| Twice the ceiling: latency of 4.4 s, and later the 410 | The brokers' own p99 was under 520 ms meanwhile, steal was 2% to 14%, and the brokers and the recorder were at least 30% idle. So the delay was in the hot shard's single uncompressed stream, as in the second and third runs. |
+| A failed disk: latency of 10 s | The brokers' p99 was at most 1 s, and nothing was refused. The lag again was the consumer's. Which broker it read from was not recorded, so the one with 55% steal is only the probable cause. |
+| Moves with a copy stall for 616 and 371 ms | The transfers began 2.3 and 1.5 s after the snapshot. From reading: a transfer waited for the target's log, but not for it to be applied. |
+| `replay` reports no message as scored late inside the cluster, after a 10 s power loss | From reading: the log clock does not count the time during which all brokers are down. |
+
+### On one machine
+
+Reading the producer tables, the partial appends, the rejoin guard and the Raft handlers found no path to loss or duplication. Two runs of random faults, with a
+separate recorder, found none either, over 2.4 million messages. They combined kills, freezes, empty and old disks, one-way partitions, write errors and moves. One had batches
+that are saved in parts, and the other 31,200 producer ids with late retries. That is below the 32,768 resident rows of a shard, so **the archive did not run under faults**.
+
+They did find a stop. After a write error of 0.3 s, a follower stayed behind for 20.6 s. That is the appender's request timeout: from reading, a closing node never answered the appends
+that were waiting for its log writer. With one broker down, the same error usually stopped acknowledgements for 4.6 s.
