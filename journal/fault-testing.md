@@ -625,9 +625,9 @@ CPU steal averaged at most 11% on each machine, except for 55% on one broker of 
 
 ### On one machine
 
-Reading the producer tables, the partial appends, the rejoin guard and the Raft handlers found no path to loss or duplication. Two runs of random faults, with a
-separate recorder, found none either, over 2.4 million messages. They combined kills, freezes, empty and old disks, one-way partitions, write errors and moves. One had batches
-that are saved in parts, and the other 31,200 producer ids with late retries. That is below the 32,768 resident rows of a shard, so **the archive did not run under faults**.
+Reading the producer tables, the partial appends, the rejoin guard and the Raft handlers found no path to loss or duplication. Three runs of random faults, with a
+separate recorder, found none either, over 2.6 million messages. They combined kills, empty and old disks, one-way partitions, write errors and moves. One had batches
+that are saved in parts. Another had 17,014 producer ids with late retries, on a build with 16 resident rows instead of 32,768, so that retries reached the archive.
 
 They did find a stop. After a write error of 0.3 s, a follower stayed behind for 20.6 s. That is the appender's request timeout: from reading, a closing node never answered the appends
 that were waiting for its log writer. With one broker down, the same error usually stopped acknowledgements for 4.6 s.
