@@ -82,6 +82,7 @@ paths:
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/ScoredMessage"}}
             text/event-stream: {schema: {type: string}}
+            application/vnd.headstart.blocks.v1: {schema: {type: string, format: binary}}
         "400": {$ref: "#/components/responses/Problem", description: "A parameter is invalid, or from omits a requested shard."}
         "410": {$ref: "#/components/responses/Problem", description: Retention has removed a requested offset.}
         "503": {$ref: "#/components/responses/RetryLater"}

@@ -72,3 +72,5 @@ that completed, and an empty read must be confirmed by the shard's leader. That 
 and the others flow, because their records hide the silence. Aborting the response would also end plain curl consumers
 in every slow election. Instead, the whole stream stays silent while any read is 500 ms old: a client with a timeout
 leaves, and one without continues later.
+
+The Java client's format, the permits and the time slice are superseded by [shared-reads.md](shared-reads.md).
