@@ -31,6 +31,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Writes the nodes' configuration file, without starting them. */
   public LocalCluster(HeadstartConfig config) throws IOException {
+    this(config, /* hasResidentHeaps= */ false);
+  }
+
+  /** With {@code hasResidentHeaps}, brokers get all JVM options of {@code headstart broker}. */
+  public LocalCluster(HeadstartConfig config, boolean hasResidentHeaps) throws IOException {
     this.config = config;
     Path directory = config.node().dataDirectory().toAbsolutePath();
     lock = DirectoryLock.acquire(directory);
@@ -42,7 +47,8 @@ public final class LocalCluster implements AutoCloseable {
           new NodeProcess(
               "broker-" + broker.id(),
               directory,
-              List.of("broker", configOption, "--id=" + broker.id())));
+              List.of("broker", configOption, "--id=" + broker.id()),
+ hasResidentHeaps ? List.of("broker", "resident-heap") : List.of("broker")));
     }
     List<String> agentArguments = new ArrayList<>(List.of("agent", configOption));
     config

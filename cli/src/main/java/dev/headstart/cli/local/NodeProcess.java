@@ -37,12 +37,18 @@ public final class NodeProcess {
    */
   public NodeProcess(String name, Path clusterDirectory, List<String> arguments)
       throws IOException {
+    this(name, clusterDirectory, arguments, List.of(arguments.get(0)));
+  }
+
+  /** {@code optionFiles} are the base names of the JVM option files to apply. */
+  NodeProcess(String name, Path clusterDirectory, List<String> arguments, List<String> optionFiles)
+      throws IOException {
     this.name = name;
     this.dataDirectory = clusterDirectory.resolve(name);
     this.logFile = clusterDirectory.resolve(name + ".log");
     command.add(JdkExecutables.resolvePath("java"));
     command.addAll(SmallMachine.listJvmOptions(Runtime.getRuntime().availableProcessors()));
-    command.addAll(readJvmOptions(arguments.get(0)));
+    command.addAll(readJvmOptions(optionFiles));
     command.add("-D" + NodeLifecycle.SUPERVISED_PROPERTY + "=true");
     command.add(MAIN_CLASS);
     command.addAll(arguments);
@@ -106,14 +112,16 @@ public final class NodeProcess {
     children.forEach(ProcessHandle::destroyForcibly);
   }
 
-  /** Returns the options that bin/headstart gives the same kind of node. */
-  private static List<String> readJvmOptions(String role) throws IOException {
-    try (InputStream resource =
-        Objects.requireNonNull(
-            NodeProcess.class.getResourceAsStream("/jvm/" + role + ".options"))) {
-      String options = new String(resource.readAllBytes(), UTF_8).replaceAll("#.*", "");
-      String extraOptions = System.getenv().getOrDefault("HEADSTART_JAVA_OPTS", "");
-      return Pattern.compile("\\s+").splitAsStream((options + " " + extraOptions).strip()).toList();
+  private static List<String> readJvmOptions(List<String> optionFiles) throws IOException {
+    StringBuilder options = new StringBuilder();
+    for (String fileName : optionFiles) {
+      try (InputStream resource =
+          Objects.requireNonNull(
+              NodeProcess.class.getResourceAsStream("/jvm/" + fileName + ".options"))) {
+        options.append(new String(resource.readAllBytes(), UTF_8).replaceAll("#.*", "")).append(' ');
+      }
     }
+    options.append(System.getenv().getOrDefault("HEADSTART_JAVA_OPTS", ""));
+    return Pattern.compile("\\s+").splitAsStream(options.toString().strip()).toList();
   }
 }
