@@ -72,7 +72,10 @@ public final class BenchmarkCluster implements AutoCloseable {
     }
     int brokerCount = ClusterConfig.REPLICA_COUNT;
     LocalCluster cluster =
-        resources.add(new LocalCluster(LocalCluster.configureFreePorts(config, brokerCount), /* hasResidentHeaps= */ true));
+        resources.add(
+            new LocalCluster(
+                LocalCluster.configureFreePorts(config, brokerCount),
+                /* hasResidentHeaps= */ true));
     resources.add(() -> copyLogs(cluster, options.outputDirectory));
     System.out.println("Starting the cluster; seed " + options.seed);
     cluster.startStoppedNodes();

@@ -48,7 +48,7 @@ public final class LocalCluster implements AutoCloseable {
               "broker-" + broker.id(),
               directory,
               List.of("broker", configOption, "--id=" + broker.id()),
- hasResidentHeaps ? List.of("broker", "resident-heap") : List.of("broker")));
+              hasResidentHeaps ? List.of("broker", "resident-heap") : List.of("broker")));
     }
     List<String> agentArguments = new ArrayList<>(List.of("agent", configOption));
     config

@@ -118,7 +118,9 @@ public final class NodeProcess {
       try (InputStream resource =
           Objects.requireNonNull(
               NodeProcess.class.getResourceAsStream("/jvm/" + fileName + ".options"))) {
-        options.append(new String(resource.readAllBytes(), UTF_8).replaceAll("#.*", "")).append(' ');
+        options
+            .append(new String(resource.readAllBytes(), UTF_8).replaceAll("#.*", ""))
+            .append(' ');
       }
     }
     options.append(System.getenv().getOrDefault("HEADSTART_JAVA_OPTS", ""));

@@ -67,6 +67,7 @@ final class PipelinedAppender extends LogAppenderBase {
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicBoolean heartbeatRequested = new AtomicBoolean(true);
   private final Deque<Call> appends = new ArrayDeque<>();
+  private final AnnouncementTimer announcements = new AnnouncementTimer(System.nanoTime());
   private @Nullable Call heartbeat;
   private long heartbeatDueAtNs = System.nanoTime();
   private long retryAtNs = System.nanoTime();
@@ -105,9 +106,13 @@ final class PipelinedAppender extends LogAppenderBase {
       while (isRunning()) {
         handleReplies();
         sendHeartbeatIfDue();
-        if (!sendAppendIfDue()) {
+        long announcementDelayNs = announcements.getDelayNs(System.nanoTime());
+        if (!sendAppendIfDue(announcementDelayNs == 0)) {
           long sleepNs =
               heartbeat == null ? heartbeatDueAtNs - System.nanoTime() : heartbeatIntervalNs;
+          if (announcementDelayNs > 0) {
+            sleepNs = Math.min(sleepNs, announcementDelayNs);
+          }
           if (wakeUps.tryAcquire(sleepNs, NANOSECONDS)) {
             wakeUps.drainPermits();
           }
@@ -153,14 +158,15 @@ final class PipelinedAppender extends LogAppenderBase {
   }
 
   /** Sends new entries, or an empty append that probes or announces a new commit index. */
-  private boolean sendAppendIfDue() throws IOException {
+  private boolean sendAppendIfDue(boolean mayAnnounce) throws IOException {
     long nextIndex = getFollower().getNextIndex();
     boolean hasEntries = !probing && nextIndex < getRaftLog().getNextIndex();
     boolean isDue =
         hasEntries
             ? appends.size() < MAX_APPENDS_IN_FLIGHT
             : appends.isEmpty()
-                && (probing || sentCommitIndex < getRaftLog().getLastCommittedIndex());
+                && (probing
+                    || (mayAnnounce && sentCommitIndex < getRaftLog().getLastCommittedIndex()));
     if (!isDue || System.nanoTime() - retryAtNs < 0) {
       return false;
     }
@@ -181,6 +187,9 @@ final class PipelinedAppender extends LogAppenderBase {
                 : ReplicaMessage.APPEND_SHARD,
             nextIndex,
             request));
+    if (hasEntries) {
+      announcements.recordEntries(System.nanoTime());
+    }
     getFollower().updateNextIndex(nextIndex + entries.size());
     return true;
   }
