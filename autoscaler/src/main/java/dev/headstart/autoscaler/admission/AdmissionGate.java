@@ -180,7 +180,8 @@ public final class AdmissionGate {
             unannouncedCount,
             refusedCounts,
             pipeline,
-            budget.getMaxWaitMs());
+            budget.getMaxWaitMs(),
+            connectedWorkerCount);
     offeredCounts = new HashMap<>();
     admittedCount = 0;
     largeBatchCount = 0;
@@ -189,11 +190,14 @@ public final class AdmissionGate {
     intervalStartMs = nowMs;
     demand.addLocalReport(report, nowMs);
     limiter.updateAllocation(demand, nowMs);
-    capacity.setConnectedWorkerCount(connectedWorkerCount);
+    List<AdmissionReport> reports = demand.getReports();
+    // A broker that is cut off from the workers still forwards batches to leaders that are not.
+    capacity.setConnectedWorkerCount(
+        reports.stream().mapToInt(AdmissionReport::connectedWorkerCount).max().orElseThrow());
     capacityAllocation = demand.allocateLimit(capacity.getCapacity());
     backlog.setCapacity(capacity.getCapacity(), nowMs);
     demand.correctBacklog(backlog, nowMs);
-    List<AdmissionReport> reports = demand.getReports();
+
     budget.addReadings(
         reports.stream().map(AdmissionReport::pipeline).toList(), capacity.getCapacity());
     boolean overloaded =

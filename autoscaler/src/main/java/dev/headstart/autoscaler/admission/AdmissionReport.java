@@ -10,6 +10,7 @@ import java.util.Map;
  * @param largeBatchCount the part of {@code admittedCount} that belongs to large batches
  * @param unannouncedCount the part of {@code admittedCount} that no {@link AdmissionNotice} covered
  * @param maxWaitMs the longest predicted wait for a worker at which this gate admits a burst
+ * @param connectedWorkerCount healthy workers that accept tasks from this broker
  */
 public record AdmissionReport(
     String brokerId,
@@ -20,7 +21,8 @@ public record AdmissionReport(
     double unannouncedCount,
     Map<Refusal.Reason, Double> refusedCounts,
     PipelineReading pipeline,
-    long maxWaitMs) {
+    long maxWaitMs,
+    int connectedWorkerCount) {
   public double getRefusedCount(Refusal.Reason reason) {
     return refusedCounts.getOrDefault(reason, 0.0);
   }

@@ -136,7 +136,8 @@ class AdmissionGateTest {
               CEILING / 4,
               Map.of(),
               PipelineReading.ofBacklog(0),
-              1600),
+              1600,
+              0),
           15_000);
     }
     gate.createReport(PipelineReading.ofBacklog(0), 630, 15_000);
@@ -182,7 +183,8 @@ class AdmissionGateTest {
               CEILING / 4,
               Map.of(),
               PipelineReading.ofBacklog(900_000),
-              1600),
+              1600,
+              0),
           nowMs);
       gate.createReport(PipelineReading.ofBacklog(0), 630, nowMs);
       assertThat(gate.admit(Map.of("m1", BATCH_SIZE), nowMs).isPresent()).isEqualTo(nowMs > 2000);
@@ -238,5 +240,14 @@ class AdmissionGateTest {
     }
 
     assertThat(maxWaitsMs).containsExactly(1700L, 1700L, 1300L);
+  }
+
+  @Test
+  void brokerWithoutWorkersAdmitsWhatTheOthersCanScore() {
+    AdmissionGate gate = createGate("b1");
+    gate.acceptPeerReport(
+        createGate("b2").createReport(PipelineReading.ofBacklog(0), 40, 250), 250);
+    gate.createReport(PipelineReading.ofBacklog(0), 0, 250);
+    assertThat(gate.admit(Map.of("m1", BATCH_SIZE), 250)).isEmpty();
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.headstart.broker.cluster.core.ClusterAction;
 import dev.headstart.broker.cluster.core.ClusterView;
 import dev.headstart.broker.cluster.core.Move;
+import dev.headstart.broker.cluster.core.MovePlanner;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.rpc.RpcReplicaTransport;
 import dev.headstart.core.config.ReplicationConfig;
@@ -90,6 +91,11 @@ final class ReplicaHost implements GroupDirectory, AutoCloseable {
   @Override
   public Map<Integer, ReplicaReport> getPeerReports(GroupId group) {
     return view.get().collectSources(group);
+  }
+
+  @Override
+  public boolean isFitToLead(GroupId group, int brokerId) {
+    return new MovePlanner(view.get(), context.config()).isFitToLead(group, brokerId);
   }
 
   void registerFactory(GroupId.Kind kind, StateMachineFactory factory) {

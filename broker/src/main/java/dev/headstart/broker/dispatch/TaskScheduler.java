@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * every few tens of milliseconds. Duplicate events, and events of unknown links, are ignored.
  */
 public final class TaskScheduler {
-  private static final long ASSESSMENT_INTERVAL_MS = 200;
+  private static final long ASSESSMENT_INTERVAL_MS = 100;
 
   private final List<FeedQueue> feeds = new ArrayList<>();
   private final WorkerRegistry workers = new WorkerRegistry();

@@ -12,11 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class WorkerSession {
   private static final long MAX_HEARTBEAT_GAP_MS = 2500;
 
-  /**
-   * Lets a cut-off leader hand over within 2 s. The hand-over waits another 500 ms, by which time a
-   * worker has reported that its scorer stalls.
-   */
-  private static final long MAX_ANSWER_DELAY_MS = 800;
+  /** An answer is missing once it has taken this much longer than the worker's queue explains. */
+  private static final long MAX_ANSWER_DELAY_MS = 350;
 
   private static final long SPURIOUS_FAILURE_GAP_MS = 10_000;
 
@@ -40,6 +37,7 @@ final class WorkerSession {
   long busyMicros;
   long lastContactMs;
   long lastResultMs;
+  private long lastTaskDurationMs;
   long lastNormalRateMs;
   boolean draining;
 
@@ -67,7 +65,9 @@ final class WorkerSession {
 
   boolean isResponsive(long nowMs) {
     return nowMs - lastContactMs <= MAX_HEARTBEAT_GAP_MS
-        && (!isScorerReady() || getOldestAttemptAgeMs(nowMs) <= MAX_ANSWER_DELAY_MS);
+        && (!isScorerReady()
+            || getOldestAttemptAgeMs(nowMs)
+                <= MAX_ANSWER_DELAY_MS + (credits + 1) * lastTaskDurationMs);
   }
 
   boolean isScorerReady() {
@@ -119,6 +119,7 @@ final class WorkerSession {
       busyMicros += result.busyMicros();
       lastTaskRatePerSecond = result.scores().length * 1e6 / Math.max(1, result.busyMicros());
       lastResultMs = nowMs;
+      lastTaskDurationMs = result.busyMicros() / 1000;
     }
   }
 }

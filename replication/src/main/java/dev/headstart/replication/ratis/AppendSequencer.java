@@ -55,7 +55,7 @@ final class AppendSequencer {
     return reply;
   }
 
-  void rejectDeferred(String reason) {
+  private void rejectDeferred(String reason) {
     while (!deferred.isEmpty()) {
       deferred.remove().gapFilled().completeExceptionally(new IOException(reason));
     }

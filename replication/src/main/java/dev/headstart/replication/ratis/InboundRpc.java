@@ -9,7 +9,6 @@ import dev.headstart.replication.ReplicaTransport;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -106,9 +105,7 @@ public final class InboundRpc implements AutoCloseable {
 
   @Override
   public void close() {
-    var unused =
-        appendExecutor.submit(
-            Executors.callable(() -> sequencer.rejectDeferred("the replica has stopped")));
+
     appendExecutor.close();
     priorityExecutor.close();
   }

@@ -3,6 +3,7 @@ package dev.headstart.replication.ratis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -50,11 +51,15 @@ public final class LeaderOperations {
     return transferWhenCaughtUp(brokerId, LAG_CHECK_COUNT);
   }
 
-  /** Hands over to the most advanced follower at once, or steps down if that fails. */
+  /** Hands over to the most advanced fit follower at once, or steps down if that fails. */
   public CompletableFuture<Void> resign() {
     rpc.suspendCampaigns(context.config().electionTimeout().multipliedBy(8));
     return quorum.getMatchIndexes(division.getRaftConf()).entrySet().stream()
-        .max(Map.Entry.comparingByValue())
+        .max(
+            Comparator.comparing(
+                    (Map.Entry<Integer, Long> follower) ->
+                        context.isFitToLead().test(follower.getKey()))
+                .thenComparing(Map.Entry::getValue))
         .map(
             follower ->
                 requestTransfer(RatisTypes.toPeerId(follower.getKey()))

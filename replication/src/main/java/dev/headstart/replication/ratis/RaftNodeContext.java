@@ -8,12 +8,14 @@ import dev.headstart.replication.snapshot.SnapshotStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * What a {@link RaftNode} needs from its replica. All of it outlives the node.
  *
  * @param timer runs short periodic checks
  * @param fileRepairer implements {@link ReplicatedGroup#repairFile}
+ * @param isFitToLead tests a broker id
  * @param leadershipListener runs when the node gains or loses leadership, and must not block
  */
 public record RaftNodeContext(
@@ -26,6 +28,7 @@ public record RaftNodeContext(
     SnapshotStore snapshots,
     ScheduledExecutorService timer,
     Function<String, CompletableFuture<Void>> fileRepairer,
+    IntPredicate isFitToLead,
     Runnable leadershipListener) {
   long getElectionTimeoutNs() {
     return config.electionTimeout().toNanos();

@@ -3,8 +3,12 @@ package dev.headstart.replication.ratis;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -16,6 +20,7 @@ public final class SerialExecutor implements AutoCloseable {
   private static final int MAX_QUEUED_TASKS = 4096;
 
   private final ExecutorService executor;
+  private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
 
   public SerialExecutor(String threadName) {
     this(threadName, Thread.currentThread().getThreadGroup());
@@ -55,13 +60,32 @@ public final class SerialExecutor implements AutoCloseable {
   }
 
   /** Like {@link #submit}, but the next task does not wait for the future of this one. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The nested future is flattened.
+  // The callback passes a failure on, and futures are compared by identity.
+  @SuppressWarnings({"FutureReturnValueIgnored", "CollectionUndefinedEquality"})
   <T> CompletableFuture<T> submitAsync(Callable<CompletableFuture<T>> task) {
-    return submit(task).thenCompose(Function.identity());
+    CompletableFuture<T> result = new CompletableFuture<>();
+    pendingResults.add(result);
+    submit(task)
+        .thenCompose(Function.identity())
+        .whenComplete(
+            (value, failure) -> {
+              pendingResults.remove(result);
+              if (failure == null) {
+                result.complete(value);
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
+    return result;
   }
 
+  /** Fails the results of {@link #submitAsync}, which a stopped Ratis server never completes. */
   @Override
   public void close() {
     executor.shutdown();
+    pendingResults.forEach(
+        result ->
+            result.completeExceptionally(
+                new CompletionException(new IOException("the replica has stopped"))));
   }
 }

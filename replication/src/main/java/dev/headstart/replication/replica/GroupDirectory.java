@@ -11,4 +11,7 @@ public interface GroupDirectory {
 
   /** Returns, by broker id, the other reachable replicas whose files this one may copy. */
   Map<Integer, ReplicaReport> getPeerReports(GroupId group);
+
+  /** Returns false if another replica is fitter, so that the broker would hand over again. */
+  boolean isFitToLead(GroupId group, int brokerId);
 }

@@ -273,6 +273,7 @@ public final class Replica implements AutoCloseable {
         getSnapshots(),
         context.timer(),
         repairs::requestRepair,
+        brokerId -> context.groups().isFitToLead(group, brokerId),
         context.leadershipListener());
   }
 

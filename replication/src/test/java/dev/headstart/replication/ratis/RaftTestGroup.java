@@ -138,6 +138,7 @@ public final class RaftTestGroup implements AutoCloseable {
                 new SnapshotStore(directory.resolve("broker-" + brokerId)),
                 timer,
                 name -> CompletableFuture.allOf(),
+                id -> true,
                 () -> {}),
             VOTER_IDS);
     nodes.put(brokerId, node);

@@ -152,7 +152,7 @@ class DashboardTest {
       browser.waitForText("#stale", "no figures from a controller");
       browser.waitForText("#brokers", "broker 1 unreachable");
       browser.waitForText("#warnings", "Broker 2 is unreachable");
-      browser.waitForText("#verdict", "DEGRADED");
+      browser.waitForText("#verdict", "NOT READY");
     } finally {
       cluster.startStoppedNodes();
     }

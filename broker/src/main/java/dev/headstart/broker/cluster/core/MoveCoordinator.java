@@ -32,12 +32,12 @@ final class MoveCoordinator {
   private static final long DELAY_AFTER_FAILURE_NS = SECONDS.toNanos(5);
 
   /** Covers the age of the reports, in which a new worker reaches one broker before another. */
-  private static final long UNFIT_DELAY_NS = MILLISECONDS.toNanos(500);
+  private static final long UNFIT_DELAY_NS = MILLISECONDS.toNanos(400);
 
   /** Some faults show only on a leader, so a broker that has just handed over may look fit. */
   private static final long RESIGNATION_PERIOD_NS = SECONDS.toNanos(30);
 
-  /** Lets a new voter apply the log that it has, which would otherwise lengthen the pause. */
+  /** How long a new voter must have been caught up before it leads, to keep the pause short. */
   private static final long FOLLOW_UP_DELAY_NS = SECONDS.toNanos(1);
 
   /** {@code reply} is null unless an operator asked for the move. */
@@ -69,7 +69,11 @@ final class MoveCoordinator {
   void advanceMoves(ClusterView view, BrokerSample own) {
     resignationTimesNs.values().removeIf(timeNs -> view.nowNs - timeNs > RESIGNATION_PERIOD_NS);
     for (Move move : List.copyOf(followUpTimesNs.keySet())) {
-      if (view.nowNs - requireNonNull(followUpTimesNs.get(move)) >= 0) {
+      if (view.findReplica(move.toId(), move.group())
+          .filter(target -> !target.isCaughtUp())
+          .isPresent()) {
+        followUpTimesNs.put(move, view.nowNs + FOLLOW_UP_DELAY_NS);
+      } else if (view.nowNs - requireNonNull(followUpTimesNs.get(move)) >= 0) {
         followUpTimesNs.remove(move);
         startMove(view, move, null);
       }

@@ -58,6 +58,18 @@ public final class MovePlanner {
     return handovers;
   }
 
+  /** True if the broker's replica is caught up, and no other is fitter. */
+  public boolean isFitToLead(GroupId groupId, int brokerId) {
+    return layout
+        .findGroup(groupId.toString())
+        .flatMap(
+            group ->
+                layout
+                    .findBroker(brokerId)
+                    .filter(host -> canTakeOver(group, host) && isBestCandidate(group, host)))
+        .isPresent();
+  }
+
   /** True if the broker that {@code move} copies a replica to cannot receive it. */
   boolean isTargetUnavailable(Move move) {
     return layout

@@ -41,6 +41,10 @@ public final class LatencyMeters implements Collector {
     return latency;
   }
 
+  long getDeadlineMs() {
+    return deadlineMs;
+  }
+
   boolean isOnTime(long latencyMs) {
     return latencyMs <= deadlineMs;
   }

@@ -8,7 +8,7 @@ import org.HdrHistogram.Histogram;
  * Measures the time from admission to committed score, by the log clock. A chunk counts when its
  * last message is scored. Thread-safe.
  */
-final class LatencyTracker {
+public final class LatencyTracker {
   private static final long WINDOW_MS = 1000;
   private static final int SIGNIFICANT_DIGITS = 2;
 
@@ -18,10 +18,13 @@ final class LatencyTracker {
   private Histogram previousWindow = new Histogram(SIGNIFICANT_DIGITS);
   private Histogram currentWindow = new Histogram(SIGNIFICANT_DIGITS);
   private final LatencyMeters meters;
+  private final long recoveredEndOffset;
   private long currentWindowIndex;
   private long lateCount;
 
-  LatencyTracker(LatencyMeters meters) {
+  /** Messages before {@code recoveredEndOffset} count as late: the log clock omits their outage. */
+  public LatencyTracker(LatencyMeters meters, long recoveredEndOffset) {
+    this.recoveredEndOffset = recoveredEndOffset;
     this.meters = meters;
   }
 
@@ -37,7 +40,10 @@ final class LatencyTracker {
     rotateWindows(clockMs);
     while (!unscored.isEmpty() && unscored.element().endOffset() <= scoredCount) {
       Admission admission = unscored.remove();
-      long latencyMs = Math.max(0, clockMs - admission.clockMs());
+      long latencyMs =
+          Math.max(
+              admission.endOffset() <= recoveredEndOffset ? meters.getDeadlineMs() + 1 : 0,
+              clockMs - admission.clockMs());
       currentWindow.recordValueWithCount(latencyMs, admission.messageCount());
       meters.recordMessages(latencyMs, admission.messageCount());
       lateCount += meters.isOnTime(latencyMs) ? 0 : admission.messageCount();

@@ -45,13 +45,13 @@ public final class ShardLeader implements AutoCloseable {
       StorageConfig config,
       Dispatcher dispatcher,
       FileRepairer repairer,
-      LatencyMeters latencyMeters,
+      LatencyTracker latency,
       LongSupplier oldestCommitAgeMs,
       long lastApplyNs) {
     this.group = group;
     this.state = state;
     this.config = config;
-    latency = new LatencyTracker(latencyMeters);
+    this.latency = latency;
     long lastClockMs = state.getClockMs();
     clockMs = () -> lastClockMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastApplyNs);
     reservations = new KeyReservations(state.getKeys(), config);

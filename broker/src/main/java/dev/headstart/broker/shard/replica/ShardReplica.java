@@ -8,6 +8,7 @@ import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.leader.LatencyMeters;
+import dev.headstart.broker.shard.leader.LatencyTracker;
 import dev.headstart.broker.shard.leader.ShardLeader;
 import dev.headstart.broker.shard.state.BatchCodec;
 import dev.headstart.broker.shard.state.FileRepairer;
@@ -43,6 +44,9 @@ public final class ShardReplica implements ReplicatedStateMachine {
   private volatile @Nullable ShardLeader leader;
   private volatile boolean isClosed;
 
+  /** False until this replica has had a leader, so its log may predate an outage of the group. */
+  private boolean hasBeenCaughtUp;
+
   /** What all replicas of one broker share. {@code cacheBytes} is the share of each. */
   record Dependencies(
       StorageConfig config,
@@ -69,6 +73,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
   @Override
   public byte[] apply(long term, long index, ByteBuffer entry) throws IOException {
     maintainer.awaitCacheSpace();
+    hasBeenCaughtUp = hasBeenCaughtUp || group.isCaughtUp();
     lastApplyNs = System.nanoTime();
     long previousScoredCount = state.getScoredCount();
     List<Registration> results = state.apply(LogEntry.decode(entry));
@@ -95,7 +100,8 @@ public final class ShardReplica implements ReplicatedStateMachine {
             dependencies.config(),
             dependencies.dispatcher(),
             repairer,
-            dependencies.latencyMeters(),
+            new LatencyTracker(
+                dependencies.latencyMeters(), hasBeenCaughtUp ? 0 : state.getAdmittedCount()),
             dependencies.oldestCommitAgeMs(),
             lastApplyNs);
   }

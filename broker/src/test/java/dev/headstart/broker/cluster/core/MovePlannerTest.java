@@ -76,6 +76,10 @@ class MovePlannerTest {
     cluster = new ViewBuilder(3, 1);
     setReachableCounts(GroupId.Kind.SHARD, 0, 0, 9);
     setReachableCounts(GroupId.Kind.CONTROL, 1, 3, 1);
+    MovePlanner planner = new MovePlanner(cluster.buildView(0), ReplicationConfig.DEFAULTS);
+    assertThat(List.of(0, 1, 2))
+        .filteredOn(id -> planner.isFitToLead(SHARD, id))
+        .containsExactly(2);
     assertThat(planHandovers())
         .containsExactly(
             new Move(GroupId.CONTROL, 1, Move.Kind.LEADERSHIP, 0, 1, "it reaches 1 of 3 agents"),

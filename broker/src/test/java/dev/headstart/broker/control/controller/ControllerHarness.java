@@ -96,7 +96,8 @@ final class ControllerHarness implements ControllerOutput {
                   0,
                   Map.of(),
                   PipelineReading.ofBacklog(0),
-                  1600),
+                  1600,
+                  0),
               producersDelayed,
               new TrafficDigest(
                   "0", 250, List.of(new MatchDigest("m1", offeredPerInterval, List.of()))),

@@ -11,8 +11,9 @@ import org.junit.jupiter.api.Test;
 class LatencyTrackerTest {
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final LatencyTracker tracker =
-      new LatencyTracker(LatencyMeters.registerMeters(meters, Duration.ofSeconds(2)));
+  private final LatencyMeters latencyMeters =
+      LatencyMeters.registerMeters(meters, Duration.ofSeconds(2));
+  private final LatencyTracker tracker = new LatencyTracker(latencyMeters, 0);
 
   @Test
   void countsScoredMessagesForTwoWindows() {
@@ -45,5 +46,14 @@ class LatencyTrackerTest {
             "headstart_scoring_latency_seconds_count 100",
             "headstart_scoring_latency_seconds_sum 205.0",
             "headstart_scoring_on_time_messages_total 90.0");
+  }
+
+  @Test
+  void messagesFromBeforeARestartOfTheGroupAreLate() {
+    LatencyTracker recovered = new LatencyTracker(latencyMeters, 10);
+    recovered.addAdmission(10, 10, 0);
+    recovered.addAdmission(100, 90, 50);
+    recovered.recordScored(100, 100);
+    assertThat(recovered.getLateCount()).isEqualTo(10);
   }
 }
