@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class KeywordDetector {
   // The tokenizer never produces a token with a space.
   private static final String ANY_KEYWORD = "configured keywords";
-  private static final double MIN_SEEN_COUNT = 0.5;
   private static final double MIN_BASELINE_OBSERVATIONS = 30;
   private static final double MEASURABLE_RECENT_OBSERVATIONS = 140;
   private static final double MEASURABLE_BASELINE_OBSERVATIONS = 3000;
@@ -32,9 +31,6 @@ final class KeywordDetector {
   // Chance alone, at 25 texts a second, causes this noise floor.
   private static final double TOLERATED_NOISE_FLOOR = 0.018;
   private static final double MAX_NOISE_MARGIN = 0.25;
-  // 50 texts a second. Above it the flagged share varies less, so the margin shrinks.
-  private static final double FULL_MARGIN_RECENT_OBSERVATIONS = 200;
-  private static final double MAX_MARGIN_DIVISOR = 4;
   // Evidence that takes minutes to accumulate is no warning.
   private static final double LEAK_PER_INTERVAL = 0.125;
   // A diluted warning has few observations, and the lower threshold applies only for a minute.
@@ -135,8 +131,7 @@ final class KeywordDetector {
   /** Returns the share of texts by which this match's noise floor raises every threshold. */
   double getNoiseMargin() {
     double excessNoise = Math.max(0, noiseFloor.getShare() - TOLERATED_NOISE_FLOOR);
-    double density = table.getObservationCount(Window.RECENT) / FULL_MARGIN_RECENT_OBSERVATIONS;
-    return Math.min(MAX_NOISE_MARGIN, config.noiseMargin() * excessNoise) / Math.max(1, Math.min(density, MAX_MARGIN_DIVISOR));
+    return Math.min(MAX_NOISE_MARGIN, config.noiseMargin() * excessNoise);
   }
 
   /** Returns whether there are enough ordinary texts to find most of the surging tokens. */
@@ -152,7 +147,7 @@ final class KeywordDetector {
 
   List<String> getTopKeywords() {
     return surgingTokens.listTokens().stream()
-        .filter(token -> !token.equals(ANY_KEYWORD) && !token.equals(SurgingTokens.ANY_UNSEEN_TOKEN))
+        .filter(token -> !token.equals(ANY_KEYWORD))
         .limit(REPORTED_KEYWORD_COUNT)
         .toList();
   }
@@ -173,10 +168,6 @@ final class KeywordDetector {
         if (!token.equals(Tokenizer.LINK_TOKEN)) {
           tokens.add(table.getToken(token));
         }
-      }
-      // A warning in hundreds of new words repeats none of them, but they surge as a group.
-      if (tokens.stream().anyMatch(token -> table.getCount(token, Window.BASELINE) < MIN_SEEN_COUNT)) {
-        tokens.add(table.getToken(SurgingTokens.ANY_UNSEEN_TOKEN));
       }
       if (!Collections.disjoint(keywords, sample.tokens())) {
         tokens.add(table.getToken(ANY_KEYWORD));

@@ -13,8 +13,6 @@ final class SentimentDetector {
   private static final double RECENT_WINDOW_MS = 3000;
   private static final double MIN_OBSERVATION_COUNT = 30;
   private static final double BASELINE_OBSERVATION_COUNT = 8000;
-  // Makes the baseline span at least two minutes, so that it does not follow a gradual swing.
-  private static final double MAX_LEARNED_PER_INTERVAL = 16;
   private static final double MIN_VARIANCE = 0.02;
   private static final double MIN_STANDARD_SCORE = 4.5;
   private static final double TYPICAL_TOPIC_SCORE = 0.5;
@@ -48,11 +46,9 @@ final class SentimentDetector {
     if (unlearnedIntervals.size() > TextSignals.LEARNING_LAG_INTERVALS) {
       List<TextSample> oldest = unlearnedIntervals.remove();
       if (learning) {
-        double scale = Math.min(1, MAX_LEARNED_PER_INTERVAL / Math.max(1, oldest.size()));
         for (TextSample sample : oldest) {
-          double weight = scale * sample.weight();
-          baseline.addValue(sample.sentiment(), weight);
-          baselineSquare.addValue(sample.sentiment() * sample.sentiment(), weight);
+          baseline.addValue(sample.sentiment(), sample.weight());
+          baselineSquare.addValue(sample.sentiment() * sample.sentiment(), sample.weight());
         }
       }
     }

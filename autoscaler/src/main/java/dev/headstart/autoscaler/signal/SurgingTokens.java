@@ -14,17 +14,9 @@ import java.util.List;
  * expected share is that of a mixture of ordinary texts and reactions. Not thread-safe.
  */
 final class SurgingTokens {
-  /** Stands for the tokens that the baseline lacks. It surges only where MIN_SHARE hides them. */
-  static final String ANY_UNSEEN_TOKEN = "unseen tokens";
-
   private static final double MIN_COUNT = 1.5;
-  // In dense text, thousands of rarer tokens recur by chance and would raise the noise floor.
-  private static final double MIN_SHARE = 0.0015;
-  private static final double MIN_RATIO = 1.3;
+  private static final double MIN_RATIO = 2;
   private static final double MIN_LOG_LIKELIHOOD = 4.5;
-  // Only a common token is significant below this ratio, and its chance surge flags many texts.
-  private static final double SMALL_RATIO = 2;
-  private static final double SMALL_RATIO_LOG_LIKELIHOOD = 7;
   private static final int BACKGROUND_TEXT_COUNT = 500;
   // Makes the background span 30 s, so that a slowly detected warning does not fill it.
   private static final int BACKGROUND_TEXTS_PER_INTERVAL = 4;
@@ -101,12 +93,7 @@ final class SurgingTokens {
             + reactionShare * Math.max(0, table.getShare(token, Window.REACTIONS) - baselineShare);
     double recentShare = table.getShare(token, Window.RECENT);
     double recentCount = table.getCount(token, Window.RECENT);
-    // reactionShare is only an estimate, so its error can explain a small ratio.
-    double minRatio = reactionShare > 0 || !isDense() ? SMALL_RATIO : MIN_RATIO;
-    if (recentShare <= Math.max(MIN_SHARE, minRatio * expectedShare) || recentCount < MIN_COUNT) {
-      return false;
-    }
-    if (token.text.equals(ANY_UNSEEN_TOKEN) && !isDense()) {
+    if (recentShare <= MIN_RATIO * expectedShare || recentCount < MIN_COUNT) {
       return false;
     }
     // The size of one sample that would estimate expectedShare as precisely as both windows do.
@@ -122,13 +109,7 @@ final class SurgingTokens {
     if (referenceCount > 1e-9) {
       logLikelihood += referenceCount * Math.log(expectedShare / pooledShare);
     }
-    boolean smallRatio = recentShare <= SMALL_RATIO * expectedShare;
-    return logLikelihood > (smallRatio ? SMALL_RATIO_LOG_LIKELIHOOD : MIN_LOG_LIKELIHOOD);
-  }
-
-  /** Returns whether MIN_SHARE is the stricter limit, as it is above 250 texts a second. */
-  private boolean isDense() {
-    return MIN_SHARE * table.getObservationCount(Window.RECENT) >= MIN_COUNT;
+    return logLikelihood > MIN_LOG_LIKELIHOOD;
   }
 
   private static double getFlaggedWeight(TokenizedText text) {

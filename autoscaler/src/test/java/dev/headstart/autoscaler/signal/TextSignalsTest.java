@@ -7,7 +7,6 @@ import dev.headstart.core.config.SignalsConfig;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -26,7 +25,6 @@ class TextSignalsTest {
   private final TextSignals signals =
       new TextSignals(SignalsConfig.DEFAULTS, Duration.ofSeconds(90));
   private int textsPerInterval = 26;
-  private int brokerCount = 1;
   private double addedRate;
   private boolean burstRising;
   private long nowMs;
@@ -115,39 +113,6 @@ class TextSignalsTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"3, 0.25, 0.45", "1000, 0, 0.25"})
-  void confirmsAWarningInCommonWordsOrInManyNewWords(int wordCount, double ordinaryShare, double warningShare) {
-    brokerCount = 4;
-    Supplier<String> words = () -> "k" + random.nextInt(wordCount);
-    assertThat(sendWithWord(words, ordinaryShare, 90)).isEmpty();
-    assertThat(sendWithWord(words, warningShare, 12)).anyMatch(TextFiring::confirmed);
-  }
-
-  @Test
-  void confirmsAWarningInDenseTextWhoseTopicsDrift() {
-    brokerCount = 4;
-    Supplier<String> words = () -> "t" + (nowMs / 4000 + random.nextInt(20));
-    sendWithWord(words, 0.2, 400);
-    assertThat(sendWithWord(words, 0.2, 20)).isEmpty();
-    assertThat(sendWithWord(() -> random.nextBoolean() ? "card" : words.get(), 0.4, 10)).anyMatch(TextFiring::confirmed);
-  }
-
-  @Test
-  void detectsASentimentSwingThatGrowsSlowlyInDenseText() {
-    SentimentDetector detector = new SentimentDetector(SignalsConfig.DEFAULTS);
-    for (int interval = -480; interval <= 160; interval++) {
-      float sentiment = 0.15f * Math.max(0, interval) / 160;
-      detector.addSamples(Collections.nCopies(100, new TextSample(0, 1, sentiment, List.of())), true);
-    }
-    assertThat(detector.getStrength(0)).isGreaterThan(1);
-  }
-
-  /** Appends one of {@code words} to {@code share} of the ordinary texts. */
-  private List<TextFiring> sendWithWord(Supplier<String> words, double share, int seconds) {
-    return sendTexts(() -> drawWords("w", 3000, 5) + (random.nextDouble() < share ? words.get() : ""), seconds);
-  }
-
   /** Replaces {@code share} of the ordinary texts. The added rate consists of "goal" texts. */
   private List<TextFiring> sendTopic(String topic, double share, int seconds) {
     return sendTexts(
@@ -175,15 +140,11 @@ class TextSignalsTest {
       nowMs += TrafficDigest.INTERVAL_MS;
       addedRate *= burstRising ? 1 : StrictMath.pow(0.5, 1 / 80.0);
       rates.addRate(BASELINE_RATE + addedRate, addedRate < 0.3 * BASELINE_RATE);
-      List<TextSample> samples = new ArrayList<>();
-      for (int broker = 0; broker < brokerCount; broker++) {
       for (int index = 0; index < textsPerInterval; index++) {
         byte[] text = texts.get().getBytes(StandardCharsets.UTF_8);
         sampler.offer("m1", text, 0, text.length, 100);
       }
-      samples.addAll(sampler.drain(250).matches().get(0).samples());
-      }
-      signals.addSamples(samples, rates, burstRising, nowMs);
+      signals.addSamples(sampler.drain(250).matches().get(0).samples(), rates, burstRising, nowMs);
       firings.addAll(signals.createReading(rates).firings());
     }
     return firings;
