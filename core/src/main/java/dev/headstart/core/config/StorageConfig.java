@@ -13,8 +13,8 @@ import java.time.Duration;
  * @param minFreeDisk ingress refuses batches while a broker has less free disk space than this
  * @param segmentSize the size at which a segment file is closed and the next one begins
  * @param cacheSize the memory in which a broker keeps the latest messages and scores of all shards
- * @param entryInterval the shortest time between two log entries of a shard; a longer one saves CPU
- *     and adds latency
+ * @param entryInterval the shortest mean time between log entries of a shard; a longer one saves
+ *     CPU and adds latency
  * @param operationTimeout how long a broker retries an operation on a shard before it answers 503
  * @param maxProducersPerShard the most producer ids that one shard registers
  * @param maxKeysPerShard the most (match, player) keys that one shard holds

@@ -1,0 +1,65 @@
+# The write path's CPU and latency
+
+Targets against ddbfdb6: half the burst's peak cores and p99; 1 core and 60 ms at 40,000 messages/s; the contract and a 500 ms stall
+through a leader's death at 600,000/s on 4-core machines; three times the rate on 12 brokers. **None is fully met.**
+[docs/benchmarks.md](../docs/benchmarks.md) has the final figures.
+
+## The redesign's cost
+
+`limit --rates 600k/s`, alternately. ddbfdb6: 8.22, 6.66 and 6.67 mean cores, p99 232, 116 and 131 ms. 4703dc1, with the new cluster core, RPC layer
+and term check: 7.35, 7.10 and 6.72 cores, p99 126, 122 and 119 ms. The ranges overlap; a cost of 6% is not excluded.
+
+## The profile
+
+At 40,000/s on a shared machine, three brokers used 3.2 cores and were scheduled 28,000 times a second, for at most 300 log entries.
+async-profiler gave transport threads 23%, the log writers 11%, compilers 10%, apply threads 9%, HTTP 8% and appenders 6%. Context switches alone took 14%, and no Java method 1%.
+The feed's second decompression took 0.3% there and 1.2% at 300,000/s, so it was not pursued. At 300,000/s, new pages took 13%.
+
+## Task size
+
+Output is ordered, so a message waits for the slowest task before it, which has itself waited behind other brokers' tasks. **Simulated** p99 in ms from offer to score, with three brokers:
+
+| Shortest task; most tasks/s of a broker | 40,000/s on 44 workers | 600,000/s on 630, 75% on one key |
+|---|---|---|
+| 50 ms, as before | 123 | 150 |
+| 25 ms; 16,000 | 57 | 99 |
+| **15 ms; 10,000** | 38 | 74 |
+| 15 ms; 32,000 | 38 | 62 |
+| 10 ms; 16,000 | 32 | 60 |
+
+Tasks stay long for a scorer with a fixed cost per call, which a regression estimates. The first version regressed on the message count and never shortened a task:
+workers of different speeds all took 50 ms, which looks like a fixed cost. It now regresses on the expected duration. Only the `paced` scorer was measured.
+
+Live, the p99 at 40,000/s fell from 191 to about 100 ms in `burst`. **This costs CPU**: on separate machines, brokers use 0.4 cores more at 40,000/s than ddbfdb6 did, all changes together.
+More tasks are also the likely reason that `limit` got much cheaper and `burst` did not; that was not isolated.
+
+## Options, one run each
+
+`limit --rates 40k/s,600k/s` on new brokers, two runs side by side on 16 cores each. All have the token bucket for entries, whose gain was not timed alone, and the
+consumer that reads stored blocks. Differences under about 10% are noise. Each row after the third changes the third alone.
+
+| Option | 40,000/s: mean cores, p99 ms | 600,000/s: peak cores, mean cores, p99 ms | Verdict |
+|---|---|---|---|
+| Growing heap (busy host) | 4.75, 93 | 8.31, 6.75, 1,503 | |
+| Resident heap (beside it) | 4.67, 73 | 6.28, 5.44, 911 | Benchmarks now use it. Deployed brokers already did, so they gain nothing. |
+| Also huge pages | 4.29, 70 | 5.18, 4.56, 191 | Kept, but the host was also quieter. |
+| The next entry carries the commit index, within 12 ms | 3.86, 72 | 4.57, 3.96, 153 | Kept, while entries are frequent. The median rose by 7 ms. |
+| One thread per transport | 4.19, 69 | 5.34, 4.48, 181 | No gain. |
+| Entry interval 20 ms | 3.25, 88 | 4.99, 4.11, 193 | The median rose by 25 ms. |
+| Only the C1 compiler | 2.99, 61 | 5.62, 5.12, 187 | Cheaper at the start, dearer at the peak. |
+| Much higher C2 thresholds (ran alone) | 3.57, 61 | 5.18, 4.67, 148 | Rejected; see below. |
+| Preallocate 256 KiB of log | 3.81, 63 | 5.64, 4.60, 176 | No gain at the peak. |
+| A snapshot every second | 4.41, 69 | 4.60, 4.16, 170 | The 200 ms spikes remained, so large fsyncs are not their only cause. |
+| 1 ms between dispatcher cycles, rarer segment writes, 4 GC threads, no leak detection | 4.13, 66 | 4.93, 4.43, 165 | No gain. |
+
+Restricting C2 to the data path was not measured: its run lacked the directives file.
+
+The higher thresholds were meant for a restarted broker. On separate machines, together with the delayed commit index, they used 3.44 to 4.13 cores at 40,000/s against 2.45 to 3.00,
+probably because code stays in the slow profiling tier. With the leader killed they had 0, 10,496 and 7,218,378 late messages, the last at 19% steal. The delay alone was not run there.
+
+## Not built
+
+- **Registering and appending in one round.** If the home leader answers before its commit and then dies, parts of an unregistered batch are saved, and its retry can get 429. It would save one interval and one commit.
+- **Scoring while the entry replicates.** Offsets are known only after deduplication, at apply time. It would save one commit.
+- **One event loop per shard.** Ratis owns most of the threads. The profile suggests that 1 core needs far fewer handoffs per entry, or far fewer entries.
+- **A hand-over for lack of CPU**, beyond the existing one for slow applying, and **dispatch from followers**.
