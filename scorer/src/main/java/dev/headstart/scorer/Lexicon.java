@@ -13,7 +13,7 @@ import java.util.Objects;
  */
 public final class Lexicon {
   private static final int MODIFIER_RANGE_TOKENS = 3;
-  private static final Lexicon DEFAULT = new Lexicon(LexiconLoader.loadTable());
+  private static final Lexicon DEFAULT = new Lexicon(LexiconLoader.loadEnglishTable());
 
   private final TermTable table;
 
@@ -25,27 +25,25 @@ public final class Lexicon {
     return DEFAULT;
   }
 
+  /**
+   * Loads the default lexicon overridden by terms of seven other languages, in which "die" and
+   * "war" are neutral. It expects text in lower case and without accents.
+   */
+  public static Lexicon loadMultilingual() {
+    return new Lexicon(LexiconLoader.loadMultilingualTable());
+  }
+
   /** Returns the sentiment of {@code text} in [-1, 1], or 0 if it has no sentiment term. */
   public float score(String text) {
-    return measureValence(text).getScore();
+    byte[] utf8 = text.getBytes(UTF_8);
+    return score(utf8, 0, utf8.length);
   }
 
   /** Like {@link #score(String)}, for a range of UTF-8 bytes, which need not be valid. */
   public float score(byte[] utf8, int offset, int length) {
-    return measureValence(utf8, offset, length).getScore();
-  }
-
-  /** Returns the positive and negative sums of {@code text} separately. */
-  public Valence measureValence(String text) {
-    byte[] utf8 = text.getBytes(UTF_8);
-    return measureValence(utf8, 0, utf8.length);
-  }
-
-  private Valence measureValence(byte[] utf8, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, utf8.length);
     TermScanner scanner = new TermScanner(utf8, offset, length, table);
-    float positive = 0;
-    float negative = 0;
+    float sum = 0;
     // The last two tokens' valences are summed late, because a phrase may still replace them.
     float lastValence = 0;
     float secondLastValence = 0;
@@ -79,8 +77,7 @@ public final class Lexicon {
           multiplier = 1;
         }
       }
-      positive += Math.max(secondLastValence, 0);
-      negative += Math.max(-secondLastValence, 0);
+      sum += secondLastValence;
       secondLastValence = lastValence;
       lastValence = term == null ? 0 : term.valence() * multiplier;
       modifiedTokensLeft--;
@@ -92,8 +89,7 @@ public final class Lexicon {
       lastWordHash = wordHash;
       lastPairHash = pairHash;
     }
-    return new Valence(
-        positive + Math.max(secondLastValence, 0) + Math.max(lastValence, 0),
-        negative + Math.max(-secondLastValence, 0) + Math.max(-lastValence, 0));
+    sum += secondLastValence + lastValence;
+    return (float) (sum / Math.sqrt((double) sum * sum + 15)); // VADER's normalization.
   }
 }

@@ -7,7 +7,7 @@ import java.nio.charset.Charset;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** Builds the term table from VADER's word list, the football list and the modifiers. */
+/** Builds the term table from VADER's word list, the project's lists and the modifiers. */
 final class LexiconLoader {
   private static final String NEGATIONS =
       "no, not, never, nothing, neither, nor, without, hardly, barely, cannot, can't, don't,"
@@ -24,7 +24,23 @@ final class LexiconLoader {
 
   private LexiconLoader() {}
 
-  static TermTable loadTable() {
+  static TermTable loadEnglishTable() {
+    return createEnglishLoader().table;
+  }
+
+  static TermTable loadMultilingualTable() {
+    LexiconLoader loader = createEnglishLoader();
+    for (String[] row : readRows("/dev/headstart/scorer/multilingual-lexicon.tsv", UTF_8)) {
+      loader.addTerms(
+          row[1],
+          row[0].startsWith("x")
+              ? new Term(0, Float.parseFloat(row[0].substring(1)))
+              : new Term(Float.parseFloat(row[0]), 1));
+    }
+    return loader.table;
+  }
+
+  private static LexiconLoader createEnglishLoader() {
     LexiconLoader loader = new LexiconLoader();
     for (String[] row : readRows("/vader_sentiment_lexicon.txt", ISO_8859_1)) {
       loader.addVaderEntry(row[0], new Term(Float.parseFloat(row[1]), 1));
@@ -35,7 +51,7 @@ final class LexiconLoader {
     loader.addTerms(NEGATIONS, new Term(0, -0.74f));
     loader.addTerms(INTENSIFIERS, new Term(0, 1.25f));
     loader.addTerms(DIMINISHERS, new Term(0, 0.6f));
-    return loader.table;
+    return loader;
   }
 
   private static List<String[]> readRows(String resourceName, Charset charset) {
@@ -58,9 +74,14 @@ final class LexiconLoader {
     }
   }
 
+  /** Expands "buen/o/a" to "bueno" and "buena", and "gut//e" to "gut" and "gute". */
   private void addTerms(String commaSeparatedTexts, Term term) {
     for (String text : commaSeparatedTexts.split(",", -1)) {
-      addTerm(text, term);
+      String[] stemAndSuffixes = text.split("/", 2);
+      String suffixes = stemAndSuffixes.length == 1 ? "" : stemAndSuffixes[1];
+      for (String suffix : suffixes.split("/", -1)) {
+        addTerm(stemAndSuffixes[0] + suffix, term);
+      }
     }
   }
 

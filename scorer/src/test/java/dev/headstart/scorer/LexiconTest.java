@@ -80,7 +80,7 @@ class LexiconTest {
 
   @Test
   void appliesModifierToFirstTermOnly() {
-    assertThat(lexicon.measureValence("not bad, great").negative()).isZero();
+    assertThat(lexicon.score("not bad, great")).isGreaterThan(lexicon.score("great"));
     assertThat(lexicon.score("very good")).isGreaterThan(lexicon.score("good"));
     assertThat(lexicon.score("not top class")).isNegative();
   }
@@ -116,5 +116,14 @@ class LexiconTest {
   @Test
   void readsOnlyTheGivenRange() {
     assertThat(lexicon.score("badgoodbad".getBytes(UTF_8), 3, 4)).isEqualTo(lexicon.score("good"));
+  }
+
+  @Test
+  void appliesMultilingualSuffixesModifiersAndOverrides() {
+    Lexicon multilingual = Lexicon.loadMultilingual();
+    assertThat(multilingual.score("gut")).isPositive().isEqualTo(multilingual.score("gutes"));
+    assertThat(multilingual.score("nicht gut")).isNegative();
+    assertThat(multilingual.score("die war")).isZero();
+    assertThat(Lexicon.getDefault().score("die war")).isNegative();
   }
 }

@@ -1,8 +1,5 @@
 package dev.headstart.scorer.minilm;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.headstart.scorer.ClassPathResources;
 import dev.headstart.scorer.Scorer;
 import dev.headstart.scorer.ScorerOptions;
 import dev.headstart.scorer.ScorerProvider;
@@ -12,7 +9,6 @@ import java.util.Map;
 /** Provides {@code minilm}. Option {@code max_tokens} limits the model's input per message. */
 public final class MiniLmScorerProvider implements ScorerProvider {
   private static final String MAX_TOKENS = "max_tokens";
-  private static final String HEAD_RESOURCE_NAME = "/dev/headstart/scorer/minilm/head.txt";
 
   @Override
   public String getName() {
@@ -24,8 +20,6 @@ public final class MiniLmScorerProvider implements ScorerProvider {
     int maxTokens =
         new ScorerOptions(getName(), options, List.of(MAX_TOKENS))
             .getInt(MAX_TOKENS, FeatureExtractor.DEFAULT_MAX_TOKENS, 4, 256);
-    LinearHead head =
-        LinearHead.parseText(new String(ClassPathResources.readBytes(HEAD_RESOURCE_NAME), UTF_8));
-    return new MiniLmScorer(head, new FeatureExtractor(maxTokens));
+    return new MiniLmScorer(new FeatureExtractor(maxTokens));
   }
 }

@@ -1,14 +1,12 @@
 package dev.headstart.scorer.minilm;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.headstart.scorer.ClassPathResources;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,7 +17,7 @@ final class WordPieceTokenizer {
   static final int START_ID = 101;
   static final int END_ID = 102;
 
-  private static final String RESOURCE_NAME = "/all-minilm-l6-v2-q-tokenizer.json";
+  private static final String RESOURCE_NAME = "/dev/headstart/scorer/minilm/vocabulary.txt";
   private static final int MAX_WORD_CHARS = 100;
 
   /** {@link Normalizer} sorts each run of combining marks in quadratic time. */
@@ -42,21 +40,15 @@ final class WordPieceTokenizer {
   /** {@code maxTokens} includes the start and end markers. */
   WordPieceTokenizer(int maxTokens) {
     this.maxTokens = maxTokens;
-    try {
-      new ObjectMapper()
-          .readTree(ClassPathResources.readBytes(RESOURCE_NAME))
-          .requiredAt("/model/vocab")
-          .properties()
-          .forEach(entry -> vocabulary.put(entry.getKey(), entry.getValue().intValue()));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot parse resource " + RESOURCE_NAME, e);
-    }
+    new String(ClassPathResources.readBytes(RESOURCE_NAME), UTF_8)
+        .lines()
+        .forEachOrdered(piece -> vocabulary.put(piece, vocabulary.size()));
     maxPieceChars = vocabulary.keySet().stream().mapToInt(String::length).max().orElseThrow();
   }
 
-  /** Returns the token ids of {@code text} between the markers, truncated to the token limit. */
-  int[] tokenizeText(String text) {
-    Matcher words = WORD.matcher(removeControlsAndAccents(text));
+  /** Returns the token ids of {@code normalizedText} between the markers, up to the token limit. */
+  int[] tokenizeText(String normalizedText) {
+    Matcher words = WORD.matcher(normalizedText);
     List<Integer> ids = new ArrayList<>();
     ids.add(START_ID);
     while (ids.size() < maxTokens - 1 && words.find()) {
@@ -67,7 +59,8 @@ final class WordPieceTokenizer {
     return ids.stream().mapToInt(Integer::intValue).toArray();
   }
 
-  private static CharSequence removeControlsAndAccents(String text) {
+  /** Returns {@code text} in lower case, without control characters and accents. */
+  static String normalizeText(String text) {
     StringBuilder decomposed = new StringBuilder(text.length());
     for (int start = 0, end; start < text.length(); start = end) {
       end = Math.min(text.length(), start + NORMALIZATION_CHUNK_CHARS);
@@ -76,15 +69,17 @@ final class WordPieceTokenizer {
       }
       decomposed.append(Normalizer.normalize(text.substring(start, end), Normalizer.Form.NFD));
     }
+    // String.toLowerCase takes quadratic time on a run of capital sigmas.
+    for (int index = 0; index < decomposed.length(); index++) {
+      decomposed.setCharAt(index, Character.toLowerCase(decomposed.charAt(index)));
+    }
     return CONTROLS_AND_ACCENTS.matcher(decomposed).replaceAll("");
   }
 
-  private List<Integer> splitWord(String casedWord) {
-    if (casedWord.length() > MAX_WORD_CHARS) {
+  private List<Integer> splitWord(String word) {
+    if (word.length() > MAX_WORD_CHARS) {
       return List.of(UNKNOWN_ID);
     }
-    // For each capital sigma, toLowerCase scans the whole word, so the length check comes first.
-    String word = casedWord.toLowerCase(Locale.ROOT);
     List<Integer> pieces = new ArrayList<>();
     int start = 0;
     int end = Math.min(word.length(), maxPieceChars);

@@ -53,6 +53,51 @@ class MiniLmScorerTest {
     assertThat(scoreText(text)).isBetween(-0.2f, 0.2f);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Die Mannschaft war heute überragend",
+        "Qué partido tan increíble",
+        "Quel match magnifique",
+        "Che partita bellissima",
+        "Que jogo maravilhoso",
+        "مباراة رائعة",
+        "bahut badhiya khela bhai",
+        "오늘 경기 😍"
+      })
+  void scoresPositiveTextInOtherLanguages(String text) {
+    assertThat(scoreText(text)).isGreaterThan(0.15f);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Das Spiel war nicht gut",
+        "Qué desastre de partido",
+        "Cet arbitre est une honte",
+        "Che schifo di partita",
+        "Que time horrível",
+        "الحكم فاشل",
+        "kya bakwas khel hai yaar"
+      })
+  void scoresNegativeTextInOtherLanguages(String text) {
+    assertThat(scoreText(text)).isLessThan(-0.15f);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Сегодня команда играет дома",
+        "Ottelu alkaa tänään kello kolme",
+        "Drużyna gra dzisiaj u siebie",
+        "今天的比赛三点开始",
+        "오늘 경기는 세 시에 시작합니다",
+        "การแข่งขันเริ่มบ่ายสามโมง"
+      })
+  void scoresUnsupportedLanguagesNearZero(String text) {
+    assertThat(scoreText(text)).isBetween(-0.1f, 0.1f);
+  }
+
   @Test
   void scoresEmptyTextAsZero() {
     assertThat(SCORER.score(List.of())).isEmpty();

@@ -13,32 +13,33 @@ class WordPieceTokenizerTest {
 
   @Test
   void producesBertTokenIds() {
-    assertThat(TOKENIZER.tokenizeText("Hello, world!"))
-        .containsExactly(101, 7592, 1010, 2088, 999, 102);
-    assertThat(TOKENIZER.tokenizeText("embeddings"))
-        .containsExactly(101, 7861, 8270, 4667, 2015, 102);
-    assertThat(TOKENIZER.tokenizeText("")).containsExactly(101, 102);
+    assertThat(tokenizeText("Hello, world!")).containsExactly(101, 7592, 1010, 2088, 999, 102);
+    assertThat(tokenizeText("embeddings")).containsExactly(101, 7861, 8270, 4667, 2015, 102);
+    assertThat(tokenizeText("")).containsExactly(101, 102);
   }
 
   @ParameterizedTest
   @CsvSource({"AGÜERO,aguero", "中国,中 国", "a\tb,a b"})
   void normalizesText(String text, String equivalent) {
-    assertThat(TOKENIZER.tokenizeText(text)).isEqualTo(TOKENIZER.tokenizeText(equivalent));
+    assertThat(tokenizeText(text)).isEqualTo(tokenizeText(equivalent));
   }
 
   @Test
   void mapsEmojiAndOverlongWordsToUnknown() {
-    assertThat(TOKENIZER.tokenizeText("🔥 " + "a🔥".repeat(50_000)))
-        .containsExactly(101, 100, 100, 102);
+    assertThat(tokenizeText("🔥 " + "a🔥".repeat(50_000))).containsExactly(101, 100, 100, 102);
   }
 
   @Test
   void truncatesInsideWord() {
-    assertThat(TOKENIZER.tokenizeText("embeddings ".repeat(9))).hasSize(16).endsWith(8270, 102);
+    assertThat(tokenizeText("embeddings ".repeat(9))).hasSize(16).endsWith(8270, 102);
   }
 
   @Property(seed = "2", tries = 300)
   void respectsTokenLimit(@ForAll String text) {
-    assertThat(TOKENIZER.tokenizeText(text)).hasSizeBetween(2, 16).startsWith(101).endsWith(102);
+    assertThat(tokenizeText(text)).hasSizeBetween(2, 16).startsWith(101).endsWith(102);
+  }
+
+  private static int[] tokenizeText(String text) {
+    return TOKENIZER.tokenizeText(WordPieceTokenizer.normalizeText(text));
   }
 }
