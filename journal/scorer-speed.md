@@ -1,5 +1,7 @@
 # Scorer speed
 
+[scorer-fine-tuning.md](scorer-fine-tuning.md) supersedes the model, its trainer and its figures here.
+
 ## Problem
 
 The `baseline` scorer does about 400 messages/s on one virtual core with real tweets. At 600,000 messages/s that is 1,500

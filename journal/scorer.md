@@ -1,5 +1,7 @@
 # The default scorer
 
+[scorer-fine-tuning.md](scorer-fine-tuning.md) supersedes the model, its trainer and its figures here.
+
 ## Problem
 
 Workers need a real sentiment model that runs on one core, needs no network, starts quickly and understands football

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No text here is in the training set. */
+/** No whole text here is in the training set, but the lexicon terms in them are. */
 class MiniLmScorerTest {
   private static final Scorer SCORER = Scorers.load(Scorers.DEFAULT_NAME, Map.of());
 
