@@ -65,3 +65,6 @@ next commit reverts it.
   warnings are missed.
 - Fast drift fires in a match's first 40 s, before the noise floor is known. That alert takes 35% of the first 400 s,
   against 27% before.
+
+Afterwards, the reverted change was scored once on the independent generator (seeds 2101 to 2120). It held 15 of 20 nights at 45.0% of
+`static`, as main does, so it stays reverted.
