@@ -268,9 +268,7 @@ public final class AdmissionGate {
     return queuedCount
             > capacity.predictScoredCount(
                 nowMs, nowMs + Math.round(OVERLOAD_WAIT_MULTIPLIER * budgetMs))
-        && queuedCount
-                + backlog.getGrowth(LOOKAHEAD_MS, nowMs)
-                + capacity.getCapacity() * LOOKAHEAD_MS / 1000
+        && queuedCount + backlog.countArrivals(LOOKAHEAD_MS, nowMs)
             > capacity.predictScoredCount(
                 nowMs, nowMs + LOOKAHEAD_MS + budgetMs + OVERFLOW_MARGIN_MS);
   }

@@ -2,6 +2,7 @@ package dev.headstart.autoscaler.admission;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The cluster's current backlog: a queue that every admission fills and the fleet's capacity
@@ -17,10 +18,12 @@ final class BacklogModel {
 
   private static final class Step {
     final long endMs;
+    final double capacity;
     double minCount;
     double maxCount;
 
-    Step(long endMs, double count) {
+    Step(long endMs, double count, double capacity) {
+      this.capacity = capacity;
       this.endMs = endMs;
       minCount = count;
       maxCount = count;
@@ -34,7 +37,7 @@ final class BacklogModel {
 
   BacklogModel(long nowMs) {
     drainedUntilMs = nowMs;
-    history.add(new Step(nowMs + STEP_MS, 0));
+    history.add(new Step(nowMs + STEP_MS, 0, 0));
   }
 
   double getMessageCount(long nowMs) {
@@ -42,15 +45,14 @@ final class BacklogModel {
     return messageCount;
   }
 
-  /** Returns by how many messages the backlog has grown in the last {@code periodMs}. */
-  double getGrowth(long periodMs, long nowMs) {
+  /**
+   * Returns how many messages a backlog that never emptied received in the last {@code periodMs}.
+   */
+  double countArrivals(long periodMs, long nowMs) {
     drainMessages(nowMs);
-    return messageCount
-        - history.stream()
-            .filter(step -> step.endMs > nowMs - periodMs)
-            .findFirst()
-            .orElseThrow()
-            .maxCount;
+    List<Step> steps = history.stream().filter(step -> step.endMs > nowMs - periodMs).toList();
+    double meanCapacity = steps.stream().mapToDouble(step -> step.capacity).average().orElseThrow();
+    return messageCount - steps.get(0).maxCount + meanCapacity * periodMs / 1000;
   }
 
   void addMessages(double count, long nowMs) {
@@ -92,7 +94,8 @@ final class BacklogModel {
       setMessageCount(messageCount - capacity * (untilMs - drainedUntilMs) / 1000);
       drainedUntilMs = untilMs;
       if (untilMs == stepEndMs) {
-        history.add(new Step(Math.max(stepEndMs + STEP_MS, nowMs - HISTORY_MS), messageCount));
+        history.add(
+            new Step(Math.max(stepEndMs + STEP_MS, nowMs - HISTORY_MS), messageCount, capacity));
       }
     }
     while (history.getFirst().endMs < nowMs - HISTORY_MS) {
