@@ -6,6 +6,9 @@ Release 0.1's scorer did 663 full-length tweets/s on one core, at r = 0.59 on Tw
 n-gram model (0.60). Seven other languages got 0.20 to 0.33. The targets were twice the speed, 0.67, and a mean of 0.5 over
 those languages with none under 0.4.
 
+Alternating on one core of an idle machine, the new scorer was 2.45 times as fast (docs/scorers.md). It was not run on the
+machines that gave 663.
+
 The test splits were scored once, after the model was chosen: 0.688 on TweetEval, and a mean of 0.474 with French at 0.380.
 **The language target is missed.** Every r below is on validation splits, from single runs. TweetEval's has 2,000 texts
 (standard error about 0.01), and each other language's 324 (about 0.04). The heads' seven weights are fitted on the English,
