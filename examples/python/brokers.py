@@ -1,11 +1,14 @@
 """Broker discovery and failover, shared by producer.py and consumer.py."""
 
+from __future__ import annotations
+
 import http.client
 import json
 import ssl
 import time
 import urllib.parse
 from pathlib import Path
+from typing import Any
 
 # An idle stream carries a keep-alive about every 200 ms, so 600 ms of silence is a failure.
 ATTEMPT_TIMEOUT_S = 0.6
@@ -19,7 +22,7 @@ class RequestError(Exception):
     """A request failed, and a retry cannot help."""
 
 
-def add_broker_arguments(parser):
+def add_broker_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--url", action="append", required=True, help="a broker; may be repeated")
     parser.add_argument("--credentials", type=Path, help="a directory with ca.pem and the token")
 
@@ -27,7 +30,7 @@ def add_broker_arguments(parser):
 class Brokers:
     """One connection at a time to one of a cluster's brokers. Not thread-safe."""
 
-    def __init__(self, urls, credentials_directory, role):
+    def __init__(self, urls: list[str], credentials_directory: Path | None, role: str) -> None:
         """role is "produce" or "consume", and selects the token."""
         self._urls = list(urls)
         self._connection = None
@@ -45,7 +48,7 @@ class Brokers:
         self._urls = list(dict.fromkeys(self._urls + listed_urls))
         self._retry_timeout_s = RETRY_TIMEOUT_S
 
-    def request_json(self, method, target, body=None):
+    def request_json(self, method: str, target: str, body: bytes | None = None) -> tuple[int, Any]:
         """Returns the status and the JSON body of the first answer that is not 408 or 5xx."""
         while True:
             response = self.open_response(method, target, body)
@@ -57,7 +60,9 @@ class Brokers:
                 self.record_success()
                 return response.status, document
 
-    def open_response(self, method, target, body=None):
+    def open_response(
+        self, method: str, target: str, body: bytes | None = None
+    ) -> http.client.HTTPResponse:
         """Sends the same bytes to one broker after another, until one serves the request."""
         while True:
             try:
@@ -74,10 +79,10 @@ class Brokers:
             except NETWORK_ERRORS as error:
                 self.record_failure(error)
 
-    def record_success(self):
+    def record_success(self) -> None:
         self._failure_count = 0
 
-    def record_failure(self, cause):
+    def record_failure(self, cause: Exception | str) -> None:
         """Moves to the next broker, or raises RequestError once failures outlast the retry timeout."""
         if self._failure_count == 0:
             self._first_failure_time = time.monotonic()
@@ -91,7 +96,7 @@ class Brokers:
         if self._failure_count % len(self._urls) == 0:
             time.sleep(0.1)
 
-    def _create_connection(self):
+    def _create_connection(self) -> http.client.HTTPConnection:
         url = urllib.parse.urlsplit(self._urls[0])
         if url.scheme != "https" and (url.scheme != "http" or self._tls_context):
             raise RequestError(f"{url.geturl()}: expected https://, or http:// without credentials")

@@ -4,15 +4,19 @@
 It leaves a silent broker, but not a slow one; docs/http-api.md has the rule for that.
 """
 
+from __future__ import annotations
+
 import argparse
 import json
 import sys
 import urllib.parse
+from collections.abc import Iterator
+from typing import Any
 
 from brokers import NETWORK_ERRORS, Brokers, RequestError, add_broker_arguments
 
 
-def read_scores(brokers, position):
+def read_scores(brokers: Brokers, position: str) -> Iterator[dict[str, Any]]:
     """Yields records from position on: "earliest", "latest" or offsets such as "0:18,1:43"."""
     while True:
         response = brokers.open_response("GET", f"/v1/scores?from={urllib.parse.quote(position)}")
@@ -36,7 +40,7 @@ def read_scores(brokers, position):
         position = ",".join(f"{shard}:{offset}" for shard, offset in next_offsets.items())
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_broker_arguments(parser)
     parser.add_argument("--from", dest="position", default="earliest", help="where to start")

@@ -13,12 +13,12 @@ from brokers import Brokers, RequestError, add_broker_arguments
 class Producer:
     """One producer id: one batch in flight, and a new sequence for each batch."""
 
-    def __init__(self, brokers):
+    def __init__(self, brokers: Brokers) -> None:
         self._brokers = brokers
         self._producer_id = uuid.uuid4()
         self._sequence = 0
 
-    def send_batch(self, body):
+    def send_batch(self, body: bytes) -> int:
         """Returns the number of messages in body, once all of them are saved."""
         self._sequence += 1
         target = f"/v1/producers/{self._producer_id}/batches/{self._sequence}"
@@ -31,7 +31,7 @@ class Producer:
             time.sleep(answer["retry_after_ms"] / 1000)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_broker_arguments(parser)
     parser.add_argument("--batch-size", type=int, default=200, help="lines per batch")
