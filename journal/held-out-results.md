@@ -39,5 +39,9 @@ Seeds 2091 to 2140 were likewise reserved. All figures are simulated, in % of `s
   but they do show that neither is 20. A detector change that uses this paragraph needs a new held-out generator.
 - `bot-spike` is the one scenario that became dearer: 42.8 against 38.1.
 - With three tiers, seed 2120 misses its hardest burst, a 10 s ramp to the ceiling, although the warning was seen. The frozen tier gave
-  384 hot workers within 2 s, and 317,000 messages were refused before the 10 s tier arrived. One tier holds that burst. It is not fixed.
+  384 hot workers within 2 s, and 317,000 messages were refused before the 10 s tier arrived. One tier holds that burst. The cause was in admission, not in the tier mix that was first suspected.
+  288,000 of those refusals came in the second in which the slow tier arrived: the gate added the new capacity to backlog growth that it had
+  measured under the old one, predicted an overflow, and shortened its queue. With arrivals counted against the capacity of their own time, that
+  night refuses 29,000 messages and holds. Seeds 2101 to 2140 then hold 40 of 40 at 29.01 with three tiers, and at an unchanged 36.1 with one.
+  Seed 2120 is therefore no longer held out. Apart from those and the three-tier and independent rows, the tables predate this fix.
 - Calibrating on the scored night itself (35.4) is dearer than calibrating on seed 2091 alone (34.5), on the same ten nights.
