@@ -631,3 +631,62 @@ that are saved in parts. Another had 17,014 producer ids with late retries, on a
 
 They did find a stop. After a write error of 0.3 s, a follower stayed behind for 20.6 s. That is the appender's request timeout: from reading, a closing node never answered the appends
 that were waiting for its log writer. With one broker down, the same error usually stopped acknowledgements for 4.6 s.
+
+## The ninth run (7edeacb)
+
+The same verifier repeated the eighth run, after 70d618a had addressed its findings and the read and write paths had changed. Scenarios, limits and loads were the same,
+but `replay` now reads stored blocks and ignores `--stripes`.
+
+| Promise | Verdict |
+|---|---|
+| On two machines, exactly once; per-key order | Held, over 301,590,250 messages with the checker and 400,114,880 with the audit. No rule was violated. |
+| One controller per epoch; assigned or released in 2 minutes | Held on all 80 agents, with 115.2 s at worst. No command was stale. |
+| 99% within 2 s | **Missed in the rolling restart at 150,000/s.** The power loss on all brokers, which has no target, had **71.8%** on time, and **76.0% and 96.7%** at 600,000/s. No other message was late at that load. |
+| Explicit refusal; catching up before answering | Held. |
+| Stall under 1 s | **Missed by the leader without workers.** At 600,000/s, `broker-processes` had 615 ms at worst. |
+| Stall under 250 ms | **Missed twice, on one cluster.** |
+
+| Fault | Stall limit | Stall, ms | On time |
+|---|---|---|---|
+| SIGKILL of the hot shard's leader | 1 s | 344 | 100% |
+| It is frozen for 15 s; for 90 s | 1 s | 669; 645 | 100% |
+| It is partitioned for 15 s: both ways; outbound; inbound | 1 s | 638; 824; 832 | 100% |
+| Its disk does 20 operations/s for 20 s | 1 s | 435 | 100% |
+| It loses power | 1 s | 414 | 100% |
+| It is cut off from the workers only | 1 s | **1,127** | 100% |
+| Its disk fails; another broker is killed after the spare has taken over; the disk returns | 1 s | 412; 525; 324 | 100% |
+| A broker returns with an empty disk; an old copy | 1 s | 730; 829 | 100% |
+| Rolling restart | 1 s | 579 | **95.1%** |
+| One of four brokers restarts, early; late in the run | 1 s | 187; 108 | 100% |
+| The controller is killed at a warning; frozen | 1 s | 504; 675 | 100% |
+| It is cut off from the agents and workers only; reconnected | 1 s | 102; 174 | 100% |
+| It is killed during launches † | 2 s | 381 | 100% |
+| 10% of workers are killed; frozen | 2 s | 199; 222 | 100% |
+| A scorer is 20 times slower; throws; ends its process | 2 s | 300; 103; 905 | 100% |
+| A worker machine is cut off; killed, at the baseline | 1 s | 113; 153 | 100% |
+| It is killed in a burst | 2 s | 230 | 100% |
+| An agent is restarted; cut off for 130 s † | 2 s | 223; 338 | 100% |
+| Twice the ceiling, through all brokers; through one | 2 s | 149; 127 | 100% |
+| 20 consumers stop reading | 1 s | 97 | 100% |
+| Clocks step by ±5 minutes | 1 s | 182 | 100% |
+| The fleet grows to its peak, on five clusters | 250 ms | 169; 212; 185; **259**; 138 | 100% |
+| The hot shard moves to a follower; four times, twice with a copy | 250 ms | 91; **265** | 100% |
+| All brokers lose power, and start 5 s later | None | 11,469 | **71.8%** |
+
+† As in the eighth run. CPU steal averaged at most 18% on each machine.
+
+### The eighth run's findings
+
+| Finding | Now |
+|---|---|
+| A leader without workers | Nothing is late or refused, but the stall is **1,127 ms**, down from 1,851. The hand-over began 1.1 s after the cut. |
+| A controller without agents | It handed over after 3.2 s. It led no shard this time, so the fall from 1,688 to 102 ms shows no fix. |
+| Resigning to an unfit follower | Changed, but not exercised. Rebalancing onto a broker just after its SIGTERM is unchanged. |
+| Consumer lag at twice the ceiling and after the disk failure | Did not recur. These windows have passed and failed on different hosts, or ran only twice, so that proves no fix. |
+| Consumer lag in the rolling restart | **Recurred**, with 95.07% after 97.55%. Latency reached 3.1 s at the second restart, with acknowledgements under 600 ms and a p99 of 437 ms in the brokers. One remaining broker led all shards and was 7% to 16% idle; the other had 18% steal. |
+| Moves with a copy | The two transfers stalled for at most 191 ms. The **265 ms** stall came during the first copy, when one broker had 20% steal and an agent was 2% idle. |
+| Fleet growth | **259 ms** on one of five clusters, again while a one-core agent had no idle time. |
+| Late messages after a power loss | `replay` now reports 26,464 as scored late inside the cluster. |
+| A follower's write error | On one machine, it was ready within 4.6 s in 11 of 11 trials. Two more runs of random faults, which included freezes, found no violation. |
+
+At 600,000/s, three of the eight moves took over 100 ms to answer, and the others probably found their target leading already.
