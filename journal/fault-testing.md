@@ -690,3 +690,13 @@ but `replay` now reads stored blocks and ignores `--stripes`.
 | A follower's write error | On one machine, it was ready within 4.6 s in 11 of 11 trials. Two more runs of random faults, which included freezes, found no violation. |
 
 At 600,000/s, three of the eight moves took over 100 ms to answer, and the others probably found their target leading already.
+
+### `limits` again (6608b80)
+
+Admission changed after the ninth run (5cffe4b), so this scenario alone ran once more, on new machines. Nothing was lost, duplicated or reordered, of 49,366,000 messages.
+At twice the ceiling, every admitted message was on time, after 1,531 ms at worst. One broker averaged 24% CPU steal, and the others at most 6%.
+
+- **`PROGRESS` was violated again**, so in two of three runs. The consumer that reads 10 s late fell behind the 30 s retention, and got 410 at 193 s. Both times it was reading
+  from the hot shard's leader, which here had 10% to 18% steal during the overload. That consumer does not leave a slow broker. The cause was not isolated: the link is one candidate,
+  and the new CPU limit on catch-up reads another, although the eighth run preceded it.
+- **Two transfers stalled for 438 and 302 ms.** The first timed out, and its target had 38% steal. The second target had 1%, so waiting for a new replica to catch up has not removed these stalls.
