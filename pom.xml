@@ -29,6 +29,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <micrometer.version>1.18.0</micrometer.version>
     <ratis.version>3.3.1</ratis.version>
+    <!-- Tests with this JUnit tag run only in the long-tests profile. -->
+    <excludedGroups>long</excludedGroups>
     <errorprone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepDisableWarningsInGeneratedCode</errorprone.flags>
   </properties>
 
@@ -204,6 +206,13 @@
   </build>
 
   <profiles>
+    <!-- Adds the fault and integration tests that take minutes or need other programs. -->
+    <profile>
+      <id>long-tests</id>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
     <!-- Spotless and Error Prone on all code, NullAway on main sources. -Dquick skips them. -->
     <profile>
       <id>lint</id>
