@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.headstart</groupId>
     <artifactId>headstart</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>headstart-cli</artifactId>
   <description>Commands, the local cluster launcher and the distribution</description>
@@ -50,6 +50,27 @@
   <build>
     <plugins>
       <!-- target/lib is the whole run-time class path that bin/headstart uses. -->
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <version>3.5.0</version>
+        <executions>
+          <execution>
+            <id>delete-stale-libraries</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}/lib</directory>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>

@@ -17,7 +17,7 @@ import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Opens the data directories of release 0.1.0, whose brokers were killed with two batches in their
+ * Opens the data directories of release 0.1, whose brokers were killed with two batches in their
  * snapshots and a third only in their logs. The archive also holds that batch and the release's
  * output.
  */
