@@ -28,6 +28,11 @@ final class PacedScorer implements Scorer {
   }
 
   @Override
+  public String getModelId() {
+    return "paced:1";
+  }
+
+  @Override
   public float[] score(List<String> texts) {
     long deadlineNs = clockNs.getAsLong() + waitPerMessageNs * texts.size() - overshootNs;
     float[] scores = new float[texts.size()];

@@ -11,6 +11,22 @@ public interface Scorer extends AutoCloseable {
    */
   float[] score(List<String> texts);
 
+  /**
+   * Like {@link #score(List)}, with each message's {@code lang} in {@code languages}: a tag such as
+   * "pt-BR", or "" if the message has none. Workers call this method.
+   */
+  default float[] score(List<String> texts, List<String> languages) {
+    return score(texts);
+  }
+
+  /**
+   * Returns the constant {@code model} field of this scorer's records, as "name:version". For the
+   * default of "", {@link Scorers#load} substitutes the provider's name and its jar's digest.
+   */
+  default String getModelId() {
+    return "";
+  }
+
   @Override
   default void close() {}
 }

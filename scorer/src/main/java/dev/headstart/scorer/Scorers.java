@@ -34,6 +34,18 @@ public final class Scorers {
    */
   public static Scorer load(String name, Map<String, String> options, Optional<Path> jar) {
     ClassLoader classLoader = jar.map(Scorers::openJar).orElseGet(Scorers.class::getClassLoader);
+    return LoadedScorer.callWithClassLoader(
+        classLoader,
+        () -> {
+          ScorerProvider provider = findProvider(name, classLoader);
+          return new LoadedScorer(
+              provider.create(Map.copyOf(options)),
+              classLoader,
+              () -> provider.getName() + ":" + jar.map(Digests::computeVersion).orElse("0"));
+        });
+  }
+
+  private static ScorerProvider findProvider(String name, ClassLoader classLoader) {
     List<ScorerProvider> providers = loadProviders(classLoader);
     List<ScorerProvider> matches =
         providers.stream().filter(provider -> name.equalsIgnoreCase(provider.getName())).toList();
@@ -47,7 +59,7 @@ public final class Scorers {
           "scorer name '%s' is used by several providers: %s"
               .formatted(name, matches.stream().map(match -> match.getClass().getName()).toList()));
     }
-    return matches.get(0).create(Map.copyOf(options));
+    return matches.get(0);
   }
 
   private static List<ScorerProvider> loadProviders(ClassLoader classLoader) {

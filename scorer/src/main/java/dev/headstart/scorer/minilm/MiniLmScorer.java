@@ -46,6 +46,11 @@ final class MiniLmScorer implements Scorer {
   }
 
   @Override
+  public String getModelId() {
+    return "minilm:2";
+  }
+
+  @Override
   public void close() {
     model.close();
   }
