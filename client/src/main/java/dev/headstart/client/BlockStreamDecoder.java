@@ -1,5 +1,7 @@
 package dev.headstart.client;
 
+import dev.headstart.core.record.SegmentRecord;
+
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
@@ -94,7 +96,9 @@ final class BlockStreamDecoder implements StreamDecoder {
         record.getError() == null ? record.getScore() : null,
         record.getError(),
         record.getKeySequence(),
-        record.hasKeyScore() ? record.getKeyScore() : null);
+        record.hasKeyScore() ? record.getKeyScore() : null,
+ record.getReceivedMs() == SegmentRecord.NO_TIME ? null : record.getReceivedMs(),
+ record.getModel().isEmpty() ? null : record.getModel(), decodeOptional(message.getLanguage()));
   }
 
   private static @Nullable String decodeOptional(Utf8Slice field) {

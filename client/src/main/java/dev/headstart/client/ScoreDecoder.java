@@ -90,6 +90,9 @@ final class ScoreDecoder implements StreamDecoder {
     String id = null;
     String text = null;
     String error = null;
+    String model = null;
+ String lang = null;
+ Long receivedMs = null;
     Long timeMs = null;
     Float score = null;
     Double keyScore = null;
@@ -102,6 +105,9 @@ final class ScoreDecoder implements StreamDecoder {
         case "player" -> player = parser.getValueAsString();
         case "id" -> id = parser.getValueAsString();
         case "time_ms" -> timeMs = parser.getLongValue();
+        case "received_ms" -> receivedMs = parser.getLongValue();
+ case "model" -> model = parser.getValueAsString();
+ case "lang" -> lang = parser.getValueAsString();
         case "text" -> text = parser.getValueAsString();
         case "score" -> score = parser.getFloatValue();
         case "error" -> error = parser.getValueAsString();
@@ -122,6 +128,6 @@ final class ScoreDecoder implements StreamDecoder {
     }
     messages.add(
         new ScoredMessage(
-            shard, offset, match, player, id, timeMs, text, score, error, keySequence, keyScore));
+            shard, offset, match, player, id, timeMs, text, score, error, keySequence, keyScore, receivedMs, model, lang));
   }
 }

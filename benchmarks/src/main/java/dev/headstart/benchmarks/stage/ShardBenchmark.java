@@ -37,7 +37,7 @@ public class ShardBenchmark {
 
   /** Each batch takes 1 ms of log clock, so this retention keeps a few full segments. */
   private static final LogEntry.Settings SETTINGS =
-      new LogEntry.Settings(8000, 0, (int) StorageConfig.DEFAULTS.segmentSize().bytes(), 1, 1);
+      new LogEntry.Settings(8000, 0, (int) StorageConfig.DEFAULTS.segmentSize().bytes(), 1, 1, 0);
 
   private final List<List<ShardBlock.Chunk>> chunksByBatch = new ArrayList<>();
   private final float[] scores = new float[SampleBatches.MESSAGE_COUNT];
@@ -125,7 +125,7 @@ public class ShardBenchmark {
             new ShardCommand.Scores(shard.getScoredCount(), scores));
     shard.apply(
         LogEntry.decode(
-            ByteBuffer.wrap(new LogEntry(sequence, sequence, SETTINGS, commands).encode())));
+            ByteBuffer.wrap(new LogEntry(sequence, sequence, sequence, SETTINGS, commands).encode())));
     shard.getMessageLog().writePending();
     shard.getScoreLog().writePending();
   }

@@ -104,7 +104,7 @@ final class AttemptTracker {
     }
     for (int textIndex = 0; textIndex < scores.length; textIndex++) {
       if (TaskResult.isValidScore(scores[textIndex])) {
-        segment.resolveMessage(indexes[textIndex], scores[textIndex]);
+        segment.resolveMessage(indexes[textIndex], scores[textIndex], attempt.worker.model);
       } else if (scores[textIndex] != TaskResult.DEFERRED) {
         poison.recordFailedTrial(segment, indexes[textIndex], attempt.worker.workerId);
         if (attempt.task.kind() == TaskKind.PROBE) {

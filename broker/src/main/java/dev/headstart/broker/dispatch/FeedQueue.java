@@ -73,8 +73,7 @@ public final class FeedQueue {
       if (!cursor.next()) {
         throw new CorruptDataException("the block has no message for offset " + cutOffset);
       }
-      Utf8Slice text = cursor.getText();
-      texts.append(text.getBytes(), text.getOffset(), text.getLength());
+      texts.append(cursor.getText(), cursor.getLanguage());
       sourceBytes += cursor.getMessageEnd() - cursor.getMessageStart();
       if (++cutOffset == block.endOffset()) {
         blocks.remove();
@@ -92,7 +91,7 @@ public final class FeedQueue {
       long firstOffset = deliveredOffset;
       deliveredOffset += segment.scores.length;
       releasedBytes.addAndGet(segment.sourceBytes);
-      listener.onScores(firstOffset, segment.scores);
+      listener.onScores(firstOffset, segment.scores, segment.models);
     }
   }
 

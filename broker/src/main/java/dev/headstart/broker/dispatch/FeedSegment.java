@@ -15,6 +15,7 @@ final class FeedSegment {
   final TextBatch texts;
   final int sourceBytes;
   final float[] scores;
+  final String[] models;
 
   /** The outstanding attempts on any of these messages. */
   final List<TaskAttempt> attempts = new ArrayList<>(1);
@@ -31,16 +32,18 @@ final class FeedSegment {
     this.texts = texts;
     this.sourceBytes = sourceBytes;
     scores = new float[texts.getCount()];
+    models = new String[scores.length];
     resolved = new boolean[scores.length];
   }
 
   /** Stores {@code score}, and returns false if the message already had a result. */
-  boolean resolveMessage(int index, float score) {
+  boolean resolveMessage(int index, float score, String model) {
     if (resolved[index]) {
       return false;
     }
     resolved[index] = true;
     scores[index] = score;
+    models[index] = model;
     resolvedCount++;
     return true;
   }
@@ -56,7 +59,7 @@ final class FeedSegment {
   /** Makes every task on this segment obsolete. */
   void cancel() {
     for (int index = 0; index < scores.length; index++) {
-      resolveMessage(index, Float.NaN);
+      resolveMessage(index, Float.NaN, "");
     }
   }
 }

@@ -240,7 +240,7 @@ final class PoisonTracker {
   }
 
   private void failMessage(FeedSegment segment, int index) {
-    if (segment.resolveMessage(index, Float.NaN)) {
+    if (segment.resolveMessage(index, Float.NaN, "")) {
       failedMessages++;
     }
   }

@@ -20,9 +20,9 @@ final class QueuedFeed implements Feed {
     queue =
         new FeedQueue(
             firstOffset,
-            (offset, scores) -> {
+            (offset, scores, models) -> {
               if (!closed) {
-                listener.onScores(offset, scores);
+                listener.onScores(offset, scores, models);
               }
             });
     events.submit(nowMs -> scheduler.addFeed(queue));

@@ -7,7 +7,8 @@ public interface ScoreListener {
    * Receives each offset once, in order and without gaps.
    *
    * @param scores values in [-1, 1], or NaN for a message that cannot be scored; the listener may
-   *     keep the array
+   *     keep the arrays
+   * @param models the model that gave each score, or an empty string with NaN
    */
-  void onScores(long firstOffset, float[] scores);
+  void onScores(long firstOffset, float[] scores, String[] models);
 }

@@ -63,6 +63,7 @@ public final class TaskScheduler {
     WorkerSession existing = workers.findByLink(link);
     if (existing != null) {
       existing.draining = false;
+      existing.model = hello.model();
       existing.scorerState = hello.scorerState();
       if (hello.scorerState() == ScorerState.TIMED_OUT) {
         existing.attempts.forEach(poison::recordFatalFailure);

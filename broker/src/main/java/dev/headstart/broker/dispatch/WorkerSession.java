@@ -41,6 +41,7 @@ final class WorkerSession {
   long lastNormalRateMs;
   boolean draining;
 
+  String model;
   ScorerState scorerState;
   long lastReadyMs;
 
@@ -56,6 +57,7 @@ final class WorkerSession {
     ratePerSecond = hello.ratePerSecond();
     lastContactMs = nowMs;
     lastNormalRateMs = nowMs;
+    model = hello.model();
     scorerState = hello.scorerState();
     lastReadyMs = nowMs;
     lastBlamelessMs = nowMs;

@@ -9,6 +9,7 @@ final class MessageFields {
   final Utf8Slice player = new Utf8Slice();
   final Utf8Slice id = new Utf8Slice();
   final Utf8Slice text = new Utf8Slice();
+  final Utf8Slice language = new Utf8Slice();
   long timeMs;
 
   void clear() {
@@ -16,6 +17,7 @@ final class MessageFields {
     player.clear();
     id.clear();
     text.clear();
+    language.clear();
     timeMs = MessageBlockWriter.NO_TIME;
   }
 }

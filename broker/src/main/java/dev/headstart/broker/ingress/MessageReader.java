@@ -30,7 +30,7 @@ import java.util.regex.Pattern;
  */
 final class MessageReader implements Closeable {
   private static final List<String> FIELD_NAMES =
-      List.of("match", "player", "text", "id", "time_ms");
+      List.of("match", "player", "text", "id", "time_ms", "lang");
   private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0+$");
   private static final double MAX_EXACT_DOUBLE = 0x1p53;
   private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
@@ -115,6 +115,7 @@ final class MessageReader implements Closeable {
         case "match" -> Identifiers.normalize(readIdentifier(name, fields.match));
         case "player" -> Identifiers.normalize(readIdentifier(name, fields.player));
         case "id" -> readIdentifier(name, fields.id);
+        case "lang" -> readIdentifier(name, fields.language);
         case "text" -> readText(fields.text);
         case "time_ms" -> fields.timeMs = readTime();
         default -> {

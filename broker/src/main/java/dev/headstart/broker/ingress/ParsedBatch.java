@@ -40,6 +40,7 @@ public final class ParsedBatch implements OfferedBatch {
     try (MessageReader reader = new MessageReader(body, limits)) {
       while (reader.readMessage(fields)) {
         int shard = ShardHash.getShard(fields.match, fields.player, shardCount);
+        blocks[shard].writeLanguage(fields.language);
         blocks[shard].append(fields.match, fields.player, fields.id, fields.text, fields.timeMs);
         matches.countMessage(fields.match);
       }

@@ -25,6 +25,8 @@ final class JsonBuffer {
 
   private byte[] bytes = new byte[1024];
   private int size;
+  private String repeatedText = "";
+  private Utf8Slice repeatedSlice = Utf8Slice.of(repeatedText);
 
   int getSize() {
     return size;
@@ -98,6 +100,15 @@ final class JsonBuffer {
     ensureSpace(length);
     System.arraycopy(source, offset, bytes, size, length);
     size += length;
+  }
+
+  /** Appends a string that is usually the same as in the previous call, and encodes it once. */
+  void appendRepeatedString(String text) {
+    if (!text.equals(repeatedText)) {
+      repeatedText = text;
+      repeatedSlice = Utf8Slice.of(text);
+    }
+    appendString(repeatedSlice);
   }
 
   private void ensureSpace(int length) {

@@ -1,5 +1,7 @@
 package dev.headstart.broker.output;
 
+import dev.headstart.core.record.SegmentRecord;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.message.MessageBlockWriter;
@@ -15,6 +17,9 @@ final class RecordJson {
   private static final byte[] PLAYER = encodeFieldName("player");
   private static final byte[] ID = encodeFieldName("id");
   private static final byte[] TIME_MS = encodeFieldName("time_ms");
+  private static final byte[] RECEIVED_MS = encodeFieldName("received_ms");
+  private static final byte[] LANG = encodeFieldName("lang");
+  private static final byte[] MODEL = encodeFieldName("model");
   private static final byte[] TEXT = encodeFieldName("text");
   private static final byte[] SCORE = encodeFieldName("score");
   private static final byte[] ERROR = encodeFieldName("error");
@@ -26,6 +31,9 @@ final class RecordJson {
   /** Appends the cursor's current record and a line feed. */
   static void appendLine(JsonBuffer json, int shard, ScoredCursor record) {
     json.appendRaw(RECORD_START).appendLong(shard).appendRaw(OFFSET).appendLong(record.getOffset());
+    if (record.getReceivedMs() != SegmentRecord.NO_TIME) {
+      json.appendRaw(RECEIVED_MS).appendLong(record.getReceivedMs());
+    }
     appendMessage(json, record.getMessage());
     appendScores(json, record);
     json.appendRaw('}').appendRaw('\n');
@@ -38,6 +46,7 @@ final class RecordJson {
     if (message.getTimeMs() != MessageBlockWriter.NO_TIME) {
       json.appendRaw(TIME_MS).appendLong(message.getTimeMs());
     }
+    appendStringField(json, LANG, message.getLanguage());
     appendStringField(json, TEXT, message.getText());
   }
 
@@ -47,6 +56,9 @@ final class RecordJson {
       json.appendRaw(SCORE).appendFloat(record.getScore());
     } else {
       appendStringField(json, ERROR, Utf8Slice.of(error));
+    }
+    if (!record.getModel().isEmpty()) {
+      json.appendRaw(MODEL).appendRepeatedString(record.getModel());
     }
     json.appendRaw(KEY_SEQUENCE).appendLong(record.getKeySequence());
     if (record.hasKeyScore()) {

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A (match, player) key in the encoding that starts a message.
+ * A (match, player) key in the encoding that it has in a message.
  *
  * <p>To look up a key for each message without allocating, {@link #pointAt} one probe instance at
  * the message, and store only a {@link #copy}. Keys are comparable, so hash tables stay logarithmic
@@ -38,7 +38,7 @@ public final class MessageKey implements Comparable<MessageKey> {
 
   /** Makes this instance a view of the key of the cursor's current message in {@code block}. */
   public MessageKey pointAt(byte[] block, MessageCursor cursor) {
-    return setRange(block, cursor.getMessageStart(), cursor.getKeyEnd());
+    return setRange(block, cursor.getKeyStart(), cursor.getKeyEnd());
   }
 
   public MessageKey copy() {

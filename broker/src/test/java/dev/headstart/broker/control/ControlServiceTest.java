@@ -237,7 +237,7 @@ class ControlServiceTest {
         new ShardCommand.SetRetention(new RetentionOverride(retentionMs, SettingVersion.INITIAL));
     LogEntry entry =
         new LogEntry(
-            0, 0, LogEntry.Settings.from(HeadstartConfig.DEFAULTS.storage()), List.of(command));
+            0, 0, 0, LogEntry.Settings.from(HeadstartConfig.DEFAULTS.storage()), List.of(command));
 
     replication.getGroup(GroupId.ofShard(1)).append(entry.encode(), Duration.ZERO).join();
 

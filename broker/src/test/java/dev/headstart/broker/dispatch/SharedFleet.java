@@ -46,7 +46,7 @@ final class SharedFleet {
       scheduler.addBlock(feed, count, new MessageCursor(block.toByteArray()));
     }
 
-    void recordScores(long firstOffset, float[] scores) {
+    void recordScores(long firstOffset, float[] scores, String[] models) {
       backlogCount -= scores.length;
       scoredCount += scores.length;
       long latencyMs = getNowMs() - offeredMsByOffset.floorEntry(firstOffset).getValue();

@@ -95,7 +95,7 @@ final class SimulatedFleet {
         .toList();
   }
 
-  private void checkScores(long firstOffset, float[] scores) {
+  private void checkScores(long firstOffset, float[] scores, String[] models) {
     assertThat(firstOffset).isEqualTo(nextOffset);
     nextOffset += scores.length;
     float[] expected = new float[scores.length];

@@ -95,7 +95,7 @@ final class SimulatedWorker implements WorkerLink {
   private void announceState(ScorerState newState, long nowMs) {
     if (connected && newState != state) {
       state = newState;
-      scheduler.onHello(this, new WorkerHello(id, ratePerSecond, state), nowMs);
+      scheduler.onHello(this, new WorkerHello(id, ratePerSecond, state, id), nowMs);
     }
   }
 

@@ -97,7 +97,17 @@ public record SyntheticRecords(long first, long end, String text) implements Sco
       }
 
       @Override
-      public long getKeySequence() {
+      public String getModel() {
+ return "";
+}
+
+@Override
+public long getReceivedMs() {
+ return SegmentRecord.NO_TIME;
+}
+
+@Override
+  public long getKeySequence() {
         return offset / 2 + 1;
       }
 

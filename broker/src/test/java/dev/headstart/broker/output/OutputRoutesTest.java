@@ -335,12 +335,12 @@ class OutputRoutesTest {
             .get(0)
             .compressedMessages();
     byte[] run =
-        new ScoreRun(List.of(new KeyState(0, Double.NaN)), new float[] {score}, new byte[1])
+        new ScoreRun(List.of(new KeyState(0, Double.NaN)), new float[] {score}, new byte[1], null)
             .encode();
     Function<byte[], List<SegmentRecord>> createRecords =
         payload ->
             LongStream.range(firstOffset, endOffset)
-                .mapToObj(offset -> SegmentRecord.create(offset, 1, 0, payload))
+                .mapToObj(offset -> SegmentRecord.create(offset, 1, 0, SegmentRecord.NO_TIME, payload))
                 .toList();
     return new StoredRecords(
         0, firstOffset, endOffset, 0, createRecords.apply(chunk), createRecords.apply(run));

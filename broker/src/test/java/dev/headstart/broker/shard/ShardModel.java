@@ -35,7 +35,8 @@ public final class ShardModel {
     ShardFixtures.Output previous = latestOutputs.get(key);
     Double keyScore = previous == null ? null : previous.keyScore();
     if (!Float.isNaN(score)) {
-      keyScore = keyScore == null ? score : 0.99 * keyScore + 0.01 * score;
+      double weight = Math.max(0.01, 1.0 / (previous == null ? 1 : previous.keySequence() + 1));
+ keyScore = keyScore == null ? score : keyScore + weight * (score - keyScore);
     }
     ShardFixtures.Output output =
         new ShardFixtures.Output(

@@ -8,6 +8,7 @@ import java.time.Duration;
  * The {@code storage} section: what shards keep, and their limits.
  *
  * @param retention how long scored output stays readable; unscored messages are always kept
+ * @param seriesRetention series stay readable for this long, and at least for {@code retention}
  * @param minStateRetention idle producers and keys are kept for {@code retention}, but at least
  *     this long, so that a short retention cannot turn a delayed retry into a duplicate
  * @param minFreeDisk ingress refuses batches while a broker has less free disk space than this
@@ -22,6 +23,7 @@ import java.time.Duration;
  */
 public record StorageConfig(
     Duration retention,
+    Duration seriesRetention,
     Duration minStateRetention,
     ByteSize minFreeDisk,
     ByteSize segmentSize,
@@ -35,6 +37,7 @@ public record StorageConfig(
   public static final StorageConfig DEFAULTS =
       new StorageConfig(
           Duration.ofDays(1),
+ Duration.ofDays(30),
           Duration.ofMinutes(10),
           ByteSize.ofGibibytes(1),
           ByteSize.ofMebibytes(64),
@@ -47,6 +50,7 @@ public record StorageConfig(
 
   public StorageConfig {
     require(retention.compareTo(MIN_RETENTION) >= 0, "retention", "must be at least 1s");
+    require(!seriesRetention.isNegative(), "series_retention", "must not be negative");
     require(!minStateRetention.isNegative(), "min_state_retention", "must not be negative");
     require(minFreeDisk.bytes() >= 0, "min_free_disk", "must not be negative");
     require(

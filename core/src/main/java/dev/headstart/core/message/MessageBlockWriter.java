@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A message is its match, player, id and text, then {@code time_ms}. Each string is a varint of
  * (length + 1), or 0 if absent, followed by UTF-8 bytes. {@code time_ms} is a varint of (zigzag
- * value + 1), or 0 if absent. A block has no header, so any range of whole messages is a block too.
+ * value + 1), or 0 if absent. A message with a language starts with a 0 byte, which no match
+ * does, and that string. A block has no header, so any range of whole messages is a block too.
  * Blocks are stored, so a change here needs new versions of the formats that hold them. Not
  * thread-safe.
  */
 public final class MessageBlockWriter {
   /** The {@code timeMs} of a message without one. */
   public static final long NO_TIME = Long.MIN_VALUE;
+
+  static final byte LANGUAGE_MARKER = 0;
 
   private static final int MAX_OVERHEAD_BYTES = 4 * 5 + 10;
 
@@ -23,16 +26,7 @@ public final class MessageBlockWriter {
   private int count;
 
   public void append(Utf8Slice match, Utf8Slice player, Utf8Slice id, Utf8Slice text, long timeMs) {
-    int required =
-        size
-            + MAX_OVERHEAD_BYTES
-            + match.getLength()
-            + player.getLength()
-            + id.getLength()
-            + text.getLength();
-    if (required > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(required, 2 * bytes.length));
-    }
+    reserveBytes(match.getLength() + player.getLength() + id.getLength() + text.getLength());
     writeField(match);
     writeField(player);
     writeField(id);
@@ -44,6 +38,15 @@ public final class MessageBlockWriter {
   public void append(
       String match, @Nullable String player, @Nullable String id, String text, long timeMs) {
     append(Utf8Slice.of(match), Utf8Slice.of(player), Utf8Slice.of(id), Utf8Slice.of(text), timeMs);
+  }
+
+  /** Gives the next message that is appended {@code language}, unless that is absent. */
+  public void writeLanguage(Utf8Slice language) {
+    if (language.isPresent()) {
+      reserveBytes(language.getLength());
+      bytes[size++] = LANGUAGE_MARKER;
+      writeField(language);
+    }
   }
 
   public int getCount() {
@@ -66,6 +69,13 @@ public final class MessageBlockWriter {
   public void reset() {
     size = 0;
     count = 0;
+  }
+
+  private void reserveBytes(int fieldBytes) {
+    int required = size + MAX_OVERHEAD_BYTES + fieldBytes;
+    if (required > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(required, 2 * bytes.length));
+    }
   }
 
   private void writeField(Utf8Slice field) {

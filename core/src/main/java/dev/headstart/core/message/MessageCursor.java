@@ -11,10 +11,12 @@ public final class MessageCursor {
   private final Utf8Slice player = new Utf8Slice();
   private final Utf8Slice id = new Utf8Slice();
   private final Utf8Slice text = new Utf8Slice();
+  private final Utf8Slice language = new Utf8Slice();
   private final byte[] bytes;
   private final int end;
   private int position;
   private int messageStart;
+  private int keyStart;
   private int keyEnd;
   private long timeMs;
 
@@ -38,6 +40,13 @@ public final class MessageCursor {
       return false;
     }
     messageStart = position;
+    if (bytes[position] == MessageBlockWriter.LANGUAGE_MARKER) {
+      position++;
+      readField(language);
+    } else if (language.isPresent()) {
+      language.clear();
+    }
+    keyStart = position;
     readField(match);
     readField(player);
     keyEnd = position;
@@ -64,6 +73,10 @@ public final class MessageCursor {
     return text;
   }
 
+  public Utf8Slice getLanguage() {
+    return language;
+  }
+
   /** Returns {@code time_ms}, or {@link MessageBlockWriter#NO_TIME}. */
   public long getTimeMs() {
     return timeMs;
@@ -74,7 +87,11 @@ public final class MessageCursor {
     return messageStart;
   }
 
-  /** Returns the end of the encoded key, which starts the message: equal bytes mean equal keys. */
+  /** Returns the start of the encoded key. Equal bytes mean equal keys. */
+  public int getKeyStart() {
+    return keyStart;
+  }
+
   public int getKeyEnd() {
     return keyEnd;
   }

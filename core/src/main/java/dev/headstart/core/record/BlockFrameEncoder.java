@@ -17,7 +17,7 @@ import java.util.Set;
  */
 public final class BlockFrameEncoder {
   /** A release that changes the frames or the stored records must raise this version. */
-  public static final String MEDIA_TYPE = "application/vnd.headstart.blocks.v1";
+  public static final String MEDIA_TYPE = "application/vnd.headstart.blocks.v2";
 
   /** Bounds each list of a frame, except for the list's last record. */
   private static final int MAX_LIST_BYTES = 128 << 10;

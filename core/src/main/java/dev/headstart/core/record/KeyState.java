@@ -8,8 +8,7 @@ import dev.headstart.core.codec.BinaryWriter;
  * every reader derives the same bits from the same scores. Not thread-safe.
  */
 public final class KeyState {
-  private static final double PREVIOUS_WEIGHT = 0.99;
-  private static final double SCORE_WEIGHT = 0.01;
+  private static final double MIN_SCORE_WEIGHT = 0.01;
 
   private long sequence;
   private double score;
@@ -28,14 +27,20 @@ public final class KeyState {
     writer.writeDouble(score);
   }
 
-  /** Counts one message. NaN, an error, leaves the running score unchanged. */
+  /** Counts one message. The running score is the mean of the first 100. NaN, an error, leaves the running score unchanged. */
   public void addScore(float messageScore) {
     sequence++;
     if (!Float.isNaN(messageScore)) {
-      score =
-          Double.isNaN(score)
-              ? messageScore
-              : PREVIOUS_WEIGHT * score + SCORE_WEIGHT * messageScore;
+      double weight = Math.max(MIN_SCORE_WEIGHT, 1.0 / sequence);
+      score = Double.isNaN(score) ? messageScore : score + weight * (messageScore - score);
+    }
+  }
+
+  /** The step of version 2 score records, which keep their values. */
+  void addVersion2Score(float messageScore) {
+    sequence++;
+    if (!Float.isNaN(messageScore)) {
+      score = Double.isNaN(score) ? messageScore : 0.99 * score + 0.01 * messageScore;
     }
   }
 

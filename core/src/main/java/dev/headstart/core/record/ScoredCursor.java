@@ -27,6 +27,12 @@ public interface ScoredCursor {
   /** Returns the score. It is defined only if {@link #getError} is null. */
   float getScore();
 
+  /** Returns the name and version of the scorer, or an empty string if the record has none. */
+  String getModel();
+
+  /** Returns {@code received_ms}, or {@link SegmentRecord#NO_TIME}. */
+  long getReceivedMs();
+
   long getKeySequence();
 
   /** Returns false while every message of the key so far has had an error. */

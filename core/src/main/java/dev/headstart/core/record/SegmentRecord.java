@@ -15,33 +15,43 @@ import org.jspecify.annotations.Nullable;
  * The data of consecutive offsets, in the form that it has in memory, on disk and between brokers.
  *
  * <p>The layout is a CRC-32C of the rest (4 bytes), the total length (4), the format version (1),
- * the first offset (8), the offset count (4), the log clock (8) and the payload. Immutable.
+ * the first offset (8), the offset count (4), the log clock (8), the Unix time (8; not in version 2) and the payload. Immutable.
  */
 public final class SegmentRecord {
-  public static final int HEADER_BYTES = 29;
-  private static final int FORMAT_VERSION = 2;
+  private static final int MIN_HEADER_BYTES = 29;
+  /** The time of a version 2 record, which releases before 0.3 wrote and their log entries give. */
+  public static final long NO_TIME = Long.MIN_VALUE;
+
+  private static final int MIN_FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int CHECKSUM_BYTES = Integer.BYTES;
 
   private final byte[] bytes;
   private final long firstOffset;
   private final int count;
   private final long clockMs;
+  private final long timeMs;
   private volatile @Nullable WeakReference<byte[]> decompressedPayload;
 
-  private SegmentRecord(byte[] bytes, long firstOffset, int count, long clockMs) {
+  private SegmentRecord(byte[] bytes, long firstOffset, int count, long clockMs, long timeMs) {
+    this.timeMs = timeMs;
     this.bytes = bytes;
     this.firstOffset = firstOffset;
     this.count = count;
     this.clockMs = clockMs;
   }
 
-  public static SegmentRecord create(long firstOffset, int count, long clockMs, byte[] payload) {
-    byte[] bytes = new byte[HEADER_BYTES + payload.length];
+  public static SegmentRecord create(long firstOffset, int count, long clockMs, long timeMs, byte[] payload) {
+    byte[] bytes = new byte[getHeaderBytes(timeMs) + payload.length];
     ByteBuffer buffer = ByteBuffer.wrap(bytes).position(CHECKSUM_BYTES);
-    buffer.putInt(bytes.length).put((byte) FORMAT_VERSION);
-    buffer.putLong(firstOffset).putInt(count).putLong(clockMs).put(payload);
+    buffer.putInt(bytes.length).put((byte) (timeMs == NO_TIME ? MIN_FORMAT_VERSION : FORMAT_VERSION));
+    buffer.putLong(firstOffset).putInt(count).putLong(clockMs);
+    if (timeMs != NO_TIME) {
+ buffer.putLong(timeMs);
+}
+ buffer.put(payload);
     buffer.putInt(0, computeChecksum(bytes));
-    return new SegmentRecord(bytes, firstOffset, count, clockMs);
+    return new SegmentRecord(bytes, firstOffset, count, clockMs, timeMs);
   }
 
   /** Verifies and wraps the result of {@link #getBytes}, or throws {@link CorruptDataException}. */
@@ -50,8 +60,8 @@ public final class SegmentRecord {
     if (reader.readInt() != computeChecksum(bytes) || reader.readInt() != bytes.length) {
       throw new CorruptDataException("a record of " + bytes.length + " bytes fails its checksum");
     }
-    reader.readVersion("a segment record", FORMAT_VERSION, FORMAT_VERSION);
-    return new SegmentRecord(bytes, reader.readLong(), reader.readInt(), reader.readLong());
+    int version = reader.readVersion("a segment record", MIN_FORMAT_VERSION, FORMAT_VERSION);
+    return new SegmentRecord(bytes, reader.readLong(), reader.readInt(), reader.readLong(), version == MIN_FORMAT_VERSION ? NO_TIME : reader.readLong());
   }
 
   /**
@@ -63,8 +73,8 @@ public final class SegmentRecord {
     long expectedOffset = firstOffset;
     for (int position = 0; position < bytes.length; ) {
       int remaining = bytes.length - position;
-      int length = remaining < HEADER_BYTES ? 0 : buffer.getInt(position + CHECKSUM_BYTES);
-      if (length < HEADER_BYTES || length > remaining) {
+      int length = remaining < MIN_HEADER_BYTES ? 0 : buffer.getInt(position + CHECKSUM_BYTES);
+      if (length < MIN_HEADER_BYTES || length > remaining) {
         throw new CorruptDataException(
             "the record of offset " + expectedOffset + " declares length " + length);
       }
@@ -86,7 +96,7 @@ public final class SegmentRecord {
   }
 
   public BinaryReader openPayload() {
-    return new BinaryReader(ByteBuffer.wrap(bytes).position(HEADER_BYTES));
+    return new BinaryReader(ByteBuffer.wrap(bytes).position(getHeaderBytes(timeMs)));
   }
 
   /**
@@ -97,7 +107,8 @@ public final class SegmentRecord {
     WeakReference<byte[]> reference = decompressedPayload;
     byte[] content = reference == null ? null : reference.get();
     if (content == null) {
-      content = ZstdBlocks.decompress(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+      int headerBytes = getHeaderBytes(timeMs);
+content = ZstdBlocks.decompress(bytes, headerBytes, bytes.length - headerBytes);
       decompressedPayload = new WeakReference<>(content);
     }
     return content;
@@ -114,6 +125,15 @@ public final class SegmentRecord {
   /** Returns the log clock of the entry that created this record. */
   public long getClockMs() {
     return clockMs;
+  }
+
+  /** Returns the Unix time of the entry that created this record, or {@link #NO_TIME}. */
+  public long getTimeMs() {
+    return timeMs;
+  }
+
+  private static int getHeaderBytes(long timeMs) {
+    return MIN_HEADER_BYTES + (timeMs == NO_TIME ? 0 : Long.BYTES);
   }
 
   int getChecksum() {

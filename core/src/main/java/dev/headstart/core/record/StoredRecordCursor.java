@@ -23,7 +23,7 @@ final class StoredRecordCursor implements ScoredCursor {
   private long runEndOffset;
   private int runIndex;
   private @Nullable MessageCursor message;
-  private ScoreRun run = new ScoreRun(List.of(), new float[0], new byte[0]);
+  private ScoreRun run = new ScoreRun(List.of(), new float[0], new byte[0], null);
   private KeyState keyState = new KeyState(0, Double.NaN);
 
   StoredRecordCursor(
@@ -91,6 +91,16 @@ final class StoredRecordCursor implements ScoredCursor {
   }
 
   @Override
+  public String getModel() {
+    return run.getModel(runIndex);
+  }
+
+  @Override
+  public long getReceivedMs() {
+    return Objects.requireNonNull(chunk).getTimeMs();
+  }
+
+  @Override
   public long getKeySequence() {
     return keyState.getSequence();
   }
@@ -106,7 +116,7 @@ final class StoredRecordCursor implements ScoredCursor {
   }
 
   private void openRun(SegmentRecord record) {
-    run = ScoreRun.readFrom(record.openPayload());
+    run = ScoreRun.decode(record);
     runEndOffset = record.getEndOffset();
     for (runIndex = 0; record.getFirstOffset() + runIndex < offset; runIndex++) {
       run.foldScore(runIndex);

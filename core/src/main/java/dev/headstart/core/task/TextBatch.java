@@ -1,5 +1,8 @@
 package dev.headstart.core.task;
 
+import java.util.stream.IntStream;
+import dev.headstart.core.message.Utf8Slice;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.io.CorruptDataException;
@@ -10,7 +13,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
-/** An immutable sequence of UTF-8 texts in one array, with no object per text. */
+/**
+ * An immutable sequence of UTF-8 texts in one array, with no object per text. Each text is followed
+ * by its language, which is usually empty, so {@code endOffsets} has two elements for it.
+ */
 public final class TextBatch {
   private final byte[] bytes;
   private final int[] endOffsets;
@@ -21,7 +27,7 @@ public final class TextBatch {
   }
 
   public int getCount() {
-    return endOffsets.length;
+    return endOffsets.length / 2;
   }
 
   public int getTextBytes() {
@@ -29,12 +35,12 @@ public final class TextBatch {
   }
 
   public String getText(int index) {
-    return new String(bytes, getOffset(index), getLength(index), UTF_8);
+    return decodeField(2 * index);
   }
 
   /** Returns the CRC-32C of one text without decoding it. */
   public int computeChecksum(int index) {
-    return DurableFiles.computeChecksum(bytes, getOffset(index), getLength(index));
+    return DurableFiles.computeChecksum(bytes, getOffset(2 * index), getLength(2 * index));
   }
 
   public List<String> decodeTexts() {
@@ -45,6 +51,11 @@ public final class TextBatch {
     return Collections.unmodifiableList(texts);
   }
 
+  /** Returns each text's language, or an empty string for a text without one. */
+  public List<String> decodeLanguages() {
+    return IntStream.range(0, getCount()).mapToObj(index -> decodeField(2 * index + 1)).toList();
+  }
+
   /** Returns the texts at {@code indexes}, which must be strictly ascending. */
   public TextBatch selectTexts(int[] indexes) {
     if (indexes.length == getCount()) {
@@ -52,7 +63,8 @@ public final class TextBatch {
     }
     Builder builder = new Builder();
     for (int index : indexes) {
-      builder.append(bytes, getOffset(index), getLength(index));
+      builder.appendField(bytes, getOffset(2 * index), getLength(2 * index));
+      builder.appendField(bytes, getOffset(2 * index + 1), getLength(2 * index + 1));
     }
     return builder.build();
   }
@@ -83,6 +95,10 @@ public final class TextBatch {
     return new TextBatch(bytes, endOffsets);
   }
 
+  private String decodeField(int index) {
+    return getLength(index) == 0 ? "" : new String(bytes, getOffset(index), getLength(index), UTF_8);
+  }
+
   private int getOffset(int index) {
     return index == 0 ? 0 : endOffsets[index - 1];
   }
@@ -99,6 +115,16 @@ public final class TextBatch {
     private int count;
 
     public void append(byte[] source, int offset, int length) {
+      appendField(source, offset, length);
+      appendField(source, offset, 0);
+    }
+
+    public void append(Utf8Slice text, Utf8Slice language) {
+      appendField(text.getBytes(), text.getOffset(), text.getLength());
+      appendField(language.getBytes(), language.getOffset(), language.getLength());
+    }
+
+    private void appendField(byte[] source, int offset, int length) {
       if (size + length > bytes.length) {
         bytes = Arrays.copyOf(bytes, 2 * (size + length));
       }
@@ -111,7 +137,7 @@ public final class TextBatch {
     }
 
     public int getCount() {
-      return count;
+      return count / 2;
     }
 
     public int getSize() {

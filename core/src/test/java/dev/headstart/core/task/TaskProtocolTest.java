@@ -53,7 +53,7 @@ class TaskProtocolTest {
         .usingRecursiveComparison()
         .withComparatorForType(Float::compare, Float.class)
         .isEqualTo(result);
-    WorkerHello hello = new WorkerHello("w1", 50, ScorerState.TIMED_OUT);
+    WorkerHello hello = new WorkerHello("w1", 50, ScorerState.TIMED_OUT, "model:1");
     assertThat(WorkerHello.decode(hello.encode())).isEqualTo(hello);
     assertThat(TaskProgress.decode(new TaskProgress(3, 4).encode()))
         .isEqualTo(new TaskProgress(3, 4));

@@ -101,7 +101,7 @@ final class RecordChecker {
       expectedScore =
           Double.isNaN(state.keyScore)
               ? record.score()
-              : 0.99 * state.keyScore + 0.01 * record.score();
+              : state.keyScore + Math.max(0.01, 1.0 / (state.keySequence + 1)) * (record.score() - state.keyScore);
     }
     boolean scoreMatches =
         Double.isNaN(expectedScore)

@@ -29,8 +29,8 @@ public final class FeedLoad {
         node.getDispatcher()
             .openFeed(
                 0,
-                (firstOffset, scores) -> {
-                  observer.onScores(firstOffset, scores);
+                (firstOffset, scores, models) -> {
+                  observer.onScores(firstOffset, scores, models);
                   recordScores(firstOffset, scores);
                 });
   }

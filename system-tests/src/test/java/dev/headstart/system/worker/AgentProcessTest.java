@@ -167,7 +167,7 @@ class AgentProcessTest {
   }
 
   private static void assertScoresMessages(WorkerTestbed testbed) {
-    FeedLoad load = new FeedLoad(testbed.getNodes().get(1), (offset, scores) -> {});
+    FeedLoad load = new FeedLoad(testbed.getNodes().get(1), (offset, scores, models) -> {});
     load.offerTexts(Collections.nCopies(200, "goal"));
     load.waitUntilScored();
     assertThat(load.getErrorOffsets()).isEmpty();

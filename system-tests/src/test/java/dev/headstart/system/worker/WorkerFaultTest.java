@@ -59,7 +59,7 @@ class WorkerFaultTest {
     FeedLoad load =
         new FeedLoad(
             testbed.getNodes().get(0),
-            (offset, scores) -> System.arraycopy(scores, 0, received, (int) offset, scores.length));
+            (offset, scores, models) -> System.arraycopy(scores, 0, received, (int) offset, scores.length));
     load.offerTexts(TEXTS);
     WorkerTestbed.freezeProcess(workers.get(0));
     workers.get(1).destroyForcibly();
@@ -181,6 +181,6 @@ class WorkerFaultTest {
   }
 
   private static FeedLoad createLoad(DispatchNode node) {
-    return new FeedLoad(node, (offset, scores) -> {});
+    return new FeedLoad(node, (offset, scores, models) -> {});
   }
 }

@@ -44,7 +44,7 @@ final class CalibrationTask {
     List<Long> durationsNs = new ArrayList<>();
     for (long totalNs = 0; durationsNs.size() < MAX_ROUNDS && totalNs < MAX_DURATION_NS; ) {
       long startNs = System.nanoTime();
-      scorer.callScorer(TEXTS);
+      scorer.callScorer(TEXTS, Collections.nCopies(TEXTS.size(), ""));
       long elapsedNs = System.nanoTime() - startNs;
       durationsNs.add(elapsedNs);
       totalNs += elapsedNs;
@@ -62,7 +62,7 @@ final class CalibrationTask {
     }
     TaskRequest task =
         TaskRequest.decode(new TaskRequest(0, TaskKind.BATCH, true, 0, texts.build()).encode());
-    float[] scores = scorer.callScorer(task.texts().decodeTexts());
+    float[] scores = scorer.callScorer(task.texts().decodeTexts(), task.texts().decodeLanguages());
     TaskProgress.decode(new TaskProgress(0, 0).encode());
     TaskResult.decode(
         new TaskResult(0, WorkerLoad.measure(List.of(task), 1), 0, 0, scores).encode());

@@ -60,21 +60,21 @@ final class FailureIsolator {
   }
 
   /** Returns the scores of a {@link TaskResult}. In an outage it defers all, without a call. */
-  float[] scoreTexts(List<String> texts, boolean deferrable) {
+  float[] scoreTexts(List<String> texts, List<String> languages, boolean deferrable) {
     if (monitor.isInOutage()) {
       float[] deferred = new float[texts.size()];
       Arrays.fill(deferred, DEFERRED);
       return deferred;
     }
     roundBudget = Math.min(MAX_ROUND_BUDGET, roundBudget + ROUND_BUDGET_PER_TEXT * texts.size());
-    float[] scores = scorer.callScorer(texts);
+    float[] scores = scorer.callScorer(texts, languages);
     if (deferrable && TaskResult.hasDeferredText(scores)) {
       monitor.setOutage(!isValidScore(scoreControlText()));
       return scores;
     }
     for (int index = 0; index < scores.length; index++) {
       if (!isValidScore(scores[index])) {
-        scores[index] = monitor.isInOutage() ? DEFERRED : rescoreText(texts.get(index), deferrable);
+        scores[index] = monitor.isInOutage() ? DEFERRED : rescoreText(texts.get(index), languages.get(index), deferrable);
       }
     }
     return scores;
@@ -99,12 +99,12 @@ final class FailureIsolator {
     }
   }
 
-  private float rescoreText(String text, boolean deferrable) {
-    float score = scoreAlone(text);
-    return isFailure(score, deferrable) ? runTrial(text, deferrable) : score;
+  private float rescoreText(String text, String language, boolean deferrable) {
+    float score = scoreAlone(text, language);
+    return isFailure(score, deferrable) ? runTrial(text, language, deferrable) : score;
   }
 
-  private float runTrial(String text, boolean deferrable) {
+  private float runTrial(String text, String language, boolean deferrable) {
     int roundCount = getRoundCount();
     double remainingBudget = Math.max(0, roundBudget - roundCount);
     roundBudget = MAX_ROUND_BUDGET;
@@ -113,7 +113,7 @@ final class FailureIsolator {
     for (int remainingCalls = 2 * roundCount; remainingCalls > 0; remainingCalls--) {
       if (random.nextInt(remainingCalls) < remainingTextCalls) {
         remainingTextCalls--;
-        float score = scoreAlone(text);
+        float score = scoreAlone(text, language);
         if (!isFailure(score, deferrable)) {
           return score;
         }
@@ -145,10 +145,10 @@ final class FailureIsolator {
   private float scoreVariant(String text) {
     StringBuilder variant = new StringBuilder(text).append(' ');
     random.ints(6, 'a', 'z' + 1).forEach(variant::appendCodePoint);
-    return scoreAlone(variant.toString());
+    return scoreAlone(variant.toString(), "");
   }
 
-  private float scoreAlone(String text) {
-    return scorer.callScorer(List.of(text))[0];
+  private float scoreAlone(String text, String language) {
+    return scorer.callScorer(List.of(text), List.of(language))[0];
   }
 }

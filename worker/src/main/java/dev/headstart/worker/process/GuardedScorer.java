@@ -36,7 +36,7 @@ final class GuardedScorer {
     minNsPerMessage = config.maxRate().map(rate -> 1e9 / rate.perSecond()).orElse(0.0);
     while (scorer == null) {
       try {
-        scorer = factory.get();
+        createScorer();
       } catch (ScorerUnavailableException e) {
         logFailure(e.toString());
         Thread.sleep(CREATE_RETRY_INTERVAL_MS);
@@ -48,14 +48,14 @@ final class GuardedScorer {
    * Makes one call. Returns for each text a score, {@link TaskResult#DEFERRED} after a temporary
    * failure, or NaN after any other.
    */
-  float[] callScorer(List<String> texts) {
+  float[] callScorer(List<String> texts, List<String> languages) {
     long endNs = System.nanoTime() + (long) (minNsPerMessage * texts.size());
     float[] scores = new float[texts.size()];
     Arrays.fill(scores, Float.NaN);
     monitor.beginCall(texts.size() == 1 ? timeoutMs : BATCH_TIMEOUT_FACTOR * timeoutMs);
     try {
       if (scorer != null) {
-        copyValidScores(scorer.score(texts), scores);
+        copyValidScores(scorer.score(texts, languages), scores);
       }
     } catch (ScorerUnavailableException e) {
       Arrays.fill(scores, TaskResult.DEFERRED);
@@ -83,10 +83,16 @@ final class GuardedScorer {
       logFailure(e.toString());
     }
     try {
-      scorer = factory.get();
+      createScorer();
     } catch (RuntimeException e) {
       logFailure(e.toString());
     }
+  }
+
+  private void createScorer() {
+    Scorer created = factory.get();
+    monitor.setModel(created.getModelId());
+    scorer = created;
   }
 
   private void copyValidScores(float[] returned, float[] scores) {

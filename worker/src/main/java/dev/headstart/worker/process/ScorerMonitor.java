@@ -15,6 +15,7 @@ final class ScorerMonitor {
   /** A call that waits for a model server in an outage has this long to return. */
   private static final long HUNG_CALL_MS = 30_000;
 
+  private volatile String model = "";
   private boolean inOutage;
   private boolean inTask;
   private boolean inCall;
@@ -72,5 +73,14 @@ final class ScorerMonitor {
 
   private long getIntervalEndMs() {
     return nowMs + INTERVAL_MS;
+  }
+
+  /** Returns the name and version of the scorer that was created last. */
+  String getModel() {
+    return model;
+  }
+
+  void setModel(String model) {
+    this.model = model;
   }
 }

@@ -63,6 +63,7 @@ final class TaskRunner {
     long queuedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - entry.arrivalNs());
     TaskRequest task = entry.task();
     List<String> texts = task.texts().decodeTexts();
+    List<String> languages = task.texts().decodeLanguages();
     float[] scores = new float[texts.size()];
     boolean isolated = task.kind() != TaskKind.BATCH;
     int step = isolated ? 1 : texts.size();
@@ -78,7 +79,7 @@ final class TaskRunner {
       }
       long startNs = System.nanoTime();
       System.arraycopy(
-          isolator.scoreTexts(texts.subList(index, index + step), task.deferrable()),
+          isolator.scoreTexts(texts.subList(index, index + step), languages.subList(index, index + step), task.deferrable()),
           0,
           scores,
           index,

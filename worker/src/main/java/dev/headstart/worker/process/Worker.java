@@ -47,6 +47,7 @@ public final class Worker {
   private final Object helloLock = new Object();
   private final ScorerMonitor monitor = new ScorerMonitor();
   private ScorerState announcedState = ScorerState.READY;
+  private String announcedModel = "";
   private volatile boolean active;
   private volatile long appliedSequence;
   private volatile boolean scoredLiveTask;
@@ -128,7 +129,7 @@ public final class Worker {
       if (active) {
         connection.send(
             TaskProtocol.HELLO,
-            new WorkerHello(workerId, runner.join().getRatePerSecond(), announcedState).encode());
+            new WorkerHello(workerId, runner.join().getRatePerSecond(), announcedState, monitor.getModel()).encode());
       }
     }
   }
@@ -136,7 +137,8 @@ public final class Worker {
   private void announceScorerState() {
     synchronized (helloLock) {
       ScorerState state = monitor.getState();
-      if (state != announcedState) {
+      if (state != announcedState || !monitor.getModel().equals(announcedModel)) {
+ announcedModel = monitor.getModel();
         announcedState = state;
         brokers.getConnections().forEach(this::sendHello);
       }

@@ -1,5 +1,7 @@
 package dev.headstart.worker.process;
 
+import java.util.Collections;
+
 import static dev.headstart.core.task.TaskResult.DEFERRED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -57,7 +59,7 @@ class FailureIsolatorTest {
   void narrowsAFailureToItsText(String text) throws InterruptedException {
     FailureIsolator isolator = createIsolator(() -> FailureIsolatorTest::scoreByLength);
 
-    assertThat(isolator.scoreTexts(List.of("a", text, "goal"), true))
+    assertThat(scoreTexts(isolator, List.of("a", text, "goal"), true))
         .containsExactly(0.01f, Float.NaN, 0.04f);
     assertThat(monitor.getState()).isEqualTo(ScorerState.READY);
   }
@@ -78,13 +80,13 @@ class FailureIsolatorTest {
     assertThat(isolator.selectControlTexts()).isTrue();
 
     serverDown = true;
-    assertThat(isolator.scoreTexts(List.of("a", "goal"), true)).containsOnly(DEFERRED);
+    assertThat(scoreTexts(isolator, List.of("a", "goal"), true)).containsOnly(DEFERRED);
     isolator.attemptRecovery();
     assertThat(monitor.getState()).isEqualTo(ScorerState.UNAVAILABLE);
 
     serverDown = false;
     isolator.attemptRecovery();
-    assertThat(isolator.scoreTexts(List.of("a", "goal"), true)).containsExactly(0.01f, 0.04f);
+    assertThat(scoreTexts(isolator, List.of("a", "goal"), true)).containsExactly(0.01f, 0.04f);
   }
 
   @ParameterizedTest
@@ -101,7 +103,7 @@ class FailureIsolatorTest {
 
     for (int index = 0; index < 10_000; index++) {
       monitor.setOutage(false);
-      scores.add(isolator.scoreTexts(List.of("goal"), true)[0]);
+      scores.add(scoreTexts(isolator, List.of("goal"), true)[0]);
     }
 
     assertThat(scores).filteredOn(score -> score.isNaN()).hasSizeLessThan(10_000 / 924);
@@ -112,8 +114,8 @@ class FailureIsolatorTest {
   void blamesATextForTemporaryFailuresOnlyIfItIsNotDeferrable() throws InterruptedException {
     FailureIsolator isolator = createIsolator(() -> FailureIsolatorTest::scoreByLength);
 
-    assertThat(isolator.scoreTexts(List.of("a", "temporary"), true)).containsOnly(DEFERRED);
-    assertThat(isolator.scoreTexts(List.of("a", "temporary"), false))
+    assertThat(scoreTexts(isolator, List.of("a", "temporary"), true)).containsOnly(DEFERRED);
+    assertThat(scoreTexts(isolator, List.of("a", "temporary"), false))
         .containsExactly(0.01f, Float.NaN);
   }
 
@@ -122,7 +124,7 @@ class FailureIsolatorTest {
     FailureIsolator isolator = createIsolator(() -> texts -> scoreUnless(false, "", texts));
 
     for (int index = 0; index < 1000; index++) {
-      assertThat(isolator.scoreTexts(List.of("a", "nan"), true)).containsExactly(0.01f, Float.NaN);
+      assertThat(scoreTexts(isolator, List.of("a", "nan"), true)).containsExactly(0.01f, Float.NaN);
     }
 
     assertThat(callCount).isLessThan(4200);
@@ -136,13 +138,13 @@ class FailureIsolatorTest {
               boolean connectionLost = callCount == 0;
               return texts -> scoreUnless(connectionLost, "exception", texts);
             });
-    assertThat(isolator.scoreTexts(List.of("a"), true)).containsOnly(DEFERRED);
+    assertThat(scoreTexts(isolator, List.of("a"), true)).containsOnly(DEFERRED);
 
     for (int attempt = 0; attempt < 21; attempt++) {
       isolator.attemptRecovery();
     }
 
-    assertThat(isolator.scoreTexts(List.of("a"), true)).containsExactly(0.01f);
+    assertThat(scoreTexts(isolator, List.of("a"), true)).containsExactly(0.01f);
   }
 
   @Test
@@ -170,12 +172,12 @@ class FailureIsolatorTest {
                   return new float[texts.size()];
                 });
 
-    assertThat(isolator.scoreTexts(List.of("a"), true)).containsOnly(0);
-    assertThat(isolator.scoreTexts(List.of("a", "b"), true)).containsOnly(0);
+    assertThat(scoreTexts(isolator, List.of("a"), true)).containsOnly(0);
+    assertThat(scoreTexts(isolator, List.of("a", "b"), true)).containsOnly(0);
     assertThat(monitor.getState()).isEqualTo(ScorerState.READY);
     isolator.checkResponsiveness();
 
-    assertThat(isolator.scoreTexts(List.of("a"), true)).containsOnly(DEFERRED);
+    assertThat(scoreTexts(isolator, List.of("a"), true)).containsOnly(DEFERRED);
     assertThat(intervalCounts).containsExactly(4, 26, 4);
   }
 
@@ -186,5 +188,9 @@ class FailureIsolatorTest {
         new GuardedScorer(() -> FailureIsolatorTest::scoreByLength, config, monitor);
 
     assertThat(CalibrationTask.measureRate(scorer)).isBetween(1.0, 500.0);
+  }
+
+  private static float[] scoreTexts(FailureIsolator isolator, List<String> texts, boolean deferrable) {
+    return isolator.scoreTexts(texts, Collections.nCopies(texts.size(), ""), deferrable);
   }
 }

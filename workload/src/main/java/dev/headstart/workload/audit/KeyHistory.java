@@ -30,7 +30,7 @@ final class KeyHistory {
         findings.addViolation(
             Violation.KEY_SEQUENCE, message, message.keySequence() + " follows " + sequence);
       }
-      Double expected = computeKeyScore(message.score());
+      Double expected = computeKeyScore(message);
       Double actual = message.keyScore();
       boolean matches =
           expected == null
@@ -45,10 +45,12 @@ final class KeyHistory {
     keyScore = message.keyScore();
   }
 
-  private @Nullable Double computeKeyScore(@Nullable Float score) {
+  private @Nullable Double computeKeyScore(ScoredMessage message) {
+ Float score = message.score();
     if (score == null) {
       return keyScore;
     }
-    return keyScore == null ? score.doubleValue() : 0.99 * keyScore + 0.01 * score;
+    double weight = Math.max(0.01, 1.0 / message.keySequence());
+    return keyScore == null ? score.doubleValue() : keyScore + weight * (score - keyScore);
   }
 }

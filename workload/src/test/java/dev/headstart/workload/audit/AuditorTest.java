@@ -130,9 +130,9 @@ class AuditorTest {
   @Test
   void detectsAWrongKeyScoreOfAKeyThatPredatesTheAudit() {
     auditor = new Auditor(1, Map.of(0, 100L));
-    emitState(100, 40, 0.1);
-    emitState(101, 41, 0.104);
-    emitState(102, 42, 0.104);
+    emitState(100, 140, 0.1);
+    emitState(101, 141, 0.104);
+    emitState(102, 142, 0.104);
     assertViolations(Violation.KEY_SCORE, 1);
   }
 
@@ -210,7 +210,7 @@ class AuditorTest {
   private ScoredMessage createRecord(String id, String text, Float score) {
     Double keyScore = output.isEmpty() ? null : output.get(output.size() - 1).keyScore();
     if (score != null) {
-      keyScore = keyScore == null ? score.doubleValue() : 0.99 * keyScore + 0.01 * score;
+      keyScore = keyScore == null ? score.doubleValue() : keyScore + Math.max(0.01, 1.0 / (output.size() + 1)) * (score - keyScore);
     }
     return new ScoredMessage(
         0,

@@ -30,8 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An entry is appended as soon as there is work, the {@link EntryPacer} allows it, and fewer
  * than {@link #MAX_ENTRIES_IN_FLIGHT} are uncommitted. So a single batch waits for nothing, and
- * entries grow when the disk is slow. An idle shard gets one empty entry a second, which advances
- * the log clock. Thread-safe; no method blocks.
+ * entries grow when the disk is slow. An idle shard gets an empty entry at the start of each second, which advances the clocks and makes a row of the series final. Thread-safe; no method blocks.
  */
 final class EntryBatcher implements AutoCloseable {
   static final int MAX_ENTRIES_IN_FLIGHT = 4;
@@ -92,9 +91,9 @@ final class EntryBatcher implements AutoCloseable {
     return submission.result();
   }
 
-  synchronized void addScores(long firstOffset, float[] values) {
+  synchronized void addScores(long firstOffset, float[] values, String[] models) {
     wakeIfIdle();
-    scores.add(new ShardCommand.Scores(firstOffset, values));
+    scores.add(new ShardCommand.Scores(firstOffset, values, models));
   }
 
   @Override
@@ -120,24 +119,22 @@ final class EntryBatcher implements AutoCloseable {
   }
 
   private void runLoop() {
-    long lastEntryNs = System.nanoTime() - IDLE_INTERVAL_NS;
     while (!isClosed) {
       long nowNs = System.nanoTime();
-      long delayNs = getDelayNs(nowNs, lastEntryNs);
+      long delayNs = getDelayNs(nowNs);
       if (delayNs > 0) {
         LockSupport.parkNanos(delayNs);
       } else {
-        lastEntryNs = nowNs;
         appendEntry(takeSubmissions(nowNs));
       }
     }
   }
 
-  private synchronized long getDelayNs(long nowNs, long lastEntryNs) {
+  private synchronized long getDelayNs(long nowNs) {
     if (entriesInFlight >= MAX_ENTRIES_IN_FLIGHT) {
       return IDLE_INTERVAL_NS;
     }
-    return hasWork() ? pacer.getDelayNs(nowNs) : IDLE_INTERVAL_NS - (nowNs - lastEntryNs);
+    return hasWork() ? pacer.getDelayNs(nowNs) : clock.getIdleDelayNs();
   }
 
   private synchronized List<Submission> takeSubmissions(long nowNs) {

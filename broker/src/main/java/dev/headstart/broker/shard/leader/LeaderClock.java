@@ -1,16 +1,21 @@
 package dev.headstart.broker.shard.leader;
 
+import java.util.concurrent.TimeUnit;
+
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Continues the two clocks of a shard's {@link LogEntry}s during one term. Thread-safe.
+ * Continues the three clocks of a shard's {@link LogEntry}s during one term. Thread-safe.
  *
  * <p>The producer clock stops while any shard commits nothing. A retry reaches this shard only
  * after its home shard has registered it, so during any shard's outage a producer that retries
  * without a pause is indistinguishable from an idle one.
+ *
+ * <p>The Unix time follows the cluster's clock and never decreases. While it is ahead of that clock,
+ * it runs at half speed, so the series continue.
  */
 final class LeaderClock {
   /** Twice the interval of an idle shard's entries. */
@@ -21,22 +26,29 @@ final class LeaderClock {
   private final LogEntry.Settings settings;
   private long producerClockMs;
   private long previousEntryMs;
+  private final LongSupplier clusterTimeMs;
+  private long previousTimeMs;
+  private long timeMs;
+ private long timeSetAtMs;
 
   /**
-   * Starts the producer clock at {@code producerClockMs}.
+   * Starts the producer clock at {@code producerClockMs}, and the Unix time at {@code timeMs}.
    *
    * @param oldestCommitAgeMs the longest time for which any shard is not known to have committed
    */
   LeaderClock(
       LongSupplier logClockMs,
       long producerClockMs,
-      LongSupplier oldestCommitAgeMs,
+      LongSupplier oldestCommitAgeMs, long timeMs, LongSupplier clusterTimeMs,
       LogEntry.Settings settings) {
+ this.timeMs = timeMs;
+ this.clusterTimeMs = clusterTimeMs;
     this.logClockMs = logClockMs;
     this.producerClockMs = producerClockMs;
     this.oldestCommitAgeMs = oldestCommitAgeMs;
     this.settings = settings;
     previousEntryMs = logClockMs.getAsLong();
+ timeSetAtMs = previousEntryMs;
   }
 
   synchronized LogEntry createEntry(List<ShardCommand> commands) {
@@ -45,6 +57,19 @@ final class LeaderClock {
       producerClockMs += nowMs - previousEntryMs;
     }
     previousEntryMs = nowMs;
-    return new LogEntry(nowMs, producerClockMs, settings, commands);
+    previousTimeMs = advanceTime(nowMs);
+    return new LogEntry(nowMs, producerClockMs, previousTimeMs, settings, commands);
+  }
+
+  /** Returns the time until the Unix second after that of the previous entry. */
+  synchronized long getIdleDelayNs() {
+    return TimeUnit.MILLISECONDS.toNanos((previousTimeMs / 1000 + 1) * 1000 - advanceTime(logClockMs.getAsLong()));
+  }
+
+  private long advanceTime(long nowMs) {
+    long halfElapsedMs = (nowMs - timeSetAtMs) / 2;
+    timeSetAtMs += 2 * halfElapsedMs;
+    timeMs = Math.max(timeMs + halfElapsedMs, clusterTimeMs.getAsLong());
+    return timeMs;
   }
 }

@@ -12,7 +12,7 @@ import java.util.List;
  * thread-safe.
  */
 final class PendingScores {
-  private static final int MAX_SCORES_PER_ENTRY = 1 << 18;
+  private static final int MAX_BYTES_PER_ENTRY = 1 << 20;
 
   private final Deque<ShardCommand.Scores> proposed = new ArrayDeque<>();
   private final Deque<ShardCommand.Scores> unproposed = new ArrayDeque<>();
@@ -30,19 +30,18 @@ final class PendingScores {
   ShardCommand.Scores takeProposal() {
     List<ShardCommand.Scores> parts = new ArrayList<>();
     int count = 0;
-    while (!unproposed.isEmpty() && count < MAX_SCORES_PER_ENTRY) {
+    int encodedBytes = 0;
+    while (!unproposed.isEmpty() && encodedBytes < MAX_BYTES_PER_ENTRY) {
+      encodedBytes += unproposed.element().getEncodedBytes();
       count += unproposed.element().scores().length;
       parts.add(unproposed.remove());
     }
     ShardCommand.Scores merged =
-        new ShardCommand.Scores(parts.get(0).firstOffset(), new float[count]);
+        new ShardCommand.Scores(parts.get(0).firstOffset(), new float[count], new String[count]);
     for (ShardCommand.Scores part : parts) {
-      System.arraycopy(
-          part.scores(),
-          0,
-          merged.scores(),
-          (int) (part.firstOffset() - merged.firstOffset()),
-          part.scores().length);
+      int index = (int) (part.firstOffset() - merged.firstOffset());
+      System.arraycopy(part.scores(), 0, merged.scores(), index, part.scores().length);
+      System.arraycopy(part.models(), 0, merged.models(), index, part.models().length);
     }
     proposed.add(merged);
     return merged;

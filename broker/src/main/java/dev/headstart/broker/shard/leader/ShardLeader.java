@@ -46,7 +46,7 @@ public final class ShardLeader implements AutoCloseable {
       Dispatcher dispatcher,
       FileRepairer repairer,
       LatencyTracker latency,
-      LongSupplier oldestCommitAgeMs,
+      LongSupplier oldestCommitAgeMs, LongSupplier clusterTimeMs,
       long lastApplyNs) {
     this.group = group;
     this.state = state;
@@ -65,7 +65,7 @@ public final class ShardLeader implements AutoCloseable {
             new LeaderClock(
                 clockMs,
                 state.getProducerClockMs(),
-                oldestCommitAgeMs,
+                oldestCommitAgeMs, state.getTimeMs(), clusterTimeMs,
                 LogEntry.Settings.from(config)),
             state::getScoredCount);
     Feed feed = dispatcher.openFeed(state.getScoredCount(), batcher::addScores);

@@ -30,7 +30,7 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
   private final int shardCount;
 
   public LocalReplicas(
-      BrokerContext context, Dispatcher dispatcher, LongSupplier oldestCommitAgeMs) {
+      BrokerContext context, Dispatcher dispatcher, LongSupplier oldestCommitAgeMs, LongSupplier clusterTimeMs) {
     StorageConfig config = context.config().storage();
     meters = context.meters();
     shardCount = context.config().cluster().shards();
@@ -46,7 +46,7 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
             new ReadExecutors(),
             repairCounter,
             LatencyMeters.registerMeters(meters, context.config().admission().deadline()),
-            oldestCommitAgeMs);
+            oldestCommitAgeMs, clusterTimeMs);
     registerGauges("keys", "Keys in this broker's replica", state -> state.getKeys().getKeyCount());
     registerGauges(
         "matches", "Matches in this broker's replica", state -> state.getKeys().getMatchCount());

@@ -55,7 +55,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
       ReadExecutors executors,
       Counter repairCounter,
       LatencyMeters latencyMeters,
-      LongSupplier oldestCommitAgeMs) {}
+      LongSupplier oldestCommitAgeMs, LongSupplier clusterTimeMs) {}
 
   ShardReplica(
       ReplicatedGroup group,
@@ -102,7 +102,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
             repairer,
             new LatencyTracker(
                 dependencies.latencyMeters(), hasBeenCaughtUp ? 0 : state.getAdmittedCount()),
-            dependencies.oldestCommitAgeMs(),
+            dependencies.oldestCommitAgeMs(), dependencies.clusterTimeMs(),
             lastApplyNs);
   }
 

@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.routing;
 
+import dev.headstart.broker.rpc.ClusterClock;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.BrokerContext;
@@ -40,6 +42,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
   private final ReservedKeyCache reservedKeys = new ReservedKeyCache(System::nanoTime);
   private final int shardCount;
+  private final ClusterClock clock;
   private final LocalReplicas replicas;
   private final ShardClient leaders;
   private final ShardReports reports;
@@ -49,7 +52,8 @@ public final class ShardRouter implements ShardService, AutoCloseable {
       BrokerContext context, Replication replication, ShardReports reports, Dispatcher dispatcher) {
     HeadstartConfig config = context.config();
     shardCount = config.cluster().shards();
-    replicas = resources.add(new LocalReplicas(context, dispatcher, this::getOldestCommitAgeMs));
+    clock = resources.add(ClusterClock.start(context.rpc(), System::currentTimeMillis));
+    replicas = resources.add(new LocalReplicas(context, dispatcher, this::getOldestCommitAgeMs, clock::getTimeMs));
     leaders = resources.add(new ShardClient(context, replication));
     this.reports = reports;
     reads = new ReadRouter(replicas, leaders, reports);

@@ -82,8 +82,13 @@ public final class SegmentLog {
   }
 
   /** Appends a record for the next {@code count} offsets. */
-  public synchronized void append(int count, long clockMs, byte[] payload, RollPolicy policy) {
-    SegmentRecord record = SegmentRecord.create(endOffset, count, clockMs, payload);
+  public void append(int count, long clockMs, byte[] payload, RollPolicy policy) {
+    append(count, clockMs, SegmentRecord.NO_TIME, payload, policy);
+  }
+
+  /** Appends a record that also has the Unix time {@code timeMs}. */
+  public synchronized void append(int count, long clockMs, long timeMs, byte[] payload, RollPolicy policy) {
+    SegmentRecord record = SegmentRecord.create(endOffset, count, clockMs, timeMs, payload);
     Segment segment = segments.isEmpty() ? null : segments.lastEntry().getValue();
     if (segment == null
         || segment.getLengthBytes() >= policy.maxBytes()

@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.core.record.SegmentRecord;
+
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
@@ -9,8 +11,9 @@ import java.util.List;
  * The in-memory state of a shard at one log index. Its rows are immutable, so the apply thread only
  * copies references, and another thread encodes them.
  *
- * @param logIndexes in the order of {@link ShardState#getLogs}; version 2 has only the first two
+ * @param logIndexes in the order of {@link ShardState#getLogs}; version 2 has only the first two, and version 3 four
  * @param matchIndex empty in version 2
+ * @param series empty before version 4
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Checkpoint(
@@ -22,9 +25,9 @@ record Checkpoint(
     List<BlockAppender.Row> incompleteBlocks,
     List<KeyTable.Row> keys,
     byte[] matchIndex,
-    List<byte[]> logIndexes) {
+    List<byte[]> logIndexes, long timeMs, byte[] series) {
   private static final int MIN_FORMAT_VERSION = 2;
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   static Checkpoint decode(byte[] bytes) {
     BinaryReader reader = new BinaryReader(bytes);
@@ -43,7 +46,7 @@ record Checkpoint(
         version == 2 ? new byte[0] : reader.readBytes(),
         version == 2
             ? List.of(reader.readBytes(), reader.readBytes())
-            : reader.readList(BinaryReader::readBytes));
+            : reader.readList(BinaryReader::readBytes), version < 4 ? SegmentRecord.NO_TIME : reader.readLong(), version < 4 ? new byte[0] : reader.readBytes());
   }
 
   byte[] encode() {
@@ -58,6 +61,8 @@ record Checkpoint(
     writer.writeList(keys, KeyTable.Row::writeTo);
     writer.writeBytes(matchIndex);
     writer.writeList(logIndexes, (index, output) -> output.writeBytes(index));
+    writer.writeLong(timeMs);
+ writer.writeBytes(series);
     return writer.toByteArray();
   }
 }

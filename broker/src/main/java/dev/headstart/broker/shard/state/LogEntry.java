@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.core.record.SegmentRecord;
+
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.StorageConfig;
@@ -14,12 +16,13 @@ import java.util.List;
  *     their monotonic clocks, so it never runs ahead of real time, whatever the wall clock does.
  * @param producerClockMs the part of the log clock during which every shard was committing entries.
  *     Producers expire by it.
+ * @param timeMs the Unix time, or {@link SegmentRecord#NO_TIME} before version 4. Such an entry gives the records of the release that wrote it, so replicas that upgrade from different snapshots write equal files.
  */
 public record LogEntry(
-    long clockMs, long producerClockMs, Settings settings, List<ShardCommand> commands) {
+    long clockMs, long producerClockMs, long timeMs, Settings settings, List<ShardCommand> commands) {
   private static final int MIN_FORMAT_VERSION = 2;
-  private static final int FORMAT_VERSION = 3;
-  private static final int HEADER_BYTES = Byte.BYTES + 4 * Long.BYTES + 4 * Integer.BYTES;
+  private static final int FORMAT_VERSION = 4;
+  private static final int HEADER_BYTES = Byte.BYTES + 6 * Long.BYTES + 4 * Integer.BYTES;
 
   /** The leader's values of the {@link StorageConfig} keys that affect replicated state. */
   public record Settings(
@@ -27,7 +30,7 @@ public record LogEntry(
       long minStateRetentionMs,
       int segmentBytes,
       int maxProducers,
-      int maxResidentProducers) {
+      int maxResidentProducers, long seriesRetentionMs) {
     private static final int MAX_RESIDENT_PRODUCERS = 1 << 15;
 
     public static Settings from(StorageConfig config) {
@@ -36,7 +39,7 @@ public record LogEntry(
           config.minStateRetention().toMillis(),
           (int) config.segmentSize().bytes(),
           config.maxProducersPerShard(),
-          MAX_RESIDENT_PRODUCERS);
+          MAX_RESIDENT_PRODUCERS, config.seriesRetention().toMillis());
     }
   }
 
@@ -49,12 +52,13 @@ public record LogEntry(
     return new LogEntry(
         clockMs,
         version == 2 ? clockMs : reader.readLong(),
+        version < 4 ? SegmentRecord.NO_TIME : reader.readLong(),
         new Settings(
             reader.readLong(),
             reader.readLong(),
             reader.readInt(),
             reader.readInt(),
-            version == 2 ? Integer.MAX_VALUE : reader.readInt()),
+            version == 2 ? Integer.MAX_VALUE : reader.readInt(), version < 4 ? 0 : reader.readLong()),
         reader.readList(ShardCommand::readFrom));
   }
 
@@ -65,11 +69,13 @@ public record LogEntry(
     writer.writeByte(FORMAT_VERSION);
     writer.writeLong(clockMs);
     writer.writeLong(producerClockMs);
+ writer.writeLong(timeMs);
     writer.writeLong(settings.retentionMs());
     writer.writeLong(settings.minStateRetentionMs());
     writer.writeInt(settings.segmentBytes());
     writer.writeInt(settings.maxProducers());
     writer.writeInt(settings.maxResidentProducers());
+    writer.writeLong(settings.seriesRetentionMs());
     writer.writeList(commands, ShardCommand::writeTo);
     return writer.toByteArray();
   }

@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.state;
 
+import java.util.NavigableMap;
+
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
@@ -19,7 +21,7 @@ final class MatchIndex {
 
   private record Range(long firstOffset, long endOffset) {}
 
-  private final Map<String, List<Range>> rangesByMatch = new TreeMap<>();
+  private final NavigableMap<String, List<Range>> rangesByMatch = new TreeMap<>();
 
   /** Earlier records have expired, or were scored before the index existed. */
   private long indexedFromOffset;
@@ -85,6 +87,18 @@ final class MatchIndex {
       }
       rangesByMatch.values().removeIf(List::isEmpty);
     }
+  }
+
+  /** Beyond {@code maxCount} matches, forgets the older half. Readers then scan their records. */
+  synchronized void limitMatches(int maxCount) {
+    if (rangesByMatch.size() > maxCount) {
+      long[] endOffsets = rangesByMatch.values().stream().mapToLong(ranges -> ranges.get(ranges.size() - 1).endOffset()).sorted().toArray();
+      expireRanges(endOffsets[endOffsets.length / 2]);
+    }
+  }
+
+  synchronized List<String> listMatches(String after, int limit) {
+    return rangesByMatch.tailMap(after, false).keySet().stream().limit(limit).toList();
   }
 
   /** Returns ascending gaps. {@code scoredCount} must have been read before this call. */

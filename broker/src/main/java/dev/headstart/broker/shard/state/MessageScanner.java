@@ -18,6 +18,7 @@ final class MessageScanner {
   private long offset;
   private long chunkEndOffset;
   private long chunkClockMs;
+  private long chunkTimeMs;
   private byte[] chunk = {};
   private MessageCursor cursor = new MessageCursor(chunk);
 
@@ -41,6 +42,12 @@ final class MessageScanner {
     return chunkClockMs;
   }
 
+  /** Returns the {@code received_ms} of the next message, which must exist. */
+  long peekTimeMs() throws IOException {
+    loadChunkIfExhausted();
+    return chunkTimeMs;
+  }
+
   private void loadChunkIfExhausted() throws IOException {
     if (offset >= chunkEndOffset) {
       SegmentRecord record = repairer.readRecord(messages, offset);
@@ -48,6 +55,7 @@ final class MessageScanner {
       cursor = MessageChunks.openCursor(chunk, offset - record.getFirstOffset());
       chunkEndOffset = record.getEndOffset();
       chunkClockMs = record.getClockMs();
+ chunkTimeMs = record.getTimeMs();
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.shard.SeriesTotals;
+import dev.headstart.core.record.SegmentRecord;
+
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.record.KeyState;
@@ -11,14 +14,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Turns committed scores into score records and per-key state. Used by the apply thread only. */
+/** Turns committed scores into score records, per-key state and series. Used by the apply thread only. */
 final class ScoreApplier {
   private final MessageScanner scanner;
   private final SegmentLog scoreLog;
   private final KeyTable keys;
   private final MatchIndex matchIndex;
+  private final SeriesLog series;
 
-  ScoreApplier(MessageScanner scanner, SegmentLog scoreLog, KeyTable keys, MatchIndex matchIndex) {
+  ScoreApplier(MessageScanner scanner, SegmentLog scoreLog, KeyTable keys, MatchIndex matchIndex, SeriesLog series) {
+ this.series = series;
     this.scanner = scanner;
     this.scoreLog = scoreLog;
     this.keys = keys;
@@ -29,26 +34,32 @@ final class ScoreApplier {
    * Applies the scores that extend the scored prefix. It ignores those before its end, and a
    * command that would leave a gap: the leader proposes that one again.
    */
-  void applyScores(ShardCommand.Scores command, long clockMs, SegmentLog.RollPolicy policy)
+  void applyScores(ShardCommand.Scores command, long clockMs, long timeMs, SegmentLog.RollPolicy policy)
       throws IOException {
     if (command.firstOffset() <= scoreLog.getEndOffset()) {
       while (scoreLog.getEndOffset() < command.getEndOffset()) {
         appendRun(
-            command.scores(),
+            command,
             (int) (scoreLog.getEndOffset() - command.firstOffset()),
-            clockMs,
+            clockMs, timeMs,
             policy);
       }
     }
   }
 
-  private void appendRun(float[] scores, int start, long clockMs, SegmentLog.RollPolicy policy)
+  private void appendRun(ShardCommand.Scores command, int start, long clockMs, long timeMs, SegmentLog.RollPolicy policy)
       throws IOException {
+ float[] scores = command.scores();
     byte[] keyIndexes = new byte[Math.min(scores.length - start, ScoreRun.MAX_MESSAGES)];
     Map<MessageKey, Integer> indexByKey = new LinkedHashMap<>();
     List<KeyState> states = new ArrayList<>();
+    SeriesTotals[] totalsByIndex = new SeriesTotals[ScoreRun.MAX_KEYS];
     int count = 0;
     while (count < keyIndexes.length && states.size() < ScoreRun.MAX_KEYS) {
+      long receivedMs = scanner.peekTimeMs();
+      if (series.openSecond(receivedMs, clockMs)) {
+        Arrays.fill(totalsByIndex, null);
+      }
       MessageKey key = scanner.readKey();
       Integer index = indexByKey.get(key);
       if (index == null) {
@@ -58,13 +69,19 @@ final class ScoreApplier {
         states.add(
             row == null ? new KeyState(0, Double.NaN) : new KeyState(row.sequence(), row.score()));
       }
+      if (receivedMs != SegmentRecord.NO_TIME) {
+        if (totalsByIndex[index] == null) {
+          totalsByIndex[index] = series.getOpenTotals(key);
+        }
+        totalsByIndex[index].addScore(scores[start + count]);
+      }
       keyIndexes[count++] = index.byteValue();
     }
     ScoreRun run =
         new ScoreRun(
             states,
             Arrays.copyOfRange(scores, start, start + count),
-            Arrays.copyOf(keyIndexes, count));
+            Arrays.copyOf(keyIndexes, count), timeMs == SegmentRecord.NO_TIME ? null : Arrays.copyOfRange(command.models(), start, start + count));
     byte[] payload = run.encode();
     for (int i = 0; i < count; i++) {
       run.foldScore(i);
@@ -78,6 +95,6 @@ final class ScoreApplier {
           keys.putRow(
               new KeyTable.Row(key, state.getSequence(), state.getScore(), endOffset, clockMs));
         });
-    scoreLog.append(count, clockMs, payload, policy);
+    scoreLog.append(count, clockMs, timeMs, payload, policy);
   }
 }

@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.core.record.ModelNames;
+
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardBlock;
@@ -27,7 +29,8 @@ public sealed interface ShardCommand {
               reader.readInt(),
               BatchCodec.readBatch(reader),
               reader.readList(Append::readChunk));
-      case Scores.TYPE -> new Scores(reader.readLong(), reader.readFloats());
+      case Scores.TYPE_WITHOUT_MODELS -> new Scores(reader.readLong(), reader.readFloats());
+      case Scores.TYPE -> Scores.readFields(reader);
       case SetRetention.UNVERSIONED_TYPE ->
           new SetRetention(RetentionOverride.readUnversioned(reader));
       case SetRetention.TYPE -> new SetRetention(RetentionOverride.readFrom(reader));
@@ -110,8 +113,20 @@ public sealed interface ShardCommand {
 
   /** Scores consecutive offsets, with NaN for an error. An offset keeps its first score. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Scores(long firstOffset, float[] scores) implements ShardCommand {
-    private static final int TYPE = 3;
+  record Scores(long firstOffset, float[] scores, String[] models) implements ShardCommand {
+    private static final int TYPE_WITHOUT_MODELS = 3;
+    private static final int TYPE = 7;
+
+    /** Creates scores whose model is unknown. */
+    public Scores(long firstOffset, float[] scores) {
+      this(firstOffset, scores, ModelNames.repeatName("", scores.length));
+    }
+
+    private static Scores readFields(BinaryReader reader) {
+      long firstOffset = reader.readLong();
+      float[] scores = reader.readFloats();
+      return new Scores(firstOffset, scores, ModelNames.readNames(reader, scores.length));
+    }
 
     public long getEndOffset() {
       return firstOffset + scores.length;
@@ -122,11 +137,12 @@ public sealed interface ShardCommand {
       writer.writeByte(TYPE);
       writer.writeLong(firstOffset);
       writer.writeFloats(scores);
+ ModelNames.writeNames(models, writer);
     }
 
     @Override
     public int getEncodedBytes() {
-      return Byte.BYTES + Long.BYTES + Integer.BYTES + scores.length * Float.BYTES;
+      return Byte.BYTES + Long.BYTES + Integer.BYTES + scores.length * Float.BYTES + ModelNames.getEncodedBytes(models);
     }
   }
 

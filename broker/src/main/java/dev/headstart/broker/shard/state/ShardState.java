@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.core.record.SegmentRecord;
+
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
@@ -25,6 +27,7 @@ public final class ShardState {
 
   private static final int SCORE_CACHE_DIVISOR = 8;
   private static final int PRODUCER_CACHE_BYTES = 1 << 20;
+  private static final int SERIES_CACHE_BYTES = 4 << 20;
   private static final Registration APPLIED = new Registration(Registration.Outcome.NEW, -1);
 
   /** The producers whose home is this shard. */
@@ -38,11 +41,13 @@ public final class ShardState {
   private final MatchIndex matchIndex = new MatchIndex();
   private final SegmentLog messages;
   private final SegmentLog scores;
+  private final SeriesLog series;
   private final List<SegmentLog> logs;
   private final MessageScanner scanner;
   private final ScoreApplier scoreApplier;
   private volatile long clockMs;
   private volatile long producerClockMs;
+  private volatile long timeMs = SegmentRecord.NO_TIME;
   private volatile RetentionOverride retention = RetentionOverride.NONE;
   private volatile long oldestUnscoredClockMs = Long.MAX_VALUE;
 
@@ -54,7 +59,9 @@ public final class ShardState {
     scores = new SegmentLog(directory, "scores", scoreCacheBytes);
     SegmentLog registered = new SegmentLog(directory, "registered", PRODUCER_CACHE_BYTES);
     SegmentLog appended = new SegmentLog(directory, "appended", PRODUCER_CACHE_BYTES);
-    logs = List.of(messages, scores, registered, appended);
+    SegmentLog seconds = new SegmentLog(directory, "series", SERIES_CACHE_BYTES);
+    logs = List.of(messages, scores, registered, appended, seconds);
+ series = new SeriesLog(seconds);
     registeredBatches = new ProducerTable(new ProducerArchive(registered, repairer));
     appendedBatches = new ProducerTable(new ProducerArchive(appended, repairer));
     appender = new BlockAppender(appendedBatches);
@@ -62,7 +69,9 @@ public final class ShardState {
       Checkpoint checkpoint = Checkpoint.decode(snapshot.get().checkpoint());
       clockMs = checkpoint.clockMs();
       producerClockMs = checkpoint.producerClockMs();
+      timeMs = checkpoint.timeMs();
       retention = checkpoint.retention();
+ series.restore(checkpoint.series());
       checkpoint.registeredBatches().forEach(registeredBatches::putRow);
       checkpoint.appendedBatches().forEach(appendedBatches::putRow);
       checkpoint.incompleteBlocks().forEach(appender::putRow);
@@ -73,7 +82,7 @@ public final class ShardState {
       matchIndex.restore(checkpoint.matchIndex(), scores.getEndOffset());
     }
     scanner = new MessageScanner(messages, repairer, scores.getEndOffset());
-    scoreApplier = new ScoreApplier(scanner, scores, keys, matchIndex);
+    scoreApplier = new ScoreApplier(scanner, scores, keys, matchIndex, series);
   }
 
   /**
@@ -81,17 +90,20 @@ public final class ShardState {
    * a backlog that exceeds the cache, and to find an archived producer.
    */
   public List<Registration> apply(LogEntry entry) throws IOException {
-    long previousClockMs = clockMs;
-    clockMs = Math.max(previousClockMs, entry.clockMs());
-    long previousProducerClockMs = producerClockMs;
-    producerClockMs = Math.max(previousProducerClockMs, entry.producerClockMs());
+    clockMs = Math.max(clockMs, entry.clockMs());
+    producerClockMs = Math.max(producerClockMs, entry.producerClockMs());
+    timeMs = Math.max(timeMs, entry.timeMs());
+    long seriesRetentionMs = Math.max(getRetentionMs(entry.settings()), entry.settings().seriesRetentionMs());
+    series.setRollPolicy(createRollPolicy(entry.settings(), seriesRetentionMs));
     List<Registration> results = new ArrayList<>(entry.commands().size());
     for (ShardCommand command : entry.commands()) {
       results.add(applyCommand(command, entry.settings()));
     }
     expireData(entry.settings());
-    oldestUnscoredClockMs =
-        getScoredCount() < getAdmittedCount() ? scanner.peekClockMs() : Long.MAX_VALUE;
+    boolean hasBacklog = getScoredCount() < getAdmittedCount();
+    oldestUnscoredClockMs = hasBacklog ? scanner.peekClockMs() : Long.MAX_VALUE;
+    series.openSecond(hasBacklog ? scanner.peekTimeMs() : timeMs, clockMs);
+    series.expireSeconds(clockMs - seriesRetentionMs);
     return results;
   }
 
@@ -110,7 +122,7 @@ public final class ShardState {
             appender.copyRows(),
             keys.copyRows(),
             matchIndex.encode(),
-            logs.stream().map(SegmentLog::encodeIndex).toList());
+            logs.stream().map(SegmentLog::encodeIndex).toList(), timeMs, series.encode());
     List<StateSnapshot.FilePrefix> files =
         logs.stream().flatMap(log -> log.listFilesForSnapshot().stream()).toList();
     return () -> new StateSnapshot(checkpoint.encode(), files);
@@ -130,6 +142,15 @@ public final class ShardState {
 
   public List<OffsetGap> findMatchGaps(String match) {
     return matchIndex.findGaps(match, getScoredCount());
+  }
+
+  public SeriesLog getSeries() {
+    return series;
+  }
+
+  /** Returns the Unix time of the latest entry, or {@link SegmentRecord#NO_TIME}. */
+  public long getTimeMs() {
+    return timeMs;
   }
 
   public List<SegmentLog> getLogs() {
@@ -192,10 +213,10 @@ public final class ShardState {
           part,
           producerClockMs,
           chunk ->
-              messages.append(chunk.messageCount(), clockMs, chunk.compressedMessages(), policy));
+              messages.append(chunk.messageCount(), clockMs, timeMs, chunk.compressedMessages(), policy));
     } else if (command instanceof ShardCommand.Scores newScores
         && newScores.getEndOffset() <= getAdmittedCount()) {
-      scoreApplier.applyScores(newScores, clockMs, policy);
+      scoreApplier.applyScores(newScores, clockMs, timeMs, policy);
     } else if (command instanceof ShardCommand.SetRetention change
         && !retention.version().isAfter(change.retention().version())) {
       retention = change.retention();

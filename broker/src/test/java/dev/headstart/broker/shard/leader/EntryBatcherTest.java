@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.leader;
 
+import dev.headstart.core.record.ModelNames;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,7 +44,7 @@ class EntryBatcherTest {
           GroupId.ofShard(0),
           this::appendEntry,
           StorageConfig.DEFAULTS,
-          new LeaderClock(() -> 0, 0, () -> 0, LogEntry.Settings.from(StorageConfig.DEFAULTS)),
+          new LeaderClock(() -> 0, 0, () -> 0, 0, System::currentTimeMillis, LogEntry.Settings.from(StorageConfig.DEFAULTS)),
           scoredCount::get);
 
   @AfterEach
@@ -55,8 +57,8 @@ class EntryBatcherTest {
     List<Proposal> inFlight = fillPipeline();
     List<CompletableFuture<Registration>> results =
         IntStream.range(0, 50).mapToObj(i -> submitAppend(100)).toList();
-    batcher.addScores(0, new float[] {1});
-    batcher.addScores(1, new float[] {0, -1});
+    addScores(0, new float[] {1});
+    addScores(1, new float[] {0, -1});
     inFlight.get(0).commit();
 
     Proposal shared = takeProposal();
@@ -71,7 +73,7 @@ class EntryBatcherTest {
   void uncommittedScoresAreProposedAgainAfterAFailedEntry() throws Exception {
     List<Proposal> inFlight = new ArrayList<>();
     for (int offset = 0; offset < 3; offset++) {
-      batcher.addScores(offset, new float[] {offset / 4f});
+      addScores(offset, new float[] {offset / 4f});
       inFlight.add(takeProposal());
     }
     scoredCount.set(1);
@@ -123,5 +125,9 @@ class EntryBatcherTest {
       proposals.add(proposal);
     }
     return proposal.result();
+  }
+
+  private void addScores(long firstOffset, float[] scores) {
+    batcher.addScores(firstOffset, scores, ModelNames.repeatName("model:1", scores.length));
   }
 }

@@ -10,11 +10,12 @@ import org.junit.jupiter.api.Test;
 class LeaderClockTest {
   private long logClockMs = 90_000;
   private long oldestCommitAgeMs;
+ private long clusterTimeMs;
   private final LeaderClock clock =
       new LeaderClock(
           () -> logClockMs,
           500,
-          () -> oldestCommitAgeMs,
+          () -> oldestCommitAgeMs, 7000, () -> clusterTimeMs,
           LogEntry.Settings.from(StorageConfig.DEFAULTS));
 
   @Test
@@ -35,6 +36,23 @@ class LeaderClockTest {
   @Test
   void producerClockExcludesAPauseOfThisBroker() {
     assertThat(createEntryAfter(60_000).producerClockMs()).isEqualTo(500);
+  }
+
+  @Test
+  void timeRunsAtHalfSpeedUntilTheClusterClockHasCaughtUp() {
+    clusterTimeMs = 6000;
+    assertThat(createEntryAfter(1000).timeMs()).isEqualTo(7500);
+    clusterTimeMs = 9000;
+    assertThat(createEntryAfter(2000).timeMs()).isEqualTo(9000);
+  }
+
+  @Test
+  void idleEntryIsDueAtTheStartOfTheNextSecond() {
+    assertThat(clock.getIdleDelayNs()).isNegative();
+    clusterTimeMs = 8300;
+    createEntryAfter(0);
+    clusterTimeMs = 8900;
+    assertThat(clock.getIdleDelayNs()).isEqualTo(100_000_000);
   }
 
   private LogEntry createEntryAfter(long elapsedMs) {

@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.routing;
 
+import dev.headstart.core.record.ModelNames;
+
 import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.Feed;
@@ -30,7 +32,7 @@ final class TextHashDispatcher implements Dispatcher {
           scores[i] = computeScore(cursor.getText().toString());
         }
         if (scores.length > 0) {
-          listener.onScores(firstOffset, scores);
+          listener.onScores(firstOffset, scores, ModelNames.repeatName("hash:1", scores.length));
         }
         return true;
       }

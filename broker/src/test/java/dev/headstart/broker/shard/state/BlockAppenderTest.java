@@ -20,7 +20,7 @@ class BlockAppenderTest {
 
   /** Each producer sends just before its rows expire, and most of those are archived. */
   private static final LogEntry.Settings SETTINGS =
-      new LogEntry.Settings(STEP_MS, PRODUCER_COUNT * STEP_MS + 1, 4096, 100, 2);
+      new LogEntry.Settings(STEP_MS, PRODUCER_COUNT * STEP_MS + 1, 4096, 100, 2, 0);
 
   private static final class Batch {
     final BatchId id;
@@ -100,6 +100,6 @@ class BlockAppenderTest {
   }
 
   private Registration applyCommand(ShardCommand command) throws IOException {
-    return replica.apply(new LogEntry(clockMs, clockMs, SETTINGS, List.of(command))).get(0);
+    return replica.apply(new LogEntry(clockMs, clockMs, clockMs, SETTINGS, List.of(command))).get(0);
   }
 }

@@ -28,7 +28,7 @@ class ProducerArchiveTest {
     Random random = new Random(seed);
     TestReplica replica = new TestReplica(Files.createDirectory(directory.resolve("crashing")), 0);
     TestReplica stable = new TestReplica(Files.createDirectory(directory.resolve("stable")), 0);
-    LogEntry.Settings settings = new LogEntry.Settings(RETENTION_MS, 0, 4096, 1000, 20);
+    LogEntry.Settings settings = new LogEntry.Settings(RETENTION_MS, 0, 4096, 1000, 20, 0);
     Map<String, ProducerTable.Row> expectedRows = new HashMap<>();
     for (long clockMs = 0; clockMs < 5000; clockMs++) {
       String producer = "producer-" + random.nextInt(300);
@@ -94,7 +94,7 @@ class ProducerArchiveTest {
       long clockMs, LogEntry.Settings settings, List<BatchId> batches) {
     return new LogEntry(
         clockMs,
-        clockMs,
+        clockMs, clockMs,
         settings,
         batches.stream().<ShardCommand>map(ShardCommand.Register::new).toList());
   }

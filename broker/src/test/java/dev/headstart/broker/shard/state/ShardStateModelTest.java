@@ -32,7 +32,7 @@ import net.jqwik.api.lifecycle.BeforeTry;
 class ShardStateModelTest {
   private static final long RETENTION_MS = 4000;
   private static final LogEntry.Settings SETTINGS =
-      new LogEntry.Settings(RETENTION_MS, Long.MAX_VALUE / 2, 4096, 100, 100);
+      new LogEntry.Settings(RETENTION_MS, Long.MAX_VALUE / 2, 4096, 100, 100, 0);
 
   private record Batch(BatchId id, List<ShardFixtures.Message> messages) {}
 
@@ -73,7 +73,7 @@ class ShardStateModelTest {
       commands.add(chooseScores(random, model));
       scoredCountByClockMs.put(clockMs, model.getOutputs().size());
 
-      LogEntry entry = new LogEntry(entryClockMs, entryClockMs, SETTINGS, commands);
+      LogEntry entry = new LogEntry(entryClockMs, entryClockMs, entryClockMs, SETTINGS, commands);
       List<Registration> results = stable.apply(entry);
       assertThat(failing.apply(entry)).isEqualTo(results);
       assertThat(results.subList(0, expectedOutcomes.size()))

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ShardStateTest {
+  private static final int FIRST_PAYLOAD_POSITION = 37;
   private static final long RETENTION_MS = 8000;
   private static final long MIN_STATE_RETENTION_MS = 12_000;
   private static final ShardFixtures.Message GOAL = new ShardFixtures.Message("m1", "p9", "goal");
@@ -214,14 +215,14 @@ class ShardStateTest {
     replica.takeSnapshot();
     replica.restart();
     Path file = ShardFixtures.listFiles(directory).get(0);
-    ShardFixtures.flipByte(file, SegmentRecord.HEADER_BYTES + 6);
+    ShardFixtures.flipByte(file, FIRST_PAYLOAD_POSITION + 6);
     assertThatThrownBy(() -> apply(0, createScores(0, 0.5f)))
         .isInstanceOf(DamagedFileException.class);
 
     replica.setRepairFunction(
         name -> {
           try {
-            ShardFixtures.flipByte(directory.resolve(name), SegmentRecord.HEADER_BYTES + 6);
+            ShardFixtures.flipByte(directory.resolve(name), FIRST_PAYLOAD_POSITION + 6);
             return completedFuture(null);
           } catch (IOException e) {
             return failedFuture(e);
@@ -242,9 +243,9 @@ class ShardStateTest {
     return replica.apply(
         new LogEntry(
             clockMs,
-            clockMs - outageMs,
+            clockMs - outageMs, clockMs,
             new LogEntry.Settings(
-                RETENTION_MS, MIN_STATE_RETENTION_MS, 1 << 20, maxProducers, 1000),
+                RETENTION_MS, MIN_STATE_RETENTION_MS, 1 << 20, maxProducers, 1000, 0),
             List.of(commands)));
   }
 

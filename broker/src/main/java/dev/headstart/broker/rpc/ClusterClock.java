@@ -1,0 +1,101 @@
+package dev.headstart.broker.rpc;
+
+import dev.headstart.core.net.TrafficClass;
+import java.time.Duration;
+import dev.headstart.core.task.LoopGuard;
+import java.util.concurrent.Executors;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.List;
+import java.util.HashMap;
+import dev.headstart.core.config.BrokerAddress;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.Arrays;
+import java.util.Map;
+
+/**
+ * The Unix time on which most brokers agree, so that a wrong clock on one of them has no effect.
+ * Thread-safe; no method blocks.
+ *
+ * <p>A call to a peer bounds its clock from both sides, by the times of the request and the
+ * response. Each peer votes for the time in its bounds that is nearest to this broker's clock, and
+ * the median wins. So the result is exactly the local clock while the clocks agree within a round
+ * trip, however slow that is. In a tie, the previous result votes too.
+ */
+public final class ClusterClock implements AutoCloseable {
+  private static final RpcMethod<Boolean, Long> GET_TIME =
+      RpcMethod.ofJson(130, "get-time", TrafficClass.QUERY, Boolean.class, Long.class);
+  private static final long POLL_INTERVAL_MS = 250;
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The bounds of a peer's Unix time minus the local monotonic time. */
+  private record Offset(long minMs, long maxMs) {}
+
+  private final LongSupplier localTimeMs;
+  private final LongSupplier monotonicMs;
+  private final Map<Integer, Offset> offsetsByPeer = new HashMap<>();
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("cluster-clock", true));
+  private long previousOffsetMs;
+
+  ClusterClock(LongSupplier localTimeMs, LongSupplier monotonicMs) {
+    this.localTimeMs = localTimeMs;
+    this.monotonicMs = monotonicMs;
+    previousOffsetMs = localTimeMs.getAsLong() - monotonicMs.getAsLong();
+  }
+
+  public static ClusterClock start(PeerRpc rpc, LongSupplier localTimeMs) {
+    ClusterClock clock =
+        new ClusterClock(localTimeMs, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    rpc.registerHandler(GET_TIME, (sender, unused) -> completedFuture(localTimeMs.getAsLong()));
+    LoopGuard.scheduleRepeating(clock.executor, POLL_INTERVAL_MS, () -> clock.pollPeers(rpc));
+    return clock;
+  }
+
+  public synchronized long getTimeMs() {
+    // In this order, a delay between the two readings gives an earlier time, never a later one.
+    long timeMs = localTimeMs.getAsLong();
+    long nowMs = monotonicMs.getAsLong();
+    long localOffsetMs = timeMs - nowMs;
+    long[] votes = new long[offsetsByPeer.size() + 1 + offsetsByPeer.size() % 2];
+    votes[votes.length - 1] = previousOffsetMs;
+    votes[0] = localOffsetMs;
+    int index = 1;
+    for (Offset offset : offsetsByPeer.values()) {
+      votes[index++] = Math.max(offset.minMs(), Math.min(offset.maxMs(), localOffsetMs));
+    }
+    Arrays.sort(votes);
+    previousOffsetMs = votes[votes.length / 2];
+    return nowMs + previousOffsetMs;
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  /** Records that a peer's clock showed {@code timeMs} after the monotonic time {@code sentMs}. */
+  synchronized void recordReading(int brokerId, long timeMs, long sentMs) {
+    // Both clocks are rounded down to milliseconds.
+    offsetsByPeer.put(brokerId, new Offset(timeMs - monotonicMs.getAsLong() - 2, timeMs - sentMs + 2));
+  }
+
+  private void pollPeers(PeerRpc rpc) {
+    List<Integer> peerIds =
+        rpc.getMembership().brokers().stream()
+            .map(BrokerAddress::id)
+            .filter(id -> id != rpc.getAddress().id())
+            .toList();
+    synchronized (this) {
+      offsetsByPeer.keySet().retainAll(peerIds);
+    }
+    long sentMs = monotonicMs.getAsLong();
+    for (int peerId : peerIds) {
+      var unused =
+          rpc.call(peerId, GET_TIME, true, POLL_TIMEOUT)
+              .thenAccept(timeMs -> recordReading(peerId, timeMs, sentMs));
+    }
+  }
+}
