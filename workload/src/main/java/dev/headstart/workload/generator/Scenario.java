@@ -12,6 +12,7 @@ public enum Scenario {
   STEADY(120, "the baseline alone"),
   HOT_KEY(100, "one burst to 600,000/s with 80% on one key"),
   EVEN_KEYS(100, "the same burst spread over 22 keys"),
+  STEEPEST_BURST(110, "a 10 s ramp to 600,000/s with a 30 s lead and 80% on one key"),
   FULL_SCALE(360, "decoys and two bursts to 600,000/s"),
   BACKLOG(220, "a warning while an unwarned burst fills the queue"),
   DECOY_STORM(1200, "continuous decoys on three matches, no burst"),
@@ -73,6 +74,7 @@ public enum Scenario {
       case STEADY -> {}
       case HOT_KEY -> ScenarioScripts.addSingleBurst(plan, 0.8);
       case EVEN_KEYS -> ScenarioScripts.addSingleBurst(plan, 1.0 / MatchTexts.PLAYER_COUNT);
+      case STEEPEST_BURST -> ScenarioScripts.addSteepestBurst(plan);
       case FULL_SCALE -> ScenarioScripts.addFullScale(plan);
       case BACKLOG -> ScenarioScripts.addBacklog(plan);
       case DECOY_STORM -> ScenarioScripts.addDecoyStorm(plan, durationS - 60);

@@ -21,6 +21,14 @@ final class ScenarioScripts {
             .setHotKeyShare(hotKeyShare));
   }
 
+  static void addSteepestBurst(PlanBuilder plan) {
+    plan.addBurst(
+        plan.drawCeilingGoal(0, 70, WarningKind.TEXT_AND_EVENT, 30)
+            .setRamp(PlanBuilder.CEILING, 10, RampShape.CONCAVE)
+            .setDecay(3, 30)
+            .setHotKeyShare(0.8));
+  }
+
   static void addFullScale(PlanBuilder plan) {
     plan.addBurst(
         plan.drawCeilingGoal(0, 75, WarningKind.TEXT_AND_EVENT, 30)
