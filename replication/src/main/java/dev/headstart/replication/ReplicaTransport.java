@@ -1,5 +1,6 @@
 package dev.headstart.replication;
 
+import java.util.function.IntConsumer;
 import dev.headstart.core.net.RemoteException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -19,6 +20,14 @@ public interface ReplicaTransport {
 
   /** {@code handler} does not block. If it throws, the request fails. */
   void registerHandler(ReplicaMessage type, Function<byte[], CompletableFuture<byte[]>> handler);
+
+  /**
+   * Calls {@code listener} with the id of each broker that has closed
+   * all of its connections, after its last request. {@code listener} does not block.
+   *
+   * @return the action that removes {@code listener}
+   */
+  Runnable addDisconnectListener(IntConsumer listener);
 
   /** Blocks until {@code response}, which must have its own timeout, completes. */
   static byte[] awaitResponse(CompletableFuture<byte[]> response) throws IOException {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.rpc;
 
+import java.util.function.IntConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -115,6 +116,11 @@ public final class PeerRpc implements AutoCloseable {
             method.type(),
             (connection, payload) ->
                 serveRequest(port.findInboundSession(connection), method, handler, payload));
+  }
+
+  /** Reports each broker whose last connection to the Raft port closes, until the result is run. */
+  public Runnable addDisconnectListener(IntConsumer listener) {
+    return raftPort.addDisconnectListener(listener);
   }
 
   /** Registers the receiver of a method that is called with {@link #send}. */

@@ -1,5 +1,7 @@
 package dev.headstart.broker.rpc;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -33,6 +35,7 @@ final class RpcPort implements AutoCloseable {
   private final MessageHandlers handlers = new MessageHandlers();
   private final Map<Connection, PeerSession> inboundSessions = new ConcurrentHashMap<>();
   private final Map<Integer, PeerEndpoint> endpoints = new ConcurrentHashMap<>();
+  private final List<IntConsumer> disconnectListeners = new CopyOnWriteArrayList<>();
   private PeerIdentity identity;
   private boolean isClosed;
 
@@ -56,6 +59,11 @@ final class RpcPort implements AutoCloseable {
 
   MessageHandlers getHandlers() {
     return handlers;
+  }
+
+  Runnable addDisconnectListener(IntConsumer listener) {
+    disconnectListeners.add(listener);
+    return () -> disconnectListeners.remove(listener);
   }
 
   @Nullable PeerSession findInboundSession(Connection connection) {
@@ -102,6 +110,13 @@ final class RpcPort implements AutoCloseable {
     transport.close();
   }
 
+  private void removeInboundSession(Connection connection, int brokerId) {
+    inboundSessions.remove(connection);
+    if (inboundSessions.values().stream().noneMatch(open -> open.remote().getBrokerId() == brokerId)) {
+      disconnectListeners.forEach(listener -> listener.accept(brokerId));
+    }
+  }
+
   private synchronized CompletableFuture<byte[]> acceptHandshake(
       Connection connection, byte[] payload) {
     Handshake offer = Handshake.decode(payload);
@@ -110,7 +125,7 @@ final class RpcPort implements AutoCloseable {
       if (!offer.identity().equals(PeerIdentity.NON_BROKER)) {
         inboundSessions.putIfAbsent(
             connection, new PeerSession(connection, identity, offer.identity()));
-        connection.onClose(() -> inboundSessions.remove(connection));
+        connection.onClose(() -> removeInboundSession(connection, offer.identity().getBrokerId()));
       }
       return completedFuture(response.encode());
     } catch (RemoteException e) {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.rpc;
 
+import java.util.function.IntConsumer;
 import dev.headstart.core.net.TrafficClass;
 import dev.headstart.replication.ReplicaMessage;
 import dev.headstart.replication.ReplicaTransport;
@@ -21,6 +22,11 @@ public record RpcReplicaTransport(PeerRpc rpc) implements ReplicaTransport {
     rpc.registerHandler(toMethod(type), (sender, payload) -> handler.apply(payload));
   }
 
+  @Override
+  public Runnable addDisconnectListener(IntConsumer listener) {
+    return rpc.addDisconnectListener(listener);
+  }
+
   private static RpcMethod<byte[], byte[]> toMethod(ReplicaMessage type) {
     TrafficClass trafficClass =
         switch (type) {
@@ -28,13 +34,13 @@ public record RpcReplicaTransport(PeerRpc rpc) implements ReplicaTransport {
           case APPEND_SHARD -> TrafficClass.SHARD_LOG;
           case FETCH_MANIFEST, FETCH_CHUNK, LIST_LOG_SEGMENTS, FETCH_LOG_CHUNK ->
               TrafficClass.SNAPSHOT;
-          case HEARTBEAT, REQUEST_VOTE, START_ELECTION, READ_INDEX, REQUIRE_SNAPSHOT ->
+          case HEARTBEAT, REQUEST_VOTE, START_ELECTION, SUSPECT_LEADER, READ_INDEX, REQUIRE_SNAPSHOT ->
               TrafficClass.HEARTBEAT;
         };
     // A leader counts itself and only peers on other machines, so every commit spans two machines.
     PeerScope scope =
         switch (type) {
-          case APPEND_CONTROL, APPEND_SHARD, HEARTBEAT, REQUEST_VOTE, START_ELECTION ->
+          case APPEND_CONTROL, APPEND_SHARD, HEARTBEAT, REQUEST_VOTE, START_ELECTION, SUSPECT_LEADER ->
               PeerScope.OTHER_MACHINE;
           default -> PeerScope.LATEST_INCARNATION;
         };

@@ -8,8 +8,7 @@ import java.time.Duration;
 /**
  * The {@code replication} section.
  *
- * @param electionTimeout a follower that hears no leader starts an election after one to four times
- *     this
+ * @param electionTimeout followers that hear no leader for 1.5 times this elect another
  * @param snapshotInterval the longest time between snapshots of a group that is being written
  * @param snapshotLogSize the log growth that causes a snapshot before {@code snapshot_interval}
  * @param replaceAfter how long a broker is unreachable before its replicas are rebuilt on a spare

@@ -6,8 +6,11 @@ package dev.headstart.core.net;
  * congestion window per round trip (journal/catch-up.md). Its requests can arrive out of order.
  */
 public enum TrafficClass {
-  /** Raft heartbeats, votes and membership messages. */
-  HEARTBEAT(true, 1),
+  /**
+   * Raft heartbeats, votes and membership messages. A lost packet blocks its connection for at
+   * least 200 ms, so consecutive heartbeats take different ones.
+   */
+  HEARTBEAT(true, 4),
   CONTROL_LOG(true, 1),
   SHARD_LOG(true, 4),
   /** Snapshot files and log segments. */

@@ -1,5 +1,7 @@
 package dev.headstart.replication.ratis;
 
+import org.apache.ratis.protocol.RaftPeerId;
+import dev.headstart.replication.ratis.LeaderFailureDetector.Suspicion;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.replication.GroupId;
@@ -43,11 +45,13 @@ public final class InboundRpc implements AutoCloseable {
   private final AppendSequencer sequencer;
   private final SerialExecutor appendExecutor;
   private final SerialExecutor priorityExecutor;
+  private final LeaderFailureDetector failureDetector;
   private CompletableFuture<?> previousAppend = CompletableFuture.completedFuture(true);
 
   InboundRpc(
       RaftNodeContext context,
       RaftServer.Division division,
+      OutboundRpc outboundRpc,
       ThreadGroup threads,
       LongConsumer leaderCommitListener) {
     this.division = division;
@@ -58,6 +62,7 @@ public final class InboundRpc implements AutoCloseable {
     this.sequencer = new AppendSequencer(log::getNextIndex);
     this.appendExecutor = new SerialExecutor(context.group() + "-follow", threads);
     this.priorityExecutor = new SerialExecutor(context.group() + "-heartbeat", threads);
+    this.failureDetector = new LeaderFailureDetector(context, division, outboundRpc, appendExecutor);
   }
 
   /**
@@ -94,6 +99,12 @@ public final class InboundRpc implements AutoCloseable {
         StartLeaderElectionRequestProto.parser(),
         request -> receivers.apply(request.getServerRequest()).handleStartElection(request));
     transport.registerHandler(
+        ReplicaMessage.SUSPECT_LEADER,
+        payload -> {
+          Suspicion suspicion = Json.decode(payload, Suspicion.class);
+          return nodes.apply(suspicion.group()).getInboundRpc().failureDetector.handleSuspicion(suspicion);
+        });
+    transport.registerHandler(
         ReplicaMessage.READ_INDEX,
         payload ->
             nodes
@@ -105,6 +116,7 @@ public final class InboundRpc implements AutoCloseable {
 
   @Override
   public void close() {
+    failureDetector.close();
 
     appendExecutor.close();
     priorityExecutor.close();
@@ -125,6 +137,7 @@ public final class InboundRpc implements AutoCloseable {
 
   private CompletableFuture<AppendEntriesReplyProto> handleAppend(
       AppendEntriesRequestProto request) {
+    recordContact(request);
     return appendExecutor.submitAsync(
         () ->
             sequencer.submitAppend(
@@ -188,7 +201,13 @@ public final class InboundRpc implements AutoCloseable {
 
   private CompletableFuture<AppendEntriesReplyProto> handleHeartbeat(
       AppendEntriesRequestProto request) {
+    recordContact(request);
     return priorityExecutor.submitAsync(() -> appendEntries(request));
+  }
+
+  private void recordContact(AppendEntriesRequestProto request) {
+    RaftPeerId leaderId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    failureDetector.recordContact(RatisTypes.toBrokerId(leaderId), request.getLeaderTerm());
   }
 
   private CompletableFuture<AppendEntriesReplyProto> appendEntries(

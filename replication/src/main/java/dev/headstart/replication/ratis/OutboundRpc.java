@@ -68,12 +68,16 @@ final class OutboundRpc implements RaftServerRpc, ServerFactory {
     campaignAllowedAtNs = System.nanoTime() + duration.toNanos();
   }
 
+  boolean mayCampaign() {
+    return division != null && System.nanoTime() - campaignAllowedAtNs >= 0;
+  }
+
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     checkCandidate(context.guard(), request);
     RaftServer.Division attached = division;
     long sentAtNs = System.nanoTime();
-    if (attached == null || (request.getPreVote() && sentAtNs - campaignAllowedAtNs < 0)) {
+    if (attached == null || (request.getPreVote() && !mayCampaign())) {
       throw new IOException("this replica is starting or has just resigned");
     }
     RequestVoteReplyProto reply =

@@ -39,13 +39,17 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Entries are pipelined within a window, so the network and the follower's disk work at the same
  * time, and a slow follower costs bounded memory. After a failure the appender probes with empty
- * appends until the logs match. At most one heartbeat is unanswered: a leader that can send but not
+ * appends until the logs match. Few heartbeats are unanswered at a time: a leader that can send but not
  * receive stops sending, and its followers elect another.
  */
 final class PipelinedAppender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(PipelinedAppender.class);
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int MAX_APPENDS_IN_FLIGHT = 16;
+
+  /** More than one, so that a lost packet does not silence the leader. */
+  private static final int MAX_HEARTBEATS_IN_FLIGHT = 3;
+
   private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(50);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
@@ -68,7 +72,7 @@ final class PipelinedAppender extends LogAppenderBase {
   private final AtomicBoolean heartbeatRequested = new AtomicBoolean(true);
   private final Deque<Call> appends = new ArrayDeque<>();
   private final AnnouncementTimer announcements = new AnnouncementTimer(System.nanoTime());
-  private @Nullable Call heartbeat;
+  private final List<Call> heartbeats = new ArrayList<>();
   private long heartbeatDueAtNs = System.nanoTime();
   private long retryAtNs = System.nanoTime();
   private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
@@ -109,7 +113,7 @@ final class PipelinedAppender extends LogAppenderBase {
         long announcementDelayNs = announcements.getDelayNs(System.nanoTime());
         if (!sendAppendIfDue(announcementDelayNs == 0)) {
           long sleepNs =
-              heartbeat == null ? heartbeatDueAtNs - System.nanoTime() : heartbeatIntervalNs;
+              heartbeats.size() < MAX_HEARTBEATS_IN_FLIGHT ? heartbeatDueAtNs - System.nanoTime() : heartbeatIntervalNs;
           if (announcementDelayNs > 0) {
             sleepNs = Math.min(sleepNs, announcementDelayNs);
           }
@@ -150,10 +154,10 @@ final class PipelinedAppender extends LogAppenderBase {
   }
 
   private void sendHeartbeatIfDue() {
-    if (heartbeat == null
+    if (heartbeats.size() < MAX_HEARTBEATS_IN_FLIGHT
         && (heartbeatRequested.getAndSet(false) || System.nanoTime() - heartbeatDueAtNs >= 0)) {
       heartbeatDueAtNs = System.nanoTime() + heartbeatIntervalNs;
-      heartbeat = sendRequest(ReplicaMessage.HEARTBEAT, 0, createRequest(null, List.of()));
+      heartbeats.add(sendRequest(ReplicaMessage.HEARTBEAT, 0, createRequest(null, List.of())));
     }
   }
 
@@ -248,15 +252,7 @@ final class PipelinedAppender extends LogAppenderBase {
   }
 
   private void handleReplies() {
-    if (heartbeat != null && heartbeat.reply().isDone()) {
-      AppendEntriesReplyProto reply = readReply(heartbeat);
-      if (reply != null) {
-        // A restarted follower has forgotten the commit index, and no new entry may come to carry
-        // it.
-        sentCommitIndex = Math.min(sentCommitIndex, reply.getFollowerCommit());
-      }
-      heartbeat = null;
-    }
+    heartbeats.removeIf(this::handleHeartbeatReply);
     while (!appends.isEmpty() && appends.element().reply().isDone()) {
       Call call = appends.remove();
       AppendEntriesReplyProto reply = readReply(call);
@@ -271,6 +267,19 @@ final class PipelinedAppender extends LogAppenderBase {
     if (quorum.isSyncedBy(term, previousVoters) && getFollower().updateMatchIndex(syncedIndex)) {
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }
+  }
+
+  /** Returns false while {@code heartbeat} is unanswered. */
+  private boolean handleHeartbeatReply(Call heartbeat) {
+    if (!heartbeat.reply().isDone()) {
+      return false;
+    }
+    AppendEntriesReplyProto reply = readReply(heartbeat);
+    if (reply != null) {
+      // A restarted follower has forgotten the commit index, and no new entry may come to carry it.
+      sentCommitIndex = Math.min(sentCommitIndex, reply.getFollowerCommit());
+    }
+    return true;
   }
 
   /** Returns the reply if the follower recognized this leader, and records that contact. */

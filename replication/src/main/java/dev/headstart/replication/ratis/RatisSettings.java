@@ -31,8 +31,11 @@ final class RatisSettings {
 
     TimeDuration electionTimeout =
         TimeDuration.valueOf(config.electionTimeout().toMillis(), MILLISECONDS);
-    Rpc.setTimeoutMin(properties, electionTimeout);
-    Rpc.setTimeoutMax(properties, electionTimeout.multiply(2));
+    // LeaderFailureDetector acts first. Ratis's own election would compete with its candidate.
+    Rpc.setTimeoutMin(properties, electionTimeout.multiply(2));
+    Rpc.setTimeoutMax(properties, electionTimeout.multiply(3));
+    Rpc.setFirstElectionTimeoutMin(properties, electionTimeout);
+    Rpc.setFirstElectionTimeoutMax(properties, electionTimeout.multiply(2));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
         properties, electionTimeout.multiply(6));
     // By default Ratis closes the server for good after a pause of 60 s.

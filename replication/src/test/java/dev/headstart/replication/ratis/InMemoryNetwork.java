@@ -1,5 +1,7 @@
 package dev.headstart.replication.ratis;
 
+import java.util.Objects;
+import java.util.function.IntConsumer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.headstart.replication.ReplicaMessage;
@@ -26,6 +28,7 @@ final class InMemoryNetwork {
 
   private final Map<Endpoint, Function<byte[], CompletableFuture<byte[]>>> handlers =
       new ConcurrentHashMap<>();
+  private final Map<Integer, IntConsumer> disconnectListeners = new ConcurrentHashMap<>();
   private volatile Function<Packet, CompletableFuture<?>> delivery =
       packet -> CompletableFuture.allOf();
 
@@ -40,6 +43,11 @@ final class InMemoryNetwork {
             isDelivered.test(packet)
                 ? CompletableFuture.allOf()
                 : CompletableFuture.failedFuture(new IOException("dropped")));
+  }
+
+  /** Tells {@code observerId} that {@code brokerId} has closed its connections. */
+  void reportDisconnect(int observerId, int brokerId) {
+    Objects.requireNonNull(disconnectListeners.get(observerId)).accept(brokerId);
   }
 
   /** Bypasses {@link #setDelivery}. */
@@ -66,6 +74,12 @@ final class InMemoryNetwork {
       public void registerHandler(
           ReplicaMessage type, Function<byte[], CompletableFuture<byte[]>> handler) {
         handlers.put(new Endpoint(selfId, type), handler);
+      }
+
+      @Override
+      public Runnable addDisconnectListener(IntConsumer listener) {
+        disconnectListeners.put(selfId, listener);
+        return () -> disconnectListeners.remove(selfId, listener);
       }
     };
   }
