@@ -1,6 +1,5 @@
 package dev.headstart.replication;
 
-import java.util.function.IntConsumer;
 import dev.headstart.core.net.RemoteException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /**
  * Carries requests between the replicas of one cluster. It may delay, reorder or lose them, but it
@@ -22,8 +22,8 @@ public interface ReplicaTransport {
   void registerHandler(ReplicaMessage type, Function<byte[], CompletableFuture<byte[]>> handler);
 
   /**
-   * Calls {@code listener} with the id of each broker that has closed
-   * all of its connections, after its last request. {@code listener} does not block.
+   * Calls {@code listener} with the id of each broker that has closed all of its connections, after
+   * its last request. {@code listener} does not block.
    *
    * @return the action that removes {@code listener}
    */

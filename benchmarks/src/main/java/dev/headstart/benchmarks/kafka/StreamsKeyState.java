@@ -6,6 +6,9 @@ record StreamsKeyState(long sequence, double score) {
 
   StreamsKeyState addScore(float messageScore) {
     return new StreamsKeyState(
-        sequence + 1, sequence == 0 ? messageScore : score + Math.max(0.01, 1.0 / (sequence + 1)) * (messageScore - score));
+        sequence + 1,
+        sequence == 0
+            ? messageScore
+            : score + Math.max(0.01, 1.0 / (sequence + 1)) * (messageScore - score));
   }
 }

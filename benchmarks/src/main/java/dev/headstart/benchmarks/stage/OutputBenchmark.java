@@ -115,15 +115,15 @@ public class OutputBenchmark implements ScoredCursor {
 
   @Override
   public String getModel() {
- return "minilm:3";
-}
+    return "minilm:3";
+  }
 
-@Override
-public long getReceivedMs() {
- return 1_799_412_907_000L;
-}
+  @Override
+  public long getReceivedMs() {
+    return 1_799_412_907_000L;
+  }
 
-@Override
+  @Override
   public long getKeySequence() {
     return offset;
   }

@@ -125,7 +125,8 @@ public class ShardBenchmark {
             new ShardCommand.Scores(shard.getScoredCount(), scores));
     shard.apply(
         LogEntry.decode(
-            ByteBuffer.wrap(new LogEntry(sequence, sequence, sequence, SETTINGS, commands).encode())));
+            ByteBuffer.wrap(
+                new LogEntry(sequence, sequence, sequence, SETTINGS, commands).encode())));
     shard.getMessageLog().writePending();
     shard.getScoreLog().writePending();
   }

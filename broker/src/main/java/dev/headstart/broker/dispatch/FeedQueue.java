@@ -2,7 +2,6 @@ package dev.headstart.broker.dispatch;
 
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.message.MessageCursor;
-import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.task.TextBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,13 +1,12 @@
 package dev.headstart.broker.output;
 
-import dev.headstart.core.record.SegmentRecord;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.ScoredCursor;
+import dev.headstart.core.record.SegmentRecord;
 
 /** The JSON line of a scored record. */
 final class RecordJson {

@@ -1,19 +1,20 @@
 package dev.headstart.broker.rpc;
 
-import dev.headstart.core.net.TrafficClass;
-import java.time.Duration;
-import dev.headstart.core.task.LoopGuard;
-import java.util.concurrent.Executors;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.List;
-import java.util.HashMap;
+
 import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.net.TrafficClass;
+import dev.headstart.core.task.LoopGuard;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * The Unix time on which most brokers agree, so that a wrong clock on one of them has no effect.
@@ -79,7 +80,8 @@ public final class ClusterClock implements AutoCloseable {
   /** Records that a peer's clock showed {@code timeMs} after the monotonic time {@code sentMs}. */
   synchronized void recordReading(int brokerId, long timeMs, long sentMs) {
     // Both clocks are rounded down to milliseconds.
-    offsetsByPeer.put(brokerId, new Offset(timeMs - monotonicMs.getAsLong() - 2, timeMs - sentMs + 2));
+    offsetsByPeer.put(
+        brokerId, new Offset(timeMs - monotonicMs.getAsLong() - 2, timeMs - sentMs + 2));
   }
 
   private void pollPeers(PeerRpc rpc) {

@@ -1,7 +1,5 @@
 package dev.headstart.broker.rpc;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.IntConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +112,8 @@ final class RpcPort implements AutoCloseable {
 
   private void removeInboundSession(Connection connection, int brokerId) {
     inboundSessions.remove(connection);
-    if (inboundSessions.values().stream().noneMatch(open -> open.remote().getBrokerId() == brokerId)) {
+    if (inboundSessions.values().stream()
+        .noneMatch(open -> open.remote().getBrokerId() == brokerId)) {
       disconnectListeners.forEach(listener -> listener.accept(brokerId));
     }
   }

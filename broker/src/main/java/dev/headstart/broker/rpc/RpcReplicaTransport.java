@@ -1,12 +1,12 @@
 package dev.headstart.broker.rpc;
 
-import java.util.function.IntConsumer;
 import dev.headstart.core.net.TrafficClass;
 import dev.headstart.replication.ReplicaMessage;
 import dev.headstart.replication.ReplicaTransport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /** Carries the messages of the replication module. */
 public record RpcReplicaTransport(PeerRpc rpc) implements ReplicaTransport {
@@ -34,13 +34,23 @@ public record RpcReplicaTransport(PeerRpc rpc) implements ReplicaTransport {
           case APPEND_SHARD -> TrafficClass.SHARD_LOG;
           case FETCH_MANIFEST, FETCH_CHUNK, LIST_LOG_SEGMENTS, FETCH_LOG_CHUNK ->
               TrafficClass.SNAPSHOT;
-          case HEARTBEAT, REQUEST_VOTE, START_ELECTION, SUSPECT_LEADER, READ_INDEX, REQUIRE_SNAPSHOT ->
+          case HEARTBEAT,
+              REQUEST_VOTE,
+              START_ELECTION,
+              SUSPECT_LEADER,
+              READ_INDEX,
+              REQUIRE_SNAPSHOT ->
               TrafficClass.HEARTBEAT;
         };
     // A leader counts itself and only peers on other machines, so every commit spans two machines.
     PeerScope scope =
         switch (type) {
-          case APPEND_CONTROL, APPEND_SHARD, HEARTBEAT, REQUEST_VOTE, START_ELECTION, SUSPECT_LEADER ->
+          case APPEND_CONTROL,
+              APPEND_SHARD,
+              HEARTBEAT,
+              REQUEST_VOTE,
+              START_ELECTION,
+              SUSPECT_LEADER ->
               PeerScope.OTHER_MACHINE;
           default -> PeerScope.LATEST_INCARNATION;
         };

@@ -1,10 +1,10 @@
 package dev.headstart.broker.shard;
 
-import dev.headstart.core.codec.BinaryWriter;
-import org.jspecify.annotations.Nullable;
 import dev.headstart.core.codec.BinaryReader;
-import java.util.List;
+import dev.headstart.core.codec.BinaryWriter;
 import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every row of a {@link SeriesQuery} before {@code nextSecond}, in ascending order of second. All
@@ -16,7 +16,10 @@ public record SeriesPage(long earliestSecond, long nextSecond, List<Row> rows) {
   /** The totals of one second on one shard. {@code player} is null unless they are one player's. */
   public record Row(long second, @Nullable String player, SeriesTotals totals) {
     public static Row readFrom(BinaryReader reader, long second) {
-      return new Row(second, reader.readByte() == 0 ? null : reader.readString(), SeriesTotals.readFrom(reader));
+      return new Row(
+          second,
+          reader.readByte() == 0 ? null : reader.readString(),
+          SeriesTotals.readFrom(reader));
     }
 
     /** Writes all but the second. */
@@ -30,7 +33,10 @@ public record SeriesPage(long earliestSecond, long nextSecond, List<Row> rows) {
   }
 
   public static SeriesPage readFrom(BinaryReader reader) {
-    return new SeriesPage(reader.readLong(), reader.readLong(), reader.readList(row -> Row.readFrom(row, row.readLong())));
+    return new SeriesPage(
+        reader.readLong(),
+        reader.readLong(),
+        reader.readList(row -> Row.readFrom(row, row.readLong())));
   }
 
   /**
@@ -52,9 +58,11 @@ public record SeriesPage(long earliestSecond, long nextSecond, List<Row> rows) {
   public void writeTo(BinaryWriter writer) {
     writer.writeLong(earliestSecond);
     writer.writeLong(nextSecond);
-    writer.writeList(rows, (row, target) -> {
-      target.writeLong(row.second());
-      row.writeTo(target);
-    });
+    writer.writeList(
+        rows,
+        (row, target) -> {
+          target.writeLong(row.second());
+          row.writeTo(target);
+        });
   }
 }

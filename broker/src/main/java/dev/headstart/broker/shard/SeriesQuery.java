@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param player null for all players
  * @param byPlayer whether each player has its own rows
  */
-public record SeriesQuery(String match, @Nullable String player, boolean byPlayer, long fromSecond) {
+public record SeriesQuery(
+    String match, @Nullable String player, boolean byPlayer, long fromSecond) {
   public SeriesQuery withFromSecond(long second) {
     return new SeriesQuery(match, player, byPlayer, second);
   }

@@ -1,7 +1,7 @@
 package dev.headstart.broker.shard;
 
-import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
 
 /** The sums behind one row of a series. Not thread-safe. */
 public final class SeriesTotals {

@@ -98,16 +98,16 @@ public record SyntheticRecords(long first, long end, String text) implements Sco
 
       @Override
       public String getModel() {
- return "";
-}
+        return "";
+      }
 
-@Override
-public long getReceivedMs() {
- return SegmentRecord.NO_TIME;
-}
+      @Override
+      public long getReceivedMs() {
+        return SegmentRecord.NO_TIME;
+      }
 
-@Override
-  public long getKeySequence() {
+      @Override
+      public long getKeySequence() {
         return offset / 2 + 1;
       }
 

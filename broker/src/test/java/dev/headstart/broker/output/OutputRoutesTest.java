@@ -340,7 +340,8 @@ class OutputRoutesTest {
     Function<byte[], List<SegmentRecord>> createRecords =
         payload ->
             LongStream.range(firstOffset, endOffset)
-                .mapToObj(offset -> SegmentRecord.create(offset, 1, 0, SegmentRecord.NO_TIME, payload))
+                .mapToObj(
+                    offset -> SegmentRecord.create(offset, 1, 0, SegmentRecord.NO_TIME, payload))
                 .toList();
     return new StoredRecords(
         0, firstOffset, endOffset, 0, createRecords.apply(chunk), createRecords.apply(run));

@@ -36,7 +36,7 @@ public final class ShardModel {
     Double keyScore = previous == null ? null : previous.keyScore();
     if (!Float.isNaN(score)) {
       double weight = Math.max(0.01, 1.0 / (previous == null ? 1 : previous.keySequence() + 1));
- keyScore = keyScore == null ? score : keyScore + weight * (score - keyScore);
+      keyScore = keyScore == null ? score : keyScore + weight * (score - keyScore);
     }
     ShardFixtures.Output output =
         new ShardFixtures.Output(

@@ -37,7 +37,7 @@ public record StorageConfig(
   public static final StorageConfig DEFAULTS =
       new StorageConfig(
           Duration.ofDays(1),
- Duration.ofDays(30),
+          Duration.ofDays(30),
           Duration.ofMinutes(10),
           ByteSize.ofGibibytes(1),
           ByteSize.ofMebibytes(64),

@@ -8,10 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A message is its match, player, id and text, then {@code time_ms}. Each string is a varint of
  * (length + 1), or 0 if absent, followed by UTF-8 bytes. {@code time_ms} is a varint of (zigzag
- * value + 1), or 0 if absent. A message with a language starts with a 0 byte, which no match
- * does, and that string. A block has no header, so any range of whole messages is a block too.
- * Blocks are stored, so a change here needs new versions of the formats that hold them. Not
- * thread-safe.
+ * value + 1), or 0 if absent. A message with a language starts with a 0 byte, which no match does,
+ * and that string. A block has no header, so any range of whole messages is a block too. Blocks are
+ * stored, so a change here needs new versions of the formats that hold them. Not thread-safe.
  */
 public final class MessageBlockWriter {
   /** The {@code timeMs} of a message without one. */

@@ -27,7 +27,10 @@ public final class KeyState {
     writer.writeDouble(score);
   }
 
-  /** Counts one message. The running score is the mean of the first 100. NaN, an error, leaves the running score unchanged. */
+  /**
+   * Counts one message. The running score is the mean of the first 100. NaN, an error, leaves the
+   * running score unchanged.
+   */
   public void addScore(float messageScore) {
     sequence++;
     if (!Float.isNaN(messageScore)) {

@@ -1,8 +1,9 @@
 package dev.headstart.core.record;
 
-import dev.headstart.core.codec.BinaryWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.io.CorruptDataException;
 import java.util.Arrays;
 

@@ -1,15 +1,15 @@
 package dev.headstart.core.record;
 
-import org.jspecify.annotations.Nullable;
-
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payload of a score record: each distinct key's state before the run, then a score and a key
- * index for each message, then the {@link ModelNames}. That is 5 bytes a message, from which a reader derives {@code
- * key_sequence} and {@code key_score} with no other record and no hashing. Not thread-safe.
+ * index for each message, then the {@link ModelNames}. That is 5 bytes a message, from which a
+ * reader derives {@code key_sequence} and {@code key_score} with no other record and no hashing.
+ * Not thread-safe.
  */
 public final class ScoreRun {
   /** Bounds the work of a read that starts in the middle of a run. */
@@ -28,8 +28,9 @@ public final class ScoreRun {
   /** Null in a version 2 record. */
   private final String @Nullable [] models;
 
-  public ScoreRun(List<KeyState> keyStates, float[] scores, byte[] keyIndexes, String @Nullable [] models) {
- this.models = models;
+  public ScoreRun(
+      List<KeyState> keyStates, float[] scores, byte[] keyIndexes, String @Nullable [] models) {
+    this.models = models;
     this.keyStates = keyStates;
     this.scores = scores;
     this.keyIndexes = keyIndexes;
@@ -39,8 +40,13 @@ public final class ScoreRun {
     BinaryReader reader = record.openPayload();
     List<KeyState> keyStates = reader.readList(KeyState::readFrom);
     float[] scores = reader.readFloats();
-    return new ScoreRun(keyStates, scores, reader.readBytes(),
-        record.getTimeMs() == SegmentRecord.NO_TIME ? null : ModelNames.readNames(reader, scores.length));
+    return new ScoreRun(
+        keyStates,
+        scores,
+        reader.readBytes(),
+        record.getTimeMs() == SegmentRecord.NO_TIME
+            ? null
+            : ModelNames.readNames(reader, scores.length));
   }
 
   /** Must be called before the first {@link #foldScore}. */
@@ -53,9 +59,9 @@ public final class ScoreRun {
     writer.writeList(keyStates, KeyState::writeTo);
     writer.writeFloats(scores);
     writer.writeBytes(keyIndexes);
- if (models != null) {
- ModelNames.writeNames(models, writer);
-}
+    if (models != null) {
+      ModelNames.writeNames(models, writer);
+    }
     return writer.toByteArray();
   }
 
@@ -65,10 +71,10 @@ public final class ScoreRun {
   public KeyState foldScore(int index) {
     KeyState state = keyStates.get(Byte.toUnsignedInt(keyIndexes[index]));
     if (models == null) {
- state.addVersion2Score(scores[index]);
-} else {
- state.addScore(scores[index]);
-}
+      state.addVersion2Score(scores[index]);
+    } else {
+      state.addScore(scores[index]);
+    }
     return state;
   }
 

@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
  * The data of consecutive offsets, in the form that it has in memory, on disk and between brokers.
  *
  * <p>The layout is a CRC-32C of the rest (4 bytes), the total length (4), the format version (1),
- * the first offset (8), the offset count (4), the log clock (8), the Unix time (8; not in version 2) and the payload. Immutable.
+ * the first offset (8), the offset count (4), the log clock (8), the Unix time (8; not in version
+ * 2) and the payload. Immutable.
  */
 public final class SegmentRecord {
   private static final int MIN_HEADER_BYTES = 29;
+
   /** The time of a version 2 record, which releases before 0.3 wrote and their log entries give. */
   public static final long NO_TIME = Long.MIN_VALUE;
 
@@ -41,15 +43,18 @@ public final class SegmentRecord {
     this.clockMs = clockMs;
   }
 
-  public static SegmentRecord create(long firstOffset, int count, long clockMs, long timeMs, byte[] payload) {
+  public static SegmentRecord create(
+      long firstOffset, int count, long clockMs, long timeMs, byte[] payload) {
     byte[] bytes = new byte[getHeaderBytes(timeMs) + payload.length];
     ByteBuffer buffer = ByteBuffer.wrap(bytes).position(CHECKSUM_BYTES);
-    buffer.putInt(bytes.length).put((byte) (timeMs == NO_TIME ? MIN_FORMAT_VERSION : FORMAT_VERSION));
+    buffer
+        .putInt(bytes.length)
+        .put((byte) (timeMs == NO_TIME ? MIN_FORMAT_VERSION : FORMAT_VERSION));
     buffer.putLong(firstOffset).putInt(count).putLong(clockMs);
     if (timeMs != NO_TIME) {
- buffer.putLong(timeMs);
-}
- buffer.put(payload);
+      buffer.putLong(timeMs);
+    }
+    buffer.put(payload);
     buffer.putInt(0, computeChecksum(bytes));
     return new SegmentRecord(bytes, firstOffset, count, clockMs, timeMs);
   }
@@ -61,7 +66,12 @@ public final class SegmentRecord {
       throw new CorruptDataException("a record of " + bytes.length + " bytes fails its checksum");
     }
     int version = reader.readVersion("a segment record", MIN_FORMAT_VERSION, FORMAT_VERSION);
-    return new SegmentRecord(bytes, reader.readLong(), reader.readInt(), reader.readLong(), version == MIN_FORMAT_VERSION ? NO_TIME : reader.readLong());
+    return new SegmentRecord(
+        bytes,
+        reader.readLong(),
+        reader.readInt(),
+        reader.readLong(),
+        version == MIN_FORMAT_VERSION ? NO_TIME : reader.readLong());
   }
 
   /**
@@ -108,7 +118,7 @@ public final class SegmentRecord {
     byte[] content = reference == null ? null : reference.get();
     if (content == null) {
       int headerBytes = getHeaderBytes(timeMs);
-content = ZstdBlocks.decompress(bytes, headerBytes, bytes.length - headerBytes);
+      content = ZstdBlocks.decompress(bytes, headerBytes, bytes.length - headerBytes);
       decompressedPayload = new WeakReference<>(content);
     }
     return content;

@@ -1,17 +1,16 @@
 package dev.headstart.core.task;
 
-import java.util.stream.IntStream;
-import dev.headstart.core.message.Utf8Slice;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.message.Utf8Slice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * An immutable sequence of UTF-8 texts in one array, with no object per text. Each text is followed
@@ -96,7 +95,9 @@ public final class TextBatch {
   }
 
   private String decodeField(int index) {
-    return getLength(index) == 0 ? "" : new String(bytes, getOffset(index), getLength(index), UTF_8);
+    return getLength(index) == 0
+        ? ""
+        : new String(bytes, getOffset(index), getLength(index), UTF_8);
   }
 
   private int getOffset(int index) {

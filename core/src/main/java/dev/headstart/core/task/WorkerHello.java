@@ -10,7 +10,8 @@ import java.nio.ByteBuffer;
  *
  * @param model the name and version of the scorer, for the records of the results that follow
  */
-public record WorkerHello(String workerId, double ratePerSecond, ScorerState scorerState, String model) {
+public record WorkerHello(
+    String workerId, double ratePerSecond, ScorerState scorerState, String model) {
   public WorkerHello(String workerId, double ratePerSecond) {
     this(workerId, ratePerSecond, ScorerState.READY, "");
   }
@@ -18,9 +19,14 @@ public record WorkerHello(String workerId, double ratePerSecond, ScorerState sco
   public byte[] encode() {
     byte[] id = workerId.getBytes(UTF_8);
     byte[] modelBytes = model.getBytes(UTF_8);
-    ByteBuffer buffer = ByteBuffer.allocate(2 * Integer.BYTES + id.length + Double.BYTES + 1 + modelBytes.length);
+    ByteBuffer buffer =
+        ByteBuffer.allocate(2 * Integer.BYTES + id.length + Double.BYTES + 1 + modelBytes.length);
     buffer.putInt(id.length).put(id).putDouble(ratePerSecond);
-    return buffer.put(Payloads.encodeEnum(scorerState)).putInt(modelBytes.length).put(modelBytes).array();
+    return buffer
+        .put(Payloads.encodeEnum(scorerState))
+        .putInt(modelBytes.length)
+        .put(modelBytes)
+        .array();
   }
 
   public static WorkerHello decode(byte[] payload) {
@@ -31,6 +37,7 @@ public record WorkerHello(String workerId, double ratePerSecond, ScorerState sco
             new WorkerHello(
                 new String(Payloads.readBytes(buffer), UTF_8),
                 Payloads.readRate(buffer),
-                Payloads.readEnum(buffer, ScorerState.values()), new String(Payloads.readBytes(buffer), UTF_8)));
+                Payloads.readEnum(buffer, ScorerState.values()),
+                new String(Payloads.readBytes(buffer), UTF_8)));
   }
 }

@@ -1,13 +1,12 @@
 package dev.headstart.replication.ratis;
 
-import org.apache.ratis.protocol.RaftPeerId;
-import dev.headstart.replication.ratis.LeaderFailureDetector.Suspicion;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.RaftGuard;
 import dev.headstart.replication.ReplicaMessage;
 import dev.headstart.replication.ReplicaTransport;
+import dev.headstart.replication.ratis.LeaderFailureDetector.Suspicion;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +20,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -62,7 +62,8 @@ public final class InboundRpc implements AutoCloseable {
     this.sequencer = new AppendSequencer(log::getNextIndex);
     this.appendExecutor = new SerialExecutor(context.group() + "-follow", threads);
     this.priorityExecutor = new SerialExecutor(context.group() + "-heartbeat", threads);
-    this.failureDetector = new LeaderFailureDetector(context, division, outboundRpc, appendExecutor);
+    this.failureDetector =
+        new LeaderFailureDetector(context, division, outboundRpc, appendExecutor);
   }
 
   /**
@@ -102,7 +103,11 @@ public final class InboundRpc implements AutoCloseable {
         ReplicaMessage.SUSPECT_LEADER,
         payload -> {
           Suspicion suspicion = Json.decode(payload, Suspicion.class);
-          return nodes.apply(suspicion.group()).getInboundRpc().failureDetector.handleSuspicion(suspicion);
+          return nodes
+              .apply(suspicion.group())
+              .getInboundRpc()
+              .failureDetector
+              .handleSuspicion(suspicion);
         });
     transport.registerHandler(
         ReplicaMessage.READ_INDEX,

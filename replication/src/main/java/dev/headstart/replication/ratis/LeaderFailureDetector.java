@@ -1,6 +1,5 @@
 package dev.headstart.replication.ratis;
 
-import org.apache.ratis.util.ProtoUtils;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.headstart.core.Json;
@@ -17,6 +16,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

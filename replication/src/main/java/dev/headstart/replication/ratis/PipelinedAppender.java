@@ -39,8 +39,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Entries are pipelined within a window, so the network and the follower's disk work at the same
  * time, and a slow follower costs bounded memory. After a failure the appender probes with empty
- * appends until the logs match. Few heartbeats are unanswered at a time: a leader that can send but not
- * receive stops sending, and its followers elect another.
+ * appends until the logs match. Few heartbeats are unanswered at a time: a leader that can send but
+ * not receive stops sending, and its followers elect another.
  */
 final class PipelinedAppender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(PipelinedAppender.class);
@@ -113,7 +113,9 @@ final class PipelinedAppender extends LogAppenderBase {
         long announcementDelayNs = announcements.getDelayNs(System.nanoTime());
         if (!sendAppendIfDue(announcementDelayNs == 0)) {
           long sleepNs =
-              heartbeats.size() < MAX_HEARTBEATS_IN_FLIGHT ? heartbeatDueAtNs - System.nanoTime() : heartbeatIntervalNs;
+              heartbeats.size() < MAX_HEARTBEATS_IN_FLIGHT
+                  ? heartbeatDueAtNs - System.nanoTime()
+                  : heartbeatIntervalNs;
           if (announcementDelayNs > 0) {
             sleepNs = Math.min(sleepNs, announcementDelayNs);
           }

@@ -98,7 +98,8 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
     leaderOperations = new LeaderOperations(context, division, quorum, outboundRpc, submitExecutor);
     health = new HealthMonitor(context, division, adapter, quorum, leaderOperations);
     inboundRpc =
-        resources.add(new InboundRpc(context, division, outboundRpc, threads, health::recordMajorityIndex));
+        resources.add(
+            new InboundRpc(context, division, outboundRpc, threads, health::recordMajorityIndex));
   }
 
   /**

@@ -1,7 +1,5 @@
 package dev.headstart.replication.ratis;
 
-import java.util.Objects;
-import java.util.function.IntConsumer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.headstart.replication.ReplicaMessage;
@@ -9,10 +7,12 @@ import dev.headstart.replication.ReplicaTransport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /** Connects replicas in one process. A test can delay or drop each request and each reply. */

@@ -1,6 +1,5 @@
 package dev.headstart.replication.ratis;
 
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import static dev.headstart.replication.ratis.RaftRequests.createAppend;
 import static dev.headstart.replication.ratis.RaftRequests.createConfiguration;
 import static dev.headstart.replication.ratis.RaftRequests.createEntry;
@@ -10,9 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.replication.ReplicaMessage;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,8 +85,6 @@ class LeaderFailureDetectorTest extends RaftTestBase {
   private static boolean isPreVote(InMemoryNetwork.Packet packet) {
     return packet.type() == ReplicaMessage.REQUEST_VOTE
         && !packet.isReply()
-        && RatisTypes.parseMessage(
-                RequestVoteRequestProto.parser(), packet.payload())
-            .getPreVote();
+        && RatisTypes.parseMessage(RequestVoteRequestProto.parser(), packet.payload()).getPreVote();
   }
 }

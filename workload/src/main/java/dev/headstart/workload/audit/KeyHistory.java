@@ -46,7 +46,7 @@ final class KeyHistory {
   }
 
   private @Nullable Double computeKeyScore(ScoredMessage message) {
- Float score = message.score();
+    Float score = message.score();
     if (score == null) {
       return keyScore;
     }

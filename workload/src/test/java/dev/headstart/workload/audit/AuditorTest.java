@@ -210,7 +210,10 @@ class AuditorTest {
   private ScoredMessage createRecord(String id, String text, Float score) {
     Double keyScore = output.isEmpty() ? null : output.get(output.size() - 1).keyScore();
     if (score != null) {
-      keyScore = keyScore == null ? score.doubleValue() : keyScore + Math.max(0.01, 1.0 / (output.size() + 1)) * (score - keyScore);
+      keyScore =
+          keyScore == null
+              ? score.doubleValue()
+              : keyScore + Math.max(0.01, 1.0 / (output.size() + 1)) * (score - keyScore);
     }
     return new ScoredMessage(
         0,

@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An entry is appended as soon as there is work, the {@link EntryPacer} allows it, and fewer
  * than {@link #MAX_ENTRIES_IN_FLIGHT} are uncommitted. So a single batch waits for nothing, and
- * entries grow when the disk is slow. An idle shard gets an empty entry at the start of each second, which advances the clocks and makes a row of the series final. Thread-safe; no method blocks.
+ * entries grow when the disk is slow. An idle shard gets an empty entry at the start of each
+ * second, which advances the clocks and makes a row of the series final. Thread-safe; no method
+ * blocks.
  */
 final class EntryBatcher implements AutoCloseable {
   static final int MAX_ENTRIES_IN_FLIGHT = 4;

@@ -1,10 +1,9 @@
 package dev.headstart.broker.shard.leader;
 
-import java.util.concurrent.TimeUnit;
-
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,8 +13,8 @@ import java.util.function.LongSupplier;
  * after its home shard has registered it, so during any shard's outage a producer that retries
  * without a pause is indistinguishable from an idle one.
  *
- * <p>The Unix time follows the cluster's clock and never decreases. While it is ahead of that clock,
- * it runs at half speed, so the series continue.
+ * <p>The Unix time follows the cluster's clock and never decreases. While it is ahead of that
+ * clock, it runs at half speed, so the series continue.
  */
 final class LeaderClock {
   /** Twice the interval of an idle shard's entries. */
@@ -29,7 +28,7 @@ final class LeaderClock {
   private final LongSupplier clusterTimeMs;
   private long previousTimeMs;
   private long timeMs;
- private long timeSetAtMs;
+  private long timeSetAtMs;
 
   /**
    * Starts the producer clock at {@code producerClockMs}, and the Unix time at {@code timeMs}.
@@ -39,16 +38,18 @@ final class LeaderClock {
   LeaderClock(
       LongSupplier logClockMs,
       long producerClockMs,
-      LongSupplier oldestCommitAgeMs, long timeMs, LongSupplier clusterTimeMs,
+      LongSupplier oldestCommitAgeMs,
+      long timeMs,
+      LongSupplier clusterTimeMs,
       LogEntry.Settings settings) {
- this.timeMs = timeMs;
- this.clusterTimeMs = clusterTimeMs;
+    this.timeMs = timeMs;
+    this.clusterTimeMs = clusterTimeMs;
     this.logClockMs = logClockMs;
     this.producerClockMs = producerClockMs;
     this.oldestCommitAgeMs = oldestCommitAgeMs;
     this.settings = settings;
     previousEntryMs = logClockMs.getAsLong();
- timeSetAtMs = previousEntryMs;
+    timeSetAtMs = previousEntryMs;
   }
 
   synchronized LogEntry createEntry(List<ShardCommand> commands) {
@@ -63,7 +64,8 @@ final class LeaderClock {
 
   /** Returns the time until the Unix second after that of the previous entry. */
   synchronized long getIdleDelayNs() {
-    return TimeUnit.MILLISECONDS.toNanos((previousTimeMs / 1000 + 1) * 1000 - advanceTime(logClockMs.getAsLong()));
+    return TimeUnit.MILLISECONDS.toNanos(
+        (previousTimeMs / 1000 + 1) * 1000 - advanceTime(logClockMs.getAsLong()));
   }
 
   private long advanceTime(long nowMs) {

@@ -46,7 +46,8 @@ public final class ShardLeader implements AutoCloseable {
       Dispatcher dispatcher,
       FileRepairer repairer,
       LatencyTracker latency,
-      LongSupplier oldestCommitAgeMs, LongSupplier clusterTimeMs,
+      LongSupplier oldestCommitAgeMs,
+      LongSupplier clusterTimeMs,
       long lastApplyNs) {
     this.group = group;
     this.state = state;
@@ -65,7 +66,9 @@ public final class ShardLeader implements AutoCloseable {
             new LeaderClock(
                 clockMs,
                 state.getProducerClockMs(),
-                oldestCommitAgeMs, state.getTimeMs(), clusterTimeMs,
+                oldestCommitAgeMs,
+                state.getTimeMs(),
+                clusterTimeMs,
                 LogEntry.Settings.from(config)),
             state::getScoredCount);
     Feed feed = dispatcher.openFeed(state.getScoredCount(), batcher::addScores);

@@ -30,7 +30,10 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
   private final int shardCount;
 
   public LocalReplicas(
-      BrokerContext context, Dispatcher dispatcher, LongSupplier oldestCommitAgeMs, LongSupplier clusterTimeMs) {
+      BrokerContext context,
+      Dispatcher dispatcher,
+      LongSupplier oldestCommitAgeMs,
+      LongSupplier clusterTimeMs) {
     StorageConfig config = context.config().storage();
     meters = context.meters();
     shardCount = context.config().cluster().shards();
@@ -46,7 +49,8 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
             new ReadExecutors(),
             repairCounter,
             LatencyMeters.registerMeters(meters, context.config().admission().deadline()),
-            oldestCommitAgeMs, clusterTimeMs);
+            oldestCommitAgeMs,
+            clusterTimeMs);
     registerGauges("keys", "Keys in this broker's replica", state -> state.getKeys().getKeyCount());
     registerGauges(
         "matches", "Matches in this broker's replica", state -> state.getKeys().getMatchCount());

@@ -55,7 +55,8 @@ public final class ShardReplica implements ReplicatedStateMachine {
       ReadExecutors executors,
       Counter repairCounter,
       LatencyMeters latencyMeters,
-      LongSupplier oldestCommitAgeMs, LongSupplier clusterTimeMs) {}
+      LongSupplier oldestCommitAgeMs,
+      LongSupplier clusterTimeMs) {}
 
   ShardReplica(
       ReplicatedGroup group,
@@ -102,7 +103,8 @@ public final class ShardReplica implements ReplicatedStateMachine {
             repairer,
             new LatencyTracker(
                 dependencies.latencyMeters(), hasBeenCaughtUp ? 0 : state.getAdmittedCount()),
-            dependencies.oldestCommitAgeMs(), dependencies.clusterTimeMs(),
+            dependencies.oldestCommitAgeMs(),
+            dependencies.clusterTimeMs(),
             lastApplyNs);
   }
 

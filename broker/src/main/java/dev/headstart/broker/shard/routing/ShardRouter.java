@@ -1,11 +1,10 @@
 package dev.headstart.broker.shard.routing;
 
-import dev.headstart.broker.rpc.ClusterClock;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
@@ -53,7 +52,9 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     HeadstartConfig config = context.config();
     shardCount = config.cluster().shards();
     clock = resources.add(ClusterClock.start(context.rpc(), System::currentTimeMillis));
-    replicas = resources.add(new LocalReplicas(context, dispatcher, this::getOldestCommitAgeMs, clock::getTimeMs));
+    replicas =
+        resources.add(
+            new LocalReplicas(context, dispatcher, this::getOldestCommitAgeMs, clock::getTimeMs));
     leaders = resources.add(new ShardClient(context, replication));
     this.reports = reports;
     reads = new ReadRouter(replicas, leaders, reports);

@@ -87,7 +87,8 @@ public final class SegmentLog {
   }
 
   /** Appends a record that also has the Unix time {@code timeMs}. */
-  public synchronized void append(int count, long clockMs, long timeMs, byte[] payload, RollPolicy policy) {
+  public synchronized void append(
+      int count, long clockMs, long timeMs, byte[] payload, RollPolicy policy) {
     SegmentRecord record = SegmentRecord.create(endOffset, count, clockMs, timeMs, payload);
     Segment segment = segments.isEmpty() ? null : segments.lastEntry().getValue();
     if (segment == null

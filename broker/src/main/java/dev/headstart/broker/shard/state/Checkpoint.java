@@ -1,17 +1,17 @@
 package dev.headstart.broker.shard.state;
 
-import dev.headstart.core.record.SegmentRecord;
-
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.record.SegmentRecord;
 import java.util.List;
 
 /**
  * The in-memory state of a shard at one log index. Its rows are immutable, so the apply thread only
  * copies references, and another thread encodes them.
  *
- * @param logIndexes in the order of {@link ShardState#getLogs}; version 2 has only the first two, and version 3 four
+ * @param logIndexes in the order of {@link ShardState#getLogs}; version 2 has only the first two,
+ *     and version 3 four
  * @param matchIndex empty in version 2
  * @param series empty before version 4
  */
@@ -25,7 +25,9 @@ record Checkpoint(
     List<BlockAppender.Row> incompleteBlocks,
     List<KeyTable.Row> keys,
     byte[] matchIndex,
-    List<byte[]> logIndexes, long timeMs, byte[] series) {
+    List<byte[]> logIndexes,
+    long timeMs,
+    byte[] series) {
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 4;
 
@@ -46,7 +48,9 @@ record Checkpoint(
         version == 2 ? new byte[0] : reader.readBytes(),
         version == 2
             ? List.of(reader.readBytes(), reader.readBytes())
-            : reader.readList(BinaryReader::readBytes), version < 4 ? SegmentRecord.NO_TIME : reader.readLong(), version < 4 ? new byte[0] : reader.readBytes());
+            : reader.readList(BinaryReader::readBytes),
+        version < 4 ? SegmentRecord.NO_TIME : reader.readLong(),
+        version < 4 ? new byte[0] : reader.readBytes());
   }
 
   byte[] encode() {
@@ -62,7 +66,7 @@ record Checkpoint(
     writer.writeBytes(matchIndex);
     writer.writeList(logIndexes, (index, output) -> output.writeBytes(index));
     writer.writeLong(timeMs);
- writer.writeBytes(series);
+    writer.writeBytes(series);
     return writer.toByteArray();
   }
 }

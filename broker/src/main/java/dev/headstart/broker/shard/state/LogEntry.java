@@ -1,10 +1,9 @@
 package dev.headstart.broker.shard.state;
 
-import dev.headstart.core.record.SegmentRecord;
-
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.StorageConfig;
+import dev.headstart.core.record.SegmentRecord;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -16,10 +15,16 @@ import java.util.List;
  *     their monotonic clocks, so it never runs ahead of real time, whatever the wall clock does.
  * @param producerClockMs the part of the log clock during which every shard was committing entries.
  *     Producers expire by it.
- * @param timeMs the Unix time, or {@link SegmentRecord#NO_TIME} before version 4. Such an entry gives the records of the release that wrote it, so replicas that upgrade from different snapshots write equal files.
+ * @param timeMs the Unix time, or {@link SegmentRecord#NO_TIME} before version 4. Such an entry
+ *     gives the records of the release that wrote it, so replicas that upgrade from different
+ *     snapshots write equal files.
  */
 public record LogEntry(
-    long clockMs, long producerClockMs, long timeMs, Settings settings, List<ShardCommand> commands) {
+    long clockMs,
+    long producerClockMs,
+    long timeMs,
+    Settings settings,
+    List<ShardCommand> commands) {
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 4;
   private static final int HEADER_BYTES = Byte.BYTES + 6 * Long.BYTES + 4 * Integer.BYTES;
@@ -30,7 +35,8 @@ public record LogEntry(
       long minStateRetentionMs,
       int segmentBytes,
       int maxProducers,
-      int maxResidentProducers, long seriesRetentionMs) {
+      int maxResidentProducers,
+      long seriesRetentionMs) {
     private static final int MAX_RESIDENT_PRODUCERS = 1 << 15;
 
     public static Settings from(StorageConfig config) {
@@ -39,7 +45,8 @@ public record LogEntry(
           config.minStateRetention().toMillis(),
           (int) config.segmentSize().bytes(),
           config.maxProducersPerShard(),
-          MAX_RESIDENT_PRODUCERS, config.seriesRetention().toMillis());
+          MAX_RESIDENT_PRODUCERS,
+          config.seriesRetention().toMillis());
     }
   }
 
@@ -58,7 +65,8 @@ public record LogEntry(
             reader.readLong(),
             reader.readInt(),
             reader.readInt(),
-            version == 2 ? Integer.MAX_VALUE : reader.readInt(), version < 4 ? 0 : reader.readLong()),
+            version == 2 ? Integer.MAX_VALUE : reader.readInt(),
+            version < 4 ? 0 : reader.readLong()),
         reader.readList(ShardCommand::readFrom));
   }
 
@@ -69,7 +77,7 @@ public record LogEntry(
     writer.writeByte(FORMAT_VERSION);
     writer.writeLong(clockMs);
     writer.writeLong(producerClockMs);
- writer.writeLong(timeMs);
+    writer.writeLong(timeMs);
     writer.writeLong(settings.retentionMs());
     writer.writeLong(settings.minStateRetentionMs());
     writer.writeInt(settings.segmentBytes());

@@ -1,14 +1,12 @@
 package dev.headstart.broker.shard.state;
 
-import java.util.NavigableMap;
-
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.message.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -92,7 +90,11 @@ final class MatchIndex {
   /** Beyond {@code maxCount} matches, forgets the older half. Readers then scan their records. */
   synchronized void limitMatches(int maxCount) {
     if (rangesByMatch.size() > maxCount) {
-      long[] endOffsets = rangesByMatch.values().stream().mapToLong(ranges -> ranges.get(ranges.size() - 1).endOffset()).sorted().toArray();
+      long[] endOffsets =
+          rangesByMatch.values().stream()
+              .mapToLong(ranges -> ranges.get(ranges.size() - 1).endOffset())
+              .sorted()
+              .toArray();
       expireRanges(endOffsets[endOffsets.length / 2]);
     }
   }

@@ -55,7 +55,7 @@ final class MessageScanner {
       cursor = MessageChunks.openCursor(chunk, offset - record.getFirstOffset());
       chunkEndOffset = record.getEndOffset();
       chunkClockMs = record.getClockMs();
- chunkTimeMs = record.getTimeMs();
+      chunkTimeMs = record.getTimeMs();
     }
   }
 }

@@ -1,12 +1,11 @@
 package dev.headstart.broker.shard.state;
 
-import dev.headstart.broker.shard.SeriesTotals;
-import dev.headstart.core.record.SegmentRecord;
-
 import dev.headstart.broker.shard.MessageKey;
+import dev.headstart.broker.shard.SeriesTotals;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.record.KeyState;
 import dev.headstart.core.record.ScoreRun;
+import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Turns committed scores into score records, per-key state and series. Used by the apply thread only. */
+/**
+ * Turns committed scores into score records, per-key state and series. Used by the apply thread
+ * only.
+ */
 final class ScoreApplier {
   private final MessageScanner scanner;
   private final SegmentLog scoreLog;
@@ -22,8 +24,13 @@ final class ScoreApplier {
   private final MatchIndex matchIndex;
   private final SeriesLog series;
 
-  ScoreApplier(MessageScanner scanner, SegmentLog scoreLog, KeyTable keys, MatchIndex matchIndex, SeriesLog series) {
- this.series = series;
+  ScoreApplier(
+      MessageScanner scanner,
+      SegmentLog scoreLog,
+      KeyTable keys,
+      MatchIndex matchIndex,
+      SeriesLog series) {
+    this.series = series;
     this.scanner = scanner;
     this.scoreLog = scoreLog;
     this.keys = keys;
@@ -34,22 +41,29 @@ final class ScoreApplier {
    * Applies the scores that extend the scored prefix. It ignores those before its end, and a
    * command that would leave a gap: the leader proposes that one again.
    */
-  void applyScores(ShardCommand.Scores command, long clockMs, long timeMs, SegmentLog.RollPolicy policy)
+  void applyScores(
+      ShardCommand.Scores command, long clockMs, long timeMs, SegmentLog.RollPolicy policy)
       throws IOException {
     if (command.firstOffset() <= scoreLog.getEndOffset()) {
       while (scoreLog.getEndOffset() < command.getEndOffset()) {
         appendRun(
             command,
             (int) (scoreLog.getEndOffset() - command.firstOffset()),
-            clockMs, timeMs,
+            clockMs,
+            timeMs,
             policy);
       }
     }
   }
 
-  private void appendRun(ShardCommand.Scores command, int start, long clockMs, long timeMs, SegmentLog.RollPolicy policy)
+  private void appendRun(
+      ShardCommand.Scores command,
+      int start,
+      long clockMs,
+      long timeMs,
+      SegmentLog.RollPolicy policy)
       throws IOException {
- float[] scores = command.scores();
+    float[] scores = command.scores();
     byte[] keyIndexes = new byte[Math.min(scores.length - start, ScoreRun.MAX_MESSAGES)];
     Map<MessageKey, Integer> indexByKey = new LinkedHashMap<>();
     List<KeyState> states = new ArrayList<>();
@@ -81,7 +95,10 @@ final class ScoreApplier {
         new ScoreRun(
             states,
             Arrays.copyOfRange(scores, start, start + count),
-            Arrays.copyOf(keyIndexes, count), timeMs == SegmentRecord.NO_TIME ? null : Arrays.copyOfRange(command.models(), start, start + count));
+            Arrays.copyOf(keyIndexes, count),
+            timeMs == SegmentRecord.NO_TIME
+                ? null
+                : Arrays.copyOfRange(command.models(), start, start + count));
     byte[] payload = run.encode();
     for (int i = 0; i < count; i++) {
       run.foldScore(i);

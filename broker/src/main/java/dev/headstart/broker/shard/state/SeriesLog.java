@@ -1,20 +1,20 @@
 package dev.headstart.broker.shard.state;
 
-import java.util.LinkedHashMap;
-import dev.headstart.broker.shard.SeriesPage;
-import dev.headstart.broker.shard.SeriesTotals;
-import dev.headstart.core.record.SegmentRecord;
-import dev.headstart.broker.shard.OffsetGap;
-import dev.headstart.broker.shard.SeriesQuery;
-import java.util.Objects;
-import java.util.Map;
 import dev.headstart.broker.shard.MessageKey;
-import java.util.ArrayList;
-import dev.headstart.core.codec.BinaryReader;
-import java.io.IOException;
-import dev.headstart.core.codec.BinaryWriter;
-import java.util.List;
+import dev.headstart.broker.shard.OffsetGap;
+import dev.headstart.broker.shard.SeriesPage;
+import dev.headstart.broker.shard.SeriesQuery;
+import dev.headstart.broker.shard.SeriesTotals;
 import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.record.SegmentRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * The totals of each key in each second of {@code received_ms}. The apply thread writes; any thread
@@ -32,7 +32,8 @@ public final class SeriesLog {
   private final SegmentLog log;
   private final MatchIndex index = new MatchIndex();
   private final Map<MessageKey, SeriesTotals> openTotals = new LinkedHashMap<>();
-  private SegmentLog.RollPolicy policy = new SegmentLog.RollPolicy(Integer.MAX_VALUE, Long.MAX_VALUE);
+  private SegmentLog.RollPolicy policy =
+      new SegmentLog.RollPolicy(Integer.MAX_VALUE, Long.MAX_VALUE);
   private volatile long openSecond;
 
   SeriesLog(SegmentLog log) {
@@ -44,7 +45,10 @@ public final class SeriesLog {
     return openSecond;
   }
 
-  /** Returns the first {@code limit} matches with a final row, in order of name, after {@code after}. */
+  /**
+   * Returns the first {@code limit} matches with a final row, in order of name, after {@code
+   * after}.
+   */
   public List<String> listMatches(String after, int limit) {
     return index.listMatches(after, limit);
   }
@@ -146,7 +150,8 @@ public final class SeriesLog {
         log.append(Integer.MAX_VALUE, clockMs, encodeRows(Map.of()), policy);
       }
       rowsByMatch.keySet().forEach(match -> index.addRun(match, openSecond, openSecond + 1));
-      log.append((int) (openSecond + 1 - log.getEndOffset()), clockMs, encodeRows(rowsByMatch), policy);
+      log.append(
+          (int) (openSecond + 1 - log.getEndOffset()), clockMs, encodeRows(rowsByMatch), policy);
     }
   }
 
@@ -163,16 +168,20 @@ public final class SeriesLog {
     return writer.toByteArray();
   }
 
-  private static void selectRows(SegmentRecord record, SeriesQuery query, List<SeriesPage.Row> selected) {
+  private static void selectRows(
+      SegmentRecord record, SeriesQuery query, List<SeriesPage.Row> selected) {
     long second = record.getEndOffset() - 1;
     BinaryReader reader = record.openPayload();
     for (int matchCount = reader.readInt(); matchCount > 0; matchCount--) {
       boolean isRequested = reader.readString().equals(query.match());
       byte[] encodedRows = reader.readBytes();
       if (isRequested) {
-        List<SeriesPage.Row> rows = new BinaryReader(encodedRows).readList(row -> SeriesPage.Row.readFrom(row, second));
+        List<SeriesPage.Row> rows =
+            new BinaryReader(encodedRows).readList(row -> SeriesPage.Row.readFrom(row, second));
         if (query.player() != null) {
-          rows.stream().filter(row -> Objects.equals(query.player(), row.player())).forEach(selected::add);
+          rows.stream()
+              .filter(row -> Objects.equals(query.player(), row.player()))
+              .forEach(selected::add);
         } else if (query.byPlayer()) {
           selected.addAll(rows);
         } else {

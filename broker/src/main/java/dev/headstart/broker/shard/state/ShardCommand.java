@@ -1,13 +1,12 @@
 package dev.headstart.broker.shard.state;
 
-import dev.headstart.core.record.ModelNames;
-
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.record.ModelNames;
 import java.util.List;
 
 /** One change to a shard. A {@link LogEntry} carries many. Applying one twice changes no output. */
@@ -137,12 +136,16 @@ public sealed interface ShardCommand {
       writer.writeByte(TYPE);
       writer.writeLong(firstOffset);
       writer.writeFloats(scores);
- ModelNames.writeNames(models, writer);
+      ModelNames.writeNames(models, writer);
     }
 
     @Override
     public int getEncodedBytes() {
-      return Byte.BYTES + Long.BYTES + Integer.BYTES + scores.length * Float.BYTES + ModelNames.getEncodedBytes(models);
+      return Byte.BYTES
+          + Long.BYTES
+          + Integer.BYTES
+          + scores.length * Float.BYTES
+          + ModelNames.getEncodedBytes(models);
     }
   }
 

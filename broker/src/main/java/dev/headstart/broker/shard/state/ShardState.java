@@ -1,13 +1,12 @@
 package dev.headstart.broker.shard.state;
 
-import dev.headstart.core.record.SegmentRecord;
-
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.core.record.SegmentRecord;
 import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -61,7 +60,7 @@ public final class ShardState {
     SegmentLog appended = new SegmentLog(directory, "appended", PRODUCER_CACHE_BYTES);
     SegmentLog seconds = new SegmentLog(directory, "series", SERIES_CACHE_BYTES);
     logs = List.of(messages, scores, registered, appended, seconds);
- series = new SeriesLog(seconds);
+    series = new SeriesLog(seconds);
     registeredBatches = new ProducerTable(new ProducerArchive(registered, repairer));
     appendedBatches = new ProducerTable(new ProducerArchive(appended, repairer));
     appender = new BlockAppender(appendedBatches);
@@ -71,7 +70,7 @@ public final class ShardState {
       producerClockMs = checkpoint.producerClockMs();
       timeMs = checkpoint.timeMs();
       retention = checkpoint.retention();
- series.restore(checkpoint.series());
+      series.restore(checkpoint.series());
       checkpoint.registeredBatches().forEach(registeredBatches::putRow);
       checkpoint.appendedBatches().forEach(appendedBatches::putRow);
       checkpoint.incompleteBlocks().forEach(appender::putRow);
@@ -93,7 +92,8 @@ public final class ShardState {
     clockMs = Math.max(clockMs, entry.clockMs());
     producerClockMs = Math.max(producerClockMs, entry.producerClockMs());
     timeMs = Math.max(timeMs, entry.timeMs());
-    long seriesRetentionMs = Math.max(getRetentionMs(entry.settings()), entry.settings().seriesRetentionMs());
+    long seriesRetentionMs =
+        Math.max(getRetentionMs(entry.settings()), entry.settings().seriesRetentionMs());
     series.setRollPolicy(createRollPolicy(entry.settings(), seriesRetentionMs));
     List<Registration> results = new ArrayList<>(entry.commands().size());
     for (ShardCommand command : entry.commands()) {
@@ -122,7 +122,9 @@ public final class ShardState {
             appender.copyRows(),
             keys.copyRows(),
             matchIndex.encode(),
-            logs.stream().map(SegmentLog::encodeIndex).toList(), timeMs, series.encode());
+            logs.stream().map(SegmentLog::encodeIndex).toList(),
+            timeMs,
+            series.encode());
     List<StateSnapshot.FilePrefix> files =
         logs.stream().flatMap(log -> log.listFilesForSnapshot().stream()).toList();
     return () -> new StateSnapshot(checkpoint.encode(), files);
@@ -213,7 +215,8 @@ public final class ShardState {
           part,
           producerClockMs,
           chunk ->
-              messages.append(chunk.messageCount(), clockMs, timeMs, chunk.compressedMessages(), policy));
+              messages.append(
+                  chunk.messageCount(), clockMs, timeMs, chunk.compressedMessages(), policy));
     } else if (command instanceof ShardCommand.Scores newScores
         && newScores.getEndOffset() <= getAdmittedCount()) {
       scoreApplier.applyScores(newScores, clockMs, timeMs, policy);

@@ -1,7 +1,5 @@
 package dev.headstart.broker.shard.leader;
 
-import dev.headstart.core.record.ModelNames;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,7 @@ import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.StorageConfig;
+import dev.headstart.core.record.ModelNames;
 import dev.headstart.replication.GroupId;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +43,13 @@ class EntryBatcherTest {
           GroupId.ofShard(0),
           this::appendEntry,
           StorageConfig.DEFAULTS,
-          new LeaderClock(() -> 0, 0, () -> 0, 0, System::currentTimeMillis, LogEntry.Settings.from(StorageConfig.DEFAULTS)),
+          new LeaderClock(
+              () -> 0,
+              0,
+              () -> 0,
+              0,
+              System::currentTimeMillis,
+              LogEntry.Settings.from(StorageConfig.DEFAULTS)),
           scoredCount::get);
 
   @AfterEach

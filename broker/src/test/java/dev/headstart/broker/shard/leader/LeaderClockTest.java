@@ -10,12 +10,14 @@ import org.junit.jupiter.api.Test;
 class LeaderClockTest {
   private long logClockMs = 90_000;
   private long oldestCommitAgeMs;
- private long clusterTimeMs;
+  private long clusterTimeMs;
   private final LeaderClock clock =
       new LeaderClock(
           () -> logClockMs,
           500,
-          () -> oldestCommitAgeMs, 7000, () -> clusterTimeMs,
+          () -> oldestCommitAgeMs,
+          7000,
+          () -> clusterTimeMs,
           LogEntry.Settings.from(StorageConfig.DEFAULTS));
 
   @Test

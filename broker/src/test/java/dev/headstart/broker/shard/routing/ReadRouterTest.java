@@ -62,7 +62,9 @@ class ReadRouterTest {
   private Shard createShard(String name, int recordCount) throws Exception {
     BrokerContext context = createContext();
     LocalReplicas replicas =
-        resources.add(new LocalReplicas(context, new TextHashDispatcher(), () -> 0, System::currentTimeMillis));
+        resources.add(
+            new LocalReplicas(
+                context, new TextHashDispatcher(), () -> 0, System::currentTimeMillis));
     InMemoryReplication replication =
         resources.add(new InMemoryReplication(context.address(), 1, directory.resolve(name)));
     replication.register(GroupId.Kind.SHARD, replicas);

@@ -209,7 +209,8 @@ class ShardRouterTest {
           .hasCauseInstanceOf(OffsetExpiredException.class);
     }
     cluster.getGroup(0).takeSnapshot();
-    assertThat(directory.resolve("shard-0")).isDirectoryNotContaining(file -> !file.toString().endsWith(".series"));
+    assertThat(directory.resolve("shard-0"))
+        .isDirectoryNotContaining(file -> !file.toString().endsWith(".series"));
   }
 
   @Test

@@ -1,12 +1,11 @@
 package dev.headstart.broker.shard.routing;
 
-import dev.headstart.core.record.ModelNames;
-
 import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.Feed;
 import dev.headstart.broker.dispatch.ScoreListener;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.record.ModelNames;
 
 /** Scores each message by the hash of its text, up to an offset that the test sets. */
 final class TextHashDispatcher implements Dispatcher {

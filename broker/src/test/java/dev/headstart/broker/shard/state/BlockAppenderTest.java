@@ -100,6 +100,8 @@ class BlockAppenderTest {
   }
 
   private Registration applyCommand(ShardCommand command) throws IOException {
-    return replica.apply(new LogEntry(clockMs, clockMs, clockMs, SETTINGS, List.of(command))).get(0);
+    return replica
+        .apply(new LogEntry(clockMs, clockMs, clockMs, SETTINGS, List.of(command)))
+        .get(0);
   }
 }

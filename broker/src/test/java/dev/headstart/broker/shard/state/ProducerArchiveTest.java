@@ -94,7 +94,8 @@ class ProducerArchiveTest {
       long clockMs, LogEntry.Settings settings, List<BatchId> batches) {
     return new LogEntry(
         clockMs,
-        clockMs, clockMs,
+        clockMs,
+        clockMs,
         settings,
         batches.stream().<ShardCommand>map(ShardCommand.Register::new).toList());
   }

@@ -34,7 +34,8 @@ class ShardDecoderFuzzTest {
   private static final LogEntry ENTRY =
       new LogEntry(
           5,
-          4, 3,
+          4,
+          3,
           new LogEntry.Settings(1000, 2000, 4096, 10, 10, 3000),
           List.of(
               new ShardCommand.Register(BATCH),

@@ -15,7 +15,6 @@ import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
-import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -243,7 +242,8 @@ class ShardStateTest {
     return replica.apply(
         new LogEntry(
             clockMs,
-            clockMs - outageMs, clockMs,
+            clockMs - outageMs,
+            clockMs,
             new LogEntry.Settings(
                 RETENTION_MS, MIN_STATE_RETENTION_MS, 1 << 20, maxProducers, 1000, 0),
             List.of(commands)));
