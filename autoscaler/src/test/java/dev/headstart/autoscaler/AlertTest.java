@@ -24,9 +24,9 @@ class AlertTest {
     driver.sendWarningText(0.25, 6);
     assertThat(driver.decision.matches().get(0).signals().keywords()).contains("zork");
     assertThat(driver.runSeconds(73)).isEqualTo(Phase.ALERT);
-    assertThat(driver.countWorkers(PoolState.HOT)).isBetween(380L, 420L);
+    assertThat(driver.countWorkers(PoolState.HOT)).isBetween(470L, 500L);
     assertThat(driver.runSeconds(6)).isEqualTo(Phase.QUIET);
-    assertThat(driver.countWorkers(PoolState.HOT)).isLessThan(50);
+    assertThat(driver.countWorkers(PoolState.HOT)).isLessThan(56);
     assertThat(driver.launchCount).isEqualTo(630);
   }
 
@@ -108,7 +108,7 @@ class AlertTest {
     assertThat(feedback.countWorkers(PoolState.HOT)).isLessThan(50);
     feedback.runBurst();
     feedback.runSeconds(10);
-    assertThat(feedback.countWorkers(PoolState.HOT)).isLessThanOrEqualTo(125);
+    assertThat(feedback.countWorkers(PoolState.HOT)).isLessThanOrEqualTo(155);
   }
 
   @Test

@@ -20,7 +20,7 @@ class LearnedStateTest {
     driver.runSeconds(60);
     driver.failOver();
     driver.runSeconds(60);
-    assertThat(driver.countWorkers(PoolState.HOT)).isBetween(110L, 150L);
+    assertThat(driver.countWorkers(PoolState.HOT)).isBetween(130L, 160L);
   }
 
   @Test

@@ -14,7 +14,7 @@ class ReserveTest {
 
   @Test
   void releasesTheReserveWhenIdleAndRebuildsItBeforeAFixture() {
-    assertThat(driver.countWorkers(PoolState.WARM)).isEqualTo(586);
+    assertThat(driver.countWorkers(PoolState.WARM)).isEqualTo(577);
     driver.rate = 0;
     long kickoffMs = driver.nowMs + 1_600_000;
     driver.settings =
@@ -60,7 +60,7 @@ class ReserveTest {
     assertThat(driver.launchCount).isEqualTo(840);
     assertThat(driver.countWorkers(PoolState.HOT)).isEqualTo(100);
     driver.runSeconds(15);
-    assertThat(driver.countWorkers(PoolState.HOT)).isLessThan(50);
+    assertThat(driver.countWorkers(PoolState.HOT)).isLessThan(70);
   }
 
   @Test
@@ -79,6 +79,6 @@ class ReserveTest {
 
     driver.backlog = new BacklogReading(0, 0, 0);
     driver.runSeconds(1);
-    assertThat(driver.countWorkers(PoolState.HOT)).isLessThan(50);
+    assertThat(driver.countWorkers(PoolState.HOT)).isLessThan(56);
   }
 }

@@ -103,6 +103,7 @@ public final class Simulator {
     }
     assumptions.put("text_cost_share", machines.textCostShare());
     assumptions.put("resume_failure_share", config.simulation().resumeFailureShare());
+    assumptions.put("failover_stall_s", config.simulation().failoverStall().toMillis() / 1000.0);
     assumptions.put("max_workers", config.autoscaler().maxWorkers());
     assumptions.put("max_warm_workers", config.autoscaler().maxWarmWorkers());
     assumptions.put("broker_cores", config.prices().brokerCores());

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulatorTest {
   private static final HeadstartConfig CONFIG = HeadstartConfig.DEFAULTS;
@@ -76,7 +77,10 @@ class SimulatorTest {
   @Test
   void queueingDelayFollowsTheFluidModel() throws IOException {
     HeadstartConfig config =
-        CONFIG.with("autoscaler.max_workers", "100").with("simulation.pipeline_latency", "0s");
+        CONFIG
+            .with("autoscaler.max_workers", "100")
+            .with("simulation.pipeline_latency", "0s")
+            .with("simulation.failover_stall", "0s");
     Report report =
         Simulator.createReport(
             createStep(150_000, 70, 120), Trial.ofDefaults(PolicyKind.STATIC, config));
@@ -87,6 +91,26 @@ class SimulatorTest {
                 .mapToLong(row -> row.matches().get("m1").onTime())
                 .sum())
         .isCloseTo(600_000, withinPercentage(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150_000, 90_000})
+  void failoverAddsItsStallToTheLongestWaitOfABurst(int stepRate) throws IOException {
+    HeadstartConfig config = CONFIG.with("autoscaler.max_workers", "100");
+    Workload workload = createStep(stepRate, 70, 120);
+
+    List<Long> longestWaitsMs =
+        Stream.of("0s", "600ms")
+            .map(stall -> config.with("simulation.failover_stall", stall))
+            .map(
+                stalled ->
+                    Simulator.createReport(workload, Trial.ofDefaults(PolicyKind.STATIC, stalled)))
+            .map(
+                report ->
+                    report.timeline().stream().mapToLong(TimelineRow::p99Ms).max().orElseThrow())
+            .toList();
+
+    assertThat(longestWaitsMs.get(1) - longestWaitsMs.get(0)).isCloseTo(600, within(60L));
   }
 
   @Test
@@ -107,6 +131,7 @@ class SimulatorTest {
         Trial.ofDefaults(
             PolicyKind.SIGNAL,
             CONFIG
+                .with("simulation.failover_stall", "0s")
                 .with("simulation.rate_spread", "1.7")
                 .with("simulation.resume_failure_share", "0.05"));
     assertThat(Simulator.createReport(Workload.fromFile(file, 1), trial).timeline())

@@ -28,8 +28,8 @@ public final class AdmissionGate {
 
   private static final double NOTICE_WORK_SECONDS = 0.01;
   private static final double MAX_PEER_BATCH_SECONDS = 0.1;
-  // Under a lasting overload the queue stays full, and delivery is slowest at the ceiling.
-  private static final double OVERLOAD_WAIT_MULTIPLIER = 0.75;
+  // Under a lasting overload the queue stays full, so it must leave room for a failover's stall.
+  private static final double OVERLOAD_WAIT_MULTIPLIER = 0.65;
   private static final double OVERLOAD_OF_CEILING = 1.1;
   private static final long LOOKAHEAD_MS = 500;
   private static final long OVERFLOW_MARGIN_MS = 150;

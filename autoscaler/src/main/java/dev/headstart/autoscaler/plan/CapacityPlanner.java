@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler.plan;
 
+import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.forecast.Rise;
 import dev.headstart.core.config.AutoscalerConfig;
@@ -39,7 +40,8 @@ public final class CapacityPlanner {
     LearnedValues expected = LearnedValues.fromConfig(headstart);
     BurstLimits limits = BurstLimits.create(config, expected, load, load, ceiling);
     Supply supply =
-        Supply.create(headstart, expected, ceiling, headstart.admission().deadline().toMillis());
+        Supply.create(
+            headstart, expected, ceiling, AdmissionGate.getMaxWaitMs(headstart.admission()));
     for (int index = 1; index < supply.getLevelCount(); index++) {
       Supply reduced = supply.disableSource(index);
       if (estimateCost(reduced, limits) < estimateCost(supply, limits)) {
@@ -101,7 +103,7 @@ public final class CapacityPlanner {
                 : limits.createUnwarnedBurst();
         // Capacity that lags the rate by the allowed wait keeps every wait within it. A faster tier
         // must leave that wait for the slower ones.
-        long lagMs = nextIndex == levels.length - 1 ? used.maxWaitMs() : 0;
+        long lagMs = nextIndex == levels.length - 1 ? used.safeWaitMs() : 0;
         long horizonMs = Math.max(0, delayMs - lagMs) + REACTION_MS;
         levels[level] =
             Math.max(levels[level], burst.getRate(horizonMs))

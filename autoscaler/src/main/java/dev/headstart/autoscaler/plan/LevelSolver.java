@@ -8,12 +8,16 @@ import java.util.function.LongToDoubleFunction;
  *
  * <p>Level 0 is the hot capacity, and level k adds the first k warm tiers. Each level is minimized
  * in turn, most expensive first, with the slower tiers full. Matching a ramp's rate would need the
- * whole fleet hot; queueing within the deadline needs about three fifths of it.
+ * whole fleet hot; queueing within the deadline needs about three quarters of it.
  */
 final class LevelSolver {
   static final long STEP_MS = 50;
 
   private static final double RESOLUTION_OF_RESERVE = 1e-4;
+  // This long at the peak is under 1% of the messages of a burst.
+  private static final long AT_RISK_MS = 250;
+  // A plan must not rely on more capacity than its burst justifies.
+  private static final double DRAIN_OF_PEAK = 1.05;
   // No source is slower, by the two-minute rule.
   private static final long MAX_WAIT_MS = 120_000;
 
@@ -87,32 +91,49 @@ final class LevelSolver {
     return levels;
   }
 
+  /** A backlog that drains at once puts few messages at risk, so it may exceed the safe wait. */
   private boolean isServed(Case scenario, double[] levels) {
-    long waitMs = Math.min(supply.maxWaitMs(), MAX_WAIT_MS);
-    long endMs = scenario.reactionMs() + MAX_WAIT_MS;
-    // Both sums are in messages per second times steps.
+    // Counts are in messages per second times steps.
     double backlog = 0;
-    double scoredWithinWait = 0;
-    for (long timeMs = 0; timeMs < waitMs; timeMs += STEP_MS) {
-      scoredWithinWait += getLimitedCapacity(scenario, levels, timeMs);
-    }
-    for (long timeMs = 0; timeMs < endMs; timeMs += STEP_MS) {
+    double allowedAtRisk = scenario.burst().getMaxRate() * AT_RISK_MS / STEP_MS;
+    long maxWaitMs = Math.min(supply.maxWaitMs(), MAX_WAIT_MS);
+    long safeWaitMs = Math.min(supply.safeWaitMs(), maxWaitMs);
+    double scoredInMaxWait = sumCapacity(scenario, levels, maxWaitMs);
+    double scoredInSafeWait = sumCapacity(scenario, levels, safeWaitMs);
+    for (long timeMs = 0; timeMs < scenario.reactionMs() + MAX_WAIT_MS; timeMs += STEP_MS) {
       double capacity = getLimitedCapacity(scenario, levels, timeMs);
-      if (capacity >= scenario.burst().getMaxRate()) {
+      if (capacity >= scenario.burst().getMaxRate() && backlog <= scoredInSafeWait) {
         break;
       }
-      backlog = Math.max(0, backlog + scenario.burst().getRate(timeMs + STEP_MS / 2) - capacity);
-      scoredWithinWait += getLimitedCapacity(scenario, levels, timeMs + waitMs) - capacity;
-      if (backlog > scoredWithinWait) {
+      double rate = scenario.burst().getRate(timeMs + STEP_MS / 2);
+      backlog = Math.max(0, backlog + rate - capacity);
+      scoredInMaxWait += getLimitedCapacity(scenario, levels, timeMs + maxWaitMs) - capacity;
+      scoredInSafeWait += getLimitedCapacity(scenario, levels, timeMs + safeWaitMs) - capacity;
+      // While the limit applies, the risk was taken by an earlier decision.
+      boolean limited =
+          scenario.capacityLimit().applyAsDouble(timeMs)
+              < getCapacity(levels, timeMs - scenario.reactionMs());
+      allowedAtRisk -= backlog > scoredInSafeWait && !limited ? rate : 0;
+      if (backlog > scoredInMaxWait || allowedAtRisk < 0) {
         return false;
       }
     }
     return true;
   }
 
+  private double sumCapacity(Case scenario, double[] levels, long endMs) {
+    double sum = 0;
+    for (long timeMs = 0; timeMs < endMs; timeMs += STEP_MS) {
+      sum += getLimitedCapacity(scenario, levels, timeMs);
+    }
+    return sum;
+  }
+
   private double getLimitedCapacity(Case scenario, double[] levels, long timeMs) {
     return Math.min(
-        getCapacity(levels, timeMs - scenario.reactionMs()),
+        Math.min(
+            getCapacity(levels, timeMs - scenario.reactionMs()),
+            DRAIN_OF_PEAK * scenario.burst().getMaxRate()),
         scenario.capacityLimit().applyAsDouble(timeMs));
   }
 }

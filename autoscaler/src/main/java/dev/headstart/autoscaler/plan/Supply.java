@@ -13,14 +13,16 @@ import java.util.List;
  * @param sources the hot pool, the warm tiers from fastest to slowest, and cold starts
  * @param maxWarmCapacity upper bound of all warm tiers together
  * @param reserveCapacity the capacity that the ceiling needs, with its headroom
- * @param maxWaitMs how long a message may wait for a worker
+ * @param maxWaitMs the wait for a worker at which admission refuses
+ * @param safeWaitMs the longest wait that leaves room for a failover
  */
 public record Supply(
     List<Source> sources,
     double maxWarmCapacity,
     double reserveCapacity,
     double resumeFailureShare,
-    long maxWaitMs) {
+    long maxWaitMs,
+    long safeWaitMs) {
 
   /**
    * One pool.
@@ -48,6 +50,8 @@ public record Supply(
                   Math.min(tier.maxWorkers(), autoscaler.maxWarmWorkers()) * learned.workerRate()),
               Math.max(delayMs, tier.minBilling().toMillis()) + tier.suspend().toMillis()));
     }
+    // Producers send what they held back during the stall at once, which adds half as much again.
+    long failoverMs = autoscaler.failoverStall().toMillis() * 3 / 2;
     long coldStartMs = roundToStep(learned.coldStartMs());
     sources.add(new Source(coldStartMs, 0, reserve, coldStartMs));
     return new Supply(
@@ -55,7 +59,8 @@ public record Supply(
         Math.min(2 * reserve, autoscaler.maxWarmWorkers() * learned.workerRate()),
         reserve,
         learned.resumeFailureShare(),
-        roundToStep(maxWaitMs));
+        roundToStep(maxWaitMs),
+        roundToStep(Math.max(0, maxWaitMs - failoverMs)));
   }
 
   /** Raises the last of {@code levels} towards {@code totalCapacity}, as far as the tiers allow. */
@@ -102,7 +107,8 @@ public record Supply(
     List<Source> changed = new ArrayList<>(sources);
     Source source = sources.get(index);
     changed.set(index, new Source(source.delayMs(), source.price(), 0, source.cycleMs()));
-    return new Supply(changed, maxWarmCapacity, reserveCapacity, resumeFailureShare, maxWaitMs);
+    return new Supply(
+        changed, maxWarmCapacity, reserveCapacity, resumeFailureShare, maxWaitMs, safeWaitMs);
   }
 
   /** Returns the sum of each source's price times its capacity in {@code levels}. */

@@ -20,6 +20,9 @@ class CapacityPlannerTest {
   private static final OptionalLong QUIET = OptionalLong.empty();
   private static final OptionalLong OLD_ALERT = OptionalLong.of(200_000);
 
+  private static final HeadstartConfig NO_FAILOVER =
+      HeadstartConfig.DEFAULTS.with("autoscaler.failover_stall", "0s");
+
   private static double[] planLevels(HeadstartConfig config, double load, OptionalLong alertAgeMs) {
     return planLevels(config, LearnedValues.fromConfig(config), load, alertAgeMs);
   }
@@ -35,7 +38,7 @@ class CapacityPlannerTest {
 
   private static HeadstartConfig configureTiers(
       int fastSeconds, double fastPrice, int slowSeconds) {
-    return HeadstartConfig.DEFAULTS.with(
+    return NO_FAILOVER.with(
         "warm_pool.tiers",
         ("[{name: a, kind: frozen, resume: %ds, price: %s},"
                 + " {name: b, kind: hibernated, resume: %ds, price: 0.1}]")
@@ -73,7 +76,7 @@ class CapacityPlannerTest {
       @ForAll @IntRange(min = 5, max = 25) int rampSeconds,
       @ForAll @IntRange(min = 8, max = 40) int resumeSeconds) {
     HeadstartConfig config =
-        HeadstartConfig.DEFAULTS
+        NO_FAILOVER
             .with("autoscaler.min_lead", "60s")
             .with("autoscaler.min_ramp", rampSeconds + "s")
             .with("autoscaler.resume", resumeSeconds + "s");
@@ -96,9 +99,25 @@ class CapacityPlannerTest {
         .isLessThanOrEqualTo((int) MAX_WAIT_MS + 10);
   }
 
+  @Property(seed = "17", tries = 30)
+  void leavesRoomForAFailover(
+      @ForAll @IntRange(min = 200, max = 800) int stallMs,
+      @ForAll @IntRange(min = 8, max = 25) int resumeSeconds) {
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS
+            .with("autoscaler.min_lead", "60s")
+            .with("autoscaler.failover_stall", stallMs + "ms")
+            .with("autoscaler.resume", resumeSeconds + "s");
+
+    int waitMs =
+        simulateMaxWaitMs(planLevels(config, BASELINE, OLD_ALERT), BASELINE, 10, resumeSeconds);
+
+    assertThat(waitMs + stallMs).isBetween((int) MAX_WAIT_MS - stallMs, (int) MAX_WAIT_MS);
+  }
+
   @Test
   void enlargesTheHedgeByTheShareOfFailedResumes() {
-    HeadstartConfig config = HeadstartConfig.DEFAULTS;
+    HeadstartConfig config = NO_FAILOVER;
     LearnedValues failing = new LearnedValues(1000, 60_000, 10_000, Map.of(), 0.2, 0, null);
     double resumed = planLevels(config, failing, BASELINE, OLD_ALERT)[0] - 44_000;
     assertThat(44_000 + 0.8 * resumed)

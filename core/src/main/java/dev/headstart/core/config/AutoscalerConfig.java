@@ -30,6 +30,7 @@ import java.util.Optional;
  * @param maxRamp longest expected time from the onset to the peak of a burst with {@code minLead}
  * @param minLead shortest expected time from a warning to its burst's peak
  * @param maxLead longest expected time from a warning to its burst's peak
+ * @param failoverStall time for which one failover stops scoring; every plan leaves room for it
  * @param idleTimeout time without traffic, events or fixtures after which the reserve is released;
  *     a standby remains unless a fixture is scheduled
  * @param signals the detectors
@@ -52,6 +53,7 @@ public record AutoscalerConfig(
     Duration maxRamp,
     Duration minLead,
     Duration maxLead,
+    Duration failoverStall,
     Duration idleTimeout,
     SignalsConfig signals) {
   public static final AutoscalerConfig DEFAULTS =
@@ -73,6 +75,7 @@ public record AutoscalerConfig(
           Duration.ofSeconds(20),
           Duration.ofSeconds(30),
           Duration.ofSeconds(90),
+          Duration.ofMillis(600),
           Duration.ofMinutes(20),
           SignalsConfig.DEFAULTS);
 

@@ -24,6 +24,7 @@ import java.util.Optional;
  * @param startBurst the size of that bucket
  * @param machineCount the machines over which workers are spread; by default each has its own
  * @param machineFailure when the machine with the most hot workers fails, from the trace's start
+ * @param failoverStall how long scoring stops in every burst, when its backlog is largest
  * @param seed selects the workers' rates and the failing resumes
  */
 public record SimulationConfig(
@@ -39,6 +40,7 @@ public record SimulationConfig(
     int startBurst,
     Optional<Integer> machineCount,
     Optional<Duration> machineFailure,
+    Duration failoverStall,
     long seed) {
   public static final SimulationConfig DEFAULTS =
       new SimulationConfig(
@@ -54,6 +56,7 @@ public record SimulationConfig(
           1000,
           Optional.empty(),
           Optional.empty(),
+          AutoscalerConfig.DEFAULTS.failoverStall(),
           1);
 
   public SimulationConfig {

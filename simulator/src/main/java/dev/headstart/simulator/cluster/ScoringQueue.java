@@ -79,8 +79,16 @@ final class ScoringQueue {
    */
   BacklogReading readBacklog(double scoredRate, long nowMs) {
     double count = queuedCount + scoredRate * machines.inFlightMs() / 1000;
-    long waitMs = cohorts.isEmpty() ? 0 : nowMs - cohorts.getFirst().admittedMs;
-    return new BacklogReading(count, count == 0 ? 0 : waitMs + machines.inFlightMs(), 0);
+    return new BacklogReading(count, count == 0 ? 0 : getWaitMs(nowMs) + machines.inFlightMs(), 0);
+  }
+
+  /** Returns how long the oldest queued message has waited. */
+  long getWaitMs(long nowMs) {
+    return cohorts.isEmpty() ? 0 : nowMs - cohorts.getFirst().admittedMs;
+  }
+
+  long getQueuedCount() {
+    return queuedCount;
   }
 
   boolean isEmpty() {

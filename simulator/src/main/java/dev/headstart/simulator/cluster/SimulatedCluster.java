@@ -15,6 +15,7 @@ import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.Names;
 import dev.headstart.workload.report.Report;
 import dev.headstart.workload.report.ReportBuilder;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -35,7 +36,9 @@ public final class SimulatedCluster {
   private final ScalingPolicy policy;
   private final ReportBuilder report;
   private final SimulatedFleet fleet;
+  private final MachineModel machines;
   private final ScoringQueue queue;
+  private final FailoverSchedule failovers;
   private final AdmissionGate gate;
   private final AdmissionConfig admission;
   private long gatedUntilMs;
@@ -47,7 +50,10 @@ public final class SimulatedCluster {
     this.report = report;
     admission = config.admission();
     fleet = new SimulatedFleet(config, policy.getOpeningFleet());
-    queue = new ScoringQueue(report, MachineModel.fromConfig(config));
+    machines = MachineModel.fromConfig(config);
+    queue = new ScoringQueue(report, machines);
+    long stallMs = config.simulation().failoverStall().toMillis();
+    failovers = new FailoverSchedule(stallMs > 0 ? workload.listBursts() : List.of(), stallMs);
     gate =
         new AdmissionGate("1", config.admission(), config.autoscaler().workerRate().perSecond(), 0);
   }
@@ -64,11 +70,15 @@ public final class SimulatedCluster {
     for (int step = 0; step < Interval.STEP_COUNT; step++) {
       long nowMs = interval.startMs() + step * Interval.STEP_MS;
       fleet.advanceTime(nowMs);
+      double offeredWork = 0;
       for (Map.Entry<String, long[]> entry : interval.countsByMatch().entrySet()) {
+        offeredWork += entry.getValue()[step] * machines.computeWork(interval.meanTextBytes());
         offerBatch(entry.getKey(), entry.getValue()[step], interval.meanTextBytes(), nowMs);
       }
       maxWork += getStepCapacity();
-      queue.scoreMessages(getStepCapacity(), scored, nowMs);
+      if (!failovers.isStalled(offeredWork > getStepCapacity(), queue, nowMs)) {
+        queue.scoreMessages(getStepCapacity(), scored, nowMs);
+      }
     }
     long endMs = interval.startMs() + Interval.DURATION_MS;
     BacklogReading backlog =

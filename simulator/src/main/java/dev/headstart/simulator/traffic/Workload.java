@@ -1,6 +1,8 @@
 package dev.headstart.simulator.traffic;
 
+import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.workload.generator.TracePlan;
+import dev.headstart.workload.report.BurstFinder;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
 import dev.headstart.workload.trace.TraceExpander;
@@ -11,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
@@ -33,6 +36,7 @@ public final class Workload {
   private final Executor executor;
   private final double openingRate;
   private @Nullable List<Interval> intervalsWithoutTexts;
+  private @Nullable List<GroundTruth.Burst> bursts;
 
   private Workload(
       String name,
@@ -97,6 +101,34 @@ public final class Workload {
       intervalsWithoutTexts = listIntervals(durationS);
     }
     return intervalsWithoutTexts;
+  }
+
+  /** Returns the bursts of the ground truth, or else those that the rates show. */
+  public synchronized List<GroundTruth.Burst> listBursts() {
+    if (bursts == null) {
+      bursts = truth.map(GroundTruth::bursts).orElseGet(this::findBursts);
+    }
+    return bursts;
+  }
+
+  private List<GroundTruth.Burst> findBursts() {
+    Map<String, long[]> ratesByMatch = new TreeMap<>();
+    long[] totalRates = new long[durationS];
+    readIntervals(
+        durationS,
+        false,
+        interval -> {
+          int second = (int) (interval.startMs() / 1000);
+          totalRates[second] += interval.countMessages();
+          for (String match : interval.countsByMatch().keySet()) {
+            if (ratesByMatch.size() < TrafficSampler.MAX_MATCH_COUNT
+                || ratesByMatch.containsKey(match)) {
+              long[] rates = ratesByMatch.computeIfAbsent(match, unused -> new long[durationS]);
+              rates[second] += interval.countMessages(match);
+            }
+          }
+        });
+    return BurstFinder.findBursts(ratesByMatch.keySet(), ratesByMatch::get, totalRates);
   }
 
   /** Returns the offered messages of each second. */

@@ -5,14 +5,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 
 /**
- * Finds bursts in a trace that has no ground truth, for signal statistics only: the contract of
- * such a trace is judged by minutes. A burst is at least 10 consecutive seconds at twice the
- * match's median rate of the previous five minutes. Its warning may lie in the 90 s before its
- * onset.
+ * Finds bursts in a trace that has no ground truth, for signal statistics and simulated failovers:
+ * the contract of such a trace is judged by minutes. A burst is at least 10 consecutive seconds at
+ * twice the match's median rate of the previous five minutes. Its warning may lie in the 90 s
+ * before its onset.
  */
-final class BurstFinder {
+public final class BurstFinder {
   private static final int BASELINE_S = 300;
   private static final int MIN_HISTORY_S = 15;
   private static final int MIN_DURATION_S = 10;
@@ -23,10 +24,18 @@ final class BurstFinder {
   private BurstFinder() {}
 
   static List<GroundTruth.Burst> findBursts(TrafficCounts traffic) {
+    return findBursts(
+        traffic.getMatches(),
+        match -> traffic.streamSeconds(traffic.getSeries(match)::getOffered).toArray(),
+        traffic.streamSeconds(traffic.sumMatches()::getOffered).toArray());
+  }
+
+  /** Returns the bursts in order of onset. Each array holds the offered messages of each second. */
+  public static List<GroundTruth.Burst> findBursts(
+      Iterable<String> matches, Function<String, long[]> ratesByMatch, long[] totalRates) {
     List<GroundTruth.Burst> bursts = new ArrayList<>();
-    long[] totalRates = traffic.streamSeconds(traffic.sumMatches()::getOffered).toArray();
-    for (String match : traffic.getMatches()) {
-      long[] rates = traffic.streamSeconds(traffic.getSeries(match)::getOffered).toArray();
+    for (String match : matches) {
+      long[] rates = ratesByMatch.apply(match);
       int startS = MIN_HISTORY_S;
       while (startS < rates.length) {
         long baseline = exceedsBaseline(rates, startS) ? computeBaseline(rates, startS) : 0;
