@@ -26,6 +26,10 @@ public final class AdmissionGate {
   /** Large batches fill at most this share of the queue, and start only below half of it. */
   private static final double LARGE_BATCH_QUEUE_SHARE = 0.5;
 
+  /** The share of the capacity that a started large batch gets while other batches are refused. */
+  private static final double LARGE_BATCH_OVERLOAD_SHARE = 0.25;
+
+  private static final long MAX_PART_INTERVAL_MS = 100;
   private static final double NOTICE_WORK_SECONDS = 0.01;
   private static final double MAX_PEER_BATCH_SECONDS = 0.1;
   // Under a lasting overload the queue stays full, so it must leave room for a failover's stall.
@@ -52,6 +56,7 @@ public final class AdmissionGate {
   private Map<Refusal.Reason, Double> refusedCounts = new EnumMap<>(Refusal.Reason.class);
   private long intervalStartMs;
   private long overloadMs;
+  private long lastPartMs;
 
   /**
    * Creates a gate that assumes {@code workerRate} messages per second until it gets an outlook.
@@ -64,6 +69,7 @@ public final class AdmissionGate {
     backlog = new BacklogModel(nowMs);
     budget = new QueueBudget(config.deadline().toMillis());
     intervalStartMs = nowMs;
+    lastPartMs = nowMs;
   }
 
   /** Returns {@link AdmissionReport#maxWaitMs} before any measurement. */
@@ -133,7 +139,11 @@ public final class AdmissionGate {
         getLargeBatchQueueLimit(capacity.getCapacity()) - backlog.getMessageCount(nowMs);
     // Other gates may be admitting parts too.
     double brokerQuota = freeQueueCapacity / demand.getBrokerCount();
+    if (overloadMs > 0) {
+      brokerQuota = Math.max(brokerQuota, getOverloadQuota(nowMs));
+    }
     int count = (int) Math.max(0, Math.min(remainingCount, Math.ceil(brokerQuota)));
+    lastPartMs = nowMs;
     limiter.debitLargeBatchMessages(count, nowMs);
     largeBatchCount += count;
     addToQueue(count, nowMs);
@@ -271,6 +281,17 @@ public final class AdmissionGate {
         && queuedCount + backlog.countArrivals(LOOKAHEAD_MS, nowMs)
             > capacity.predictScoredCount(
                 nowMs, nowMs + LOOKAHEAD_MS + budgetMs + OVERFLOW_MARGIN_MS);
+  }
+
+  /**
+   * An overload keeps the queue more than half full, and a registered batch can be neither refused
+   * nor split. So its parts use the end of the queue, as matches without a burst do.
+   */
+  private double getOverloadQuota(long nowMs) {
+    double messagesPerMs = capacity.getCapacity() / 1000;
+    return Math.min(
+        LARGE_BATCH_OVERLOAD_SHARE * messagesPerMs * Math.min(MAX_PART_INTERVAL_MS, nowMs - lastPartMs),
+        SPARED_WAIT_MULTIPLIER * budget.getMaxBacklogMs() * messagesPerMs - backlog.getMessageCount(nowMs));
   }
 
   private double getLargeBatchQueueLimit(double messagesPerSecond) {

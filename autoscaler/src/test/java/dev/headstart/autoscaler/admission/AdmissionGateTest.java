@@ -1,4 +1,5 @@
 package dev.headstart.autoscaler.admission;
+import java.util.Optional;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -225,6 +226,29 @@ class AdmissionGateTest {
 
     assertThat(nowMs).isLessThan(maxDurationMs);
     assertThat(gate.admitLargeBatch(60_000, nowMs)).isPresent();
+  }
+
+  @Test
+  void finishesAStartedLargeBatchDuringTheOverloadOfAnotherMatch() {
+    AdmissionGate gate = createGate("b1");
+    int remainingCount = 60_000;
+    double backlogCount = 0;
+    for (long nowMs = 0; nowMs < 13_000; nowMs += 50) {
+      if (nowMs % 250 == 0) {
+        gate.createReport(PipelineReading.ofBacklog(backlogCount), 40, nowMs);
+      }
+      for (int batch = 0; batch < 20; batch++) {
+        Optional<Refusal> refusal = gate.admit(Map.of("burst", BATCH_SIZE), nowMs);
+        refusal.ifPresent(cause -> gate.recordRefusal(cause.reason(), BATCH_SIZE));
+        backlogCount += refusal.isEmpty() ? BATCH_SIZE : 0;
+      }
+      int count = nowMs < 3000 ? 0 : gate.admitPart(remainingCount, nowMs);
+      remainingCount -= count;
+      backlogCount = Math.max(0, backlogCount + count - 50 * 40);
+      assertThat(backlogCount).as("the work of the 2 s deadline").isLessThan(2000 * 40);
+    }
+
+    assertThat(remainingCount).isZero();
   }
 
   @Test
