@@ -1,4 +1,5 @@
 package dev.headstart.broker.output;
+import dev.headstart.core.message.Identifiers;
 
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.ScoredCursor;
@@ -22,7 +23,7 @@ final class ChunkIndex {
   /** One stream's pass over one shard, which both uses and fills the index. Not thread-safe. */
   final class Scan {
     private final int shard;
-    private final long[] requestedBits;
+    private final long requestedBits;
     private long chunkEndOffset;
     private int chunkChecksum;
     private boolean skipsChunk;
@@ -32,14 +33,14 @@ final class ChunkIndex {
 
     private long matchBits;
 
-    private Scan(int shard, List<Utf8Slice> matchSpellings) {
+    private Scan(int shard, Utf8Slice match) {
       this.shard = shard;
-      requestedBits = matchSpellings.stream().mapToLong(ChunkIndex::computeBits).toArray();
+      requestedBits = match.isPresent() ? computeBits(match) : 0;
     }
 
     /** Returns whether the record's chunk is known to lack the match. Offsets must ascend. */
     boolean canSkipRecord(ScoredRecords records, ScoredCursor record) {
-      if (requestedBits.length == 0) {
+      if (requestedBits == 0) {
         return false;
       }
       if (record.getOffset() >= chunkEndOffset) {
@@ -47,7 +48,7 @@ final class ChunkIndex {
         startChunk(record.getChunkFirstOffset(), record.getChunkEndOffset());
       }
       if (record.getOffset() == indexedEndOffset) {
-        matchBits |= computeBits(record.getMessage().getMatch());
+        matchBits |= computeBits(Identifiers.toNormalized(record.getMessage().getMatch()));
         indexedEndOffset++;
         if (indexedEndOffset == chunkEndOffset) {
           entries.set(
@@ -66,7 +67,7 @@ final class ChunkIndex {
           && entry.equals(
               new Entry(shard, firstOffset, endOffset, chunkChecksum, entry.matchBits()))) {
         skipsChunk =
-            Arrays.stream(requestedBits).noneMatch(bits -> (entry.matchBits() & bits) == bits);
+            (entry.matchBits() & requestedBits) != requestedBits;
         indexedEndOffset = -1;
       } else {
         skipsChunk = false;
@@ -81,9 +82,9 @@ final class ChunkIndex {
     }
   }
 
-  /** A scan without {@code matchSpellings} skips nothing. */
-  Scan startScan(int shard, List<Utf8Slice> matchSpellings) {
-    return new Scan(shard, matchSpellings);
+  /** A scan for an absent {@code match} skips nothing. */
+  Scan startScan(int shard, Utf8Slice match) {
+    return new Scan(shard, match);
   }
 
   private static long computeBits(Utf8Slice match) {

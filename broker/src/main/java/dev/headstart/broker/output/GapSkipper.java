@@ -23,7 +23,7 @@ final class GapSkipper {
    * that record advances the stream's position. Until a shard has answered, nothing is skipped.
    */
   long findReadOffset(int shard, long offset, long endOffset) {
-    if (filter.matchSpellings().isEmpty()) {
+    if (!filter.match().isPresent()) {
       return offset;
     }
     for (OffsetGap gap : gapsByShard.computeIfAbsent(shard, this::fetchGaps).getNow(List.of())) {
@@ -36,7 +36,7 @@ final class GapSkipper {
 
   private CompletableFuture<List<OffsetGap>> fetchGaps(int shard) {
     return shards
-        .findMatchGaps(shard, filter.matchSpellings().get(0).toString())
+        .findMatchGaps(shard, filter.match().toString())
         .exceptionally(failure -> List.of());
   }
 }

@@ -15,10 +15,9 @@ import java.util.stream.Stream;
  * The {@code match} and {@code stripe} parameters. Stripes divide a shard's offsets into runs, so
  * that several connections can share a shard whose output is more than one can carry.
  *
- * @param matchSpellings empty to select every match. Besides its NFC, it holds the match as it was
- *     requested, because release 0.1 stored matches without normalizing them.
+ * @param match in NFC; absent to select every match
  */
-record RecordFilter(List<Utf8Slice> matchSpellings, int stripeIndex, int stripeCount) {
+record RecordFilter(Utf8Slice match, int stripeIndex, int stripeCount) {
   private static final int STRIPE_LENGTH = 1024;
   private static final int MAX_STRIPE_COUNT = 16;
   private static final Pattern STRIPE = Pattern.compile("([0-9]{1,2})/([0-9]{1,2})");
@@ -31,11 +30,7 @@ record RecordFilter(List<Utf8Slice> matchSpellings, int stripeIndex, int stripeC
       int count = Integer.parseInt(parts.group(2));
       if (index < count && count <= MAX_STRIPE_COUNT) {
         return new RecordFilter(
-            request.getQueryParameter("match").stream()
-                .flatMap(match -> Stream.of(Identifiers.normalize(match), match))
-                .distinct()
-                .map(Utf8Slice::of)
-                .toList(),
+            Utf8Slice.of(request.getQueryParameter("match").map(Identifiers::normalize).orElse(null)),
             index,
             count);
       }
@@ -51,21 +46,17 @@ record RecordFilter(List<Utf8Slice> matchSpellings, int stripeIndex, int stripeC
 
   /** If true, streams do not call {@link #acceptsRecord}. */
   boolean acceptsAll() {
-    return stripeCount == 1 && matchSpellings.isEmpty();
+    return stripeCount == 1 && !match.isPresent();
   }
 
   boolean acceptsRecord(ScoredCursor record) {
     return (stripeCount == 1 || record.getOffset() / STRIPE_LENGTH % stripeCount == stripeIndex)
-        && (matchSpellings.isEmpty() || isRequestedMatch(record.getMessage().getMatch()));
+        && (!match.isPresent() || isRequestedMatch(record.getMessage().getMatch()));
   }
 
-  private boolean isRequestedMatch(Utf8Slice match) {
-    for (int index = 0; index < matchSpellings.size(); index++) {
-      if (hasEqualBytes(matchSpellings.get(index), match)) {
-        return true;
-      }
-    }
-    return false;
+  /** Release 0.1 stored matches without normalizing them. */
+  private boolean isRequestedMatch(Utf8Slice stored) {
+    return hasEqualBytes(match, stored) || hasEqualBytes(match, Identifiers.toNormalized(stored));
   }
 
   private static boolean hasEqualBytes(Utf8Slice match, Utf8Slice other) {

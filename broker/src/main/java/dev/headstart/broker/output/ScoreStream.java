@@ -255,7 +255,7 @@ final class ScoreStream implements BodyStream {
             Math.max(nextOffsets.getOffset(shard), result.records.getFirstOffset()));
     ChunkIndex.Scan scan =
         scansByShard.computeIfAbsent(
-            shard, unused -> resources.chunkIndex().startScan(shard, filter.matchSpellings()));
+            shard, unused -> resources.chunkIndex().startScan(shard, filter.match()));
     int writtenCount = 0;
     while (current.sink().isWritable() && cursor.next() && cursor.getOffset() < endOffset) {
       if (cursor.getOffset() % RECORDS_PER_TIME_CHECK == 0) {

@@ -10,7 +10,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Even offsets are scored messages of m1 with every field; odd ones are errors of m2 with none. */
-public record SyntheticRecords(long first, long end, String text) implements ScoredRecords {
+public record SyntheticRecords(long first, long end, String text, String matchSuffix) implements ScoredRecords {
+  public SyntheticRecords(long first, long end, String text) {
+    this(first, end, text, "");
+  }
+
   @Override
   public long getFirstOffset() {
     return first;
@@ -51,7 +55,7 @@ public record SyntheticRecords(long first, long end, String text) implements Sco
     MessageBlockWriter block = new MessageBlockWriter();
     for (long offset = first; offset < end; offset++) {
       if (offset % 2 == 0) {
-        block.append("m1", "p9", "a" + offset, text, -offset);
+        block.append("m1" + matchSuffix, "p9", "a" + offset, text, -offset);
       } else {
         block.append("m2", null, null, text, MessageBlockWriter.NO_TIME);
       }

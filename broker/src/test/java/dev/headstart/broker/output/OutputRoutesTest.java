@@ -1,4 +1,5 @@
 package dev.headstart.broker.output;
+import dev.headstart.broker.http.SyntheticRecords;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -345,6 +346,16 @@ class OutputRoutesTest {
                 .toList();
     return new StoredRecords(
         0, firstOffset, endOffset, 0, createRecords.apply(chunk), createRecords.apply(run));
+  }
+
+  /** Release 0.1 stored matches as they arrived. The second read uses the first one's index. */
+  @Test
+  void selectsAMatchThatIsStoredDecomposedByEitherSpelling() throws Exception {
+    shards.recordSource = (first, end) -> new SyntheticRecords(first, end, "goal", "e\u0301");
+    for (String match : List.of("m1e%CC%81", "m1%C3%A9", "m1%C3%A9")) {
+      assertThat(server.sendGet("/v1/scores?follow=false&match=" + match).body())
+          .contains("\"match\":\"m1e\u0301\"");
+    }
   }
 
   @Test

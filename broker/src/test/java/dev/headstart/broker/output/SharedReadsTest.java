@@ -48,7 +48,7 @@ class SharedReadsTest {
   }
 
   private int countSkipped(int shard, String match, long startOffset) {
-    ChunkIndex.Scan scan = index.startScan(shard, List.of(Utf8Slice.of(match)));
+    ChunkIndex.Scan scan = index.startScan(shard, Utf8Slice.of(match));
     SyntheticRecords records = new SyntheticRecords(0, 10, "goal");
     ScoredCursor cursor = records.openCursor();
     int skippedCount = 0;

@@ -15,13 +15,20 @@ public final class Identifiers {
 
   /** Points {@code identifier} at its NFC. Composed Latin text costs no allocation. */
   public static void normalize(Utf8Slice identifier) {
+    if (identifier.isPresent()) {
+    Utf8Slice normalized = toNormalized(identifier);
+    identifier.set(normalized.getBytes(), normalized.getOffset(), normalized.getLength());
+    }
+  }
+
+  /** Returns the NFC of {@code identifier}, which may be the same instance. */
+  public static Utf8Slice toNormalized(Utf8Slice identifier) {
     int end = identifier.getOffset() + identifier.getLength();
     for (int index = identifier.getOffset(); index < end; index++) {
       if ((identifier.getBytes()[index] & 0xFF) >= FIRST_COMBINING_LEAD_BYTE) {
-        Utf8Slice normalized = Utf8Slice.of(normalize(identifier.toString()));
-        identifier.set(normalized.getBytes(), 0, normalized.getLength());
-        return;
+        return Utf8Slice.of(normalize(identifier.toString()));
       }
     }
+    return identifier;
   }
 }

@@ -10,7 +10,7 @@ import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
-import dev.headstart.broker.shard.PlayerSummary;
+import dev.headstart.broker.shard.KeySummary;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.leader.ShardLeader;
@@ -91,12 +91,12 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           (replica, leader, match) ->
               CompletableFuture.completedFuture(replica.getState().findMatchGaps(match)));
 
-  static final LeaderOperation<String, List<PlayerSummary>> SUMMARIZE_MATCH =
+  static final LeaderOperation<String, List<KeySummary>> SUMMARIZE_MATCH =
       declareQuery(
           205,
           "shard-summarize-match",
           String.class,
-          new Codec<>(Json::encode, json -> List.of(Json.decode(json, PlayerSummary[].class))),
+          new Codec<>(Json::encode, json -> List.of(Json.decode(json, KeySummary[].class))),
           (replica, leader, match) ->
               replica
                   .getCommittedOffsets()

@@ -1,4 +1,5 @@
 package dev.headstart.broker.shard.routing;
+import dev.headstart.broker.shard.KeySummary;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -183,12 +184,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     return callAllShards(LeaderOperation.SUMMARIZE_MATCH, match)
         .thenApply(
             summaries ->
-                summaries.stream()
-                    .flatMap(List::stream)
-                    .sorted(
-                        Comparator.comparing(
-                            summary -> Objects.requireNonNullElse(summary.player(), "")))
-                    .toList());
+KeySummary.mergeByPlayer(summaries.stream().flatMap(List::stream).toList()));
   }
 
   @Override

@@ -1,4 +1,6 @@
 package dev.headstart.broker.shard.state;
+import dev.headstart.broker.shard.KeySummary;
+import dev.headstart.core.message.Identifiers;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +23,7 @@ public final class KeyTable {
   /** In order of {@code clockMs} and {@code endOffset}, oldest first. */
   private final Map<MessageKey, Row> rows = new LinkedHashMap<>();
 
+  /** By the NFC of the match, because release 0.1 stored other forms. */
   private final Map<String, Set<MessageKey>> keysByMatch = new HashMap<>();
 
   /**
@@ -65,7 +68,7 @@ public final class KeyTable {
     return keysByMatch.size();
   }
 
-  public List<PlayerSummary> summarizeMatch(String match) {
+  public List<KeySummary> summarizeMatch(String match) {
     List<Row> matchRows;
     synchronized (this) {
       matchRows =
@@ -76,8 +79,7 @@ public final class KeyTable {
     return matchRows.stream()
         .map(
             row ->
-                new PlayerSummary(
-                    row.key().getPlayer(),
+                KeySummary.of(row.key(),
                     row.sequence(),
                     Double.isNaN(row.score()) ? null : row.score()))
         .toList();
@@ -89,7 +91,7 @@ public final class KeyTable {
 
   synchronized void putRow(Row row) {
     if (rows.remove(row.key()) == null) {
-      keysByMatch.computeIfAbsent(row.key().getMatch(), match -> new HashSet<>()).add(row.key());
+      keysByMatch.computeIfAbsent(Identifiers.normalize(row.key().getMatch()), match -> new HashSet<>()).add(row.key());
     }
     rows.put(row.key(), row);
   }
@@ -102,7 +104,7 @@ public final class KeyTable {
         return;
       }
       iterator.remove();
-      String match = row.key().getMatch();
+      String match = Identifiers.normalize(row.key().getMatch());
       Set<MessageKey> matchKeys = requireNonNull(keysByMatch.get(match));
       matchKeys.remove(row.key());
       if (matchKeys.isEmpty()) {

@@ -1,4 +1,5 @@
 package dev.headstart.broker.shard.state;
+import dev.headstart.broker.shard.KeySummary;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -123,7 +124,26 @@ class ShardStateTest {
     apply(MIN_STATE_RETENTION_MS - 1);
     assertThat(replica.getState().getOffsets()).isEqualTo(new OffsetRange(1, 1));
     assertThat(replica.getState().getKeys().summarizeMatch("m1"))
+        .map(KeySummary::state)
         .containsExactly(new PlayerSummary("p9", 1, 0.5));
+    apply(MIN_STATE_RETENTION_MS);
+    assertThat(replica.getState().getKeys().getMatchCount()).isZero();
+  }
+
+  /** Release 0.1 stored identifiers as they arrived. */
+  @Test
+  void summarizesAllSpellingsOfAMatchAndPlayerTogether() throws IOException {
+    ShardFixtures.Message decomposed = new ShardFixtures.Message("Ko\u0308ln", "Mbappe\u0301", "goal");
+    apply(0, createAppend("a", 1, List.of(decomposed)), createScores(0, 0.5f));
+    assertThat(KeySummary.mergeByPlayer(replica.getState().getKeys().summarizeMatch("Köln")))
+        .containsExactly(new PlayerSummary("Mbappé", 1, 0.5));
+
+    apply(
+        0,
+        createAppend("a", 2, List.of(new ShardFixtures.Message("Köln", "Mbappé", "miss"))),
+        createScores(1, -0.25f));
+    assertThat(KeySummary.mergeByPlayer(replica.getState().getKeys().summarizeMatch("Köln")))
+        .containsExactly(new PlayerSummary("Mbappé", 2, -0.25));
     apply(MIN_STATE_RETENTION_MS);
     assertThat(replica.getState().getKeys().getMatchCount()).isZero();
   }
