@@ -29,8 +29,8 @@ paths:
         "200": {$ref: "#/components/responses/Accepted"}
         "400": {$ref: "#/components/responses/Problem", description: "Nothing was saved; detail names the line and field."}
         "409": {$ref: "#/components/responses/Problem", description: The sequence is below the latest or had another body.}
-        "413": {$ref: "#/components/responses/Problem", description: "Nothing was saved; detail names the limit."}
-        "429": {$ref: "#/components/responses/RetryLater", description: This attempt saved nothing.}
+        "413": {$ref: "#/components/responses/Problem", description: "This delivery saved nothing; detail names the limit."}
+        "429": {$ref: "#/components/responses/RetryLater", description: "This delivery saved nothing. To give the batch up, cancel its sequence with an empty body."}
         "503": {$ref: "#/components/responses/RetryLater", description: The outcome is unknown. Resend the same bytes.}
         default: {$ref: "#/components/responses/Problem"}
 

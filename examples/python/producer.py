@@ -27,7 +27,11 @@ class Producer:
             if status == 200:
                 return answer["accepted"]
             if status != 429:
-                raise RequestError(f"HTTP {status}: {answer['detail']}")
+                # A proxy may have delivered the request twice. Only an empty batch that takes the
+                # sequence proves that no delivery was saved.
+                cancel_status, _ = self._brokers.request_json("PUT", target, b"")
+                outcome = "none of it is saved" if cancel_status == 200 else "it may be saved"
+                raise RequestError(f"HTTP {status}: {answer['detail']}; {outcome}")
             time.sleep(answer["retry_after_ms"] / 1000)
 
 

@@ -1,6 +1,5 @@
 package dev.headstart.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One producer id: sends one batch at a time, and resends the same bytes under the same sequence
  * until the outcome is known. Not thread-safe.
+ *
+ * <p>An error describes one delivery of a request, and a proxy may have made another. So a batch
+ * counts as unsaved only after an empty batch has taken its sequence
+ * (journal/cancelled-batches.md).
  */
 public final class BatchSender {
   private static final ContentType JSON_LINES = ContentType.create("application/x-ndjson");
@@ -23,8 +26,10 @@ public final class BatchSender {
   public enum RefusalPolicy {
     /** Wait for {@code retry_after_ms} and resend. */
     RETRY,
-    /** Give the batch up, unless an earlier attempt may have saved part of it. */
-    ABANDON
+    /** Give the batch up, unless some attempt has registered it. */
+    ABANDON,
+    /** {@link #ABANDON} if the first attempt is refused, and otherwise {@link #RETRY}. */
+    ABANDON_FIRST_ATTEMPT
   }
 
   /**
@@ -60,35 +65,69 @@ public final class BatchSender {
     sequence++;
     Request request = createRequest(jsonLines, length);
     Failover failover = new Failover(transport, affinity, transport.config.retryTimeout());
-    while (true) {
+    for (boolean isRetry = false; ; isRetry = true) {
       Response response = sendRequest(failover, request);
-      JsonNode accepted = response.getField("accepted");
-      if (response.isSuccess() && accepted.isInt()) {
+      if (isAcknowledgement(response)) {
         outcomeUnknown = false;
-        return new Outcome(accepted.intValue(), null);
+        return new Outcome(response.getField("accepted").intValue(), null);
       }
-      if (outcomeUnknown && response.getField("limit").isTextual()) {
-        // An empty batch takes the sequence, so that no earlier attempt can still be saved.
-        Response fence = sendRequest(failover, createRequest(jsonLines, 0));
-        if (fence.status != 409 && fence.status != 429) {
-          outcomeUnknown = !fence.isSuccess();
-          throw response.toException();
+      IOException failure = response.toException();
+      if (response.status == 409) {
+        throw failure;
+      }
+      boolean isFirstAttempt = !isRetry && !outcomeUnknown;
+      boolean isRefusal = response.status == 429;
+      boolean abandons =
+          isRefusal
+              && (policy == RefusalPolicy.ABANDON
+                  || (policy == RefusalPolicy.ABANDON_FIRST_ATTEMPT && isFirstAttempt));
+      outcomeUnknown = true;
+      if (isRefusal && !abandons) {
+        try {
+          delayRetry(failover, response);
+          continue;
+        } catch (IOException timeout) {
+          failure = timeout;
         }
-        response = fence;
-      } else if (response.status != 429) {
-        // An invalid body or line depends on the bytes alone, so no earlier attempt saved anything
-        // either.
-        RequestRejectedException rejection = response.toException();
-        outcomeUnknown &= response.status != 400 && rejection.getLineNumbers().isEmpty();
-        throw rejection;
       }
-      if (policy == RefusalPolicy.ABANDON && !outcomeUnknown) {
-        return new Outcome(0, response.getField("reason").asText("unknown"));
+      Response cancellation = cancelSequence(failover);
+      if (isAcknowledgement(cancellation)) {
+        outcomeUnknown = false;
+        if (abandons) {
+          return new Outcome(0, response.getField("reason").asText("unknown"));
+        }
+        throw failure;
       }
-      failover.delayRetry(
-          Math.max(1, response.getField("retry_after_ms").asLong(DEFAULT_RETRY_AFTER_MS)),
-          String.valueOf(response.toException().getMessage()));
+      if (cancellation.getField("latest_sequence").asLong(-1) != sequence) {
+        // A token or producer id that is rejected from its first request on has saved nothing.
+        outcomeUnknown = sequence > 1 || !isFirstAttempt;
+        throw isRefusal ? cancellation.toException() : failure;
+      }
+      // Another delivery has registered the batch, so it must be completed, maybe elsewhere.
+      failover.recordFailure(failover.selectEndpoint(), failure);
     }
+  }
+
+  /** Sends an empty batch. Once it is acknowledged, no other body can use the sequence. */
+  private Response cancelSequence(Failover failover) throws IOException {
+    Request emptyBatch = createRequest(new byte[0], 0);
+    while (true) {
+      Response response = sendRequest(failover, emptyBatch);
+      if (response.status != 429) {
+        return response;
+      }
+      delayRetry(failover, response);
+    }
+  }
+
+  private static boolean isAcknowledgement(Response response) {
+    return response.isSuccess() && response.getField("accepted").isInt();
+  }
+
+  private static void delayRetry(Failover failover, Response refusal) throws IOException {
+    failover.delayRetry(
+        Math.max(1, refusal.getField("retry_after_ms").asLong(DEFAULT_RETRY_AFTER_MS)),
+        String.valueOf(refusal.toException().getMessage()));
   }
 
   /** After an exception, returns whether any of the failed batch's messages may be saved. */

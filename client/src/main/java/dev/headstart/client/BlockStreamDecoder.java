@@ -1,13 +1,12 @@
 package dev.headstart.client;
 
-import dev.headstart.core.record.SegmentRecord;
-
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.BlockFrameDecoder;
 import dev.headstart.core.record.ScoredCursor;
+import dev.headstart.core.record.SegmentRecord;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -97,8 +96,9 @@ final class BlockStreamDecoder implements StreamDecoder {
         record.getError(),
         record.getKeySequence(),
         record.hasKeyScore() ? record.getKeyScore() : null,
- record.getReceivedMs() == SegmentRecord.NO_TIME ? null : record.getReceivedMs(),
- record.getModel().isEmpty() ? null : record.getModel(), decodeOptional(message.getLanguage()));
+        record.getReceivedMs() == SegmentRecord.NO_TIME ? null : record.getReceivedMs(),
+        record.getModel().isEmpty() ? null : record.getModel(),
+        decodeOptional(message.getLanguage()));
   }
 
   private static @Nullable String decodeOptional(Utf8Slice field) {

@@ -4,14 +4,23 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** One fan message. Its key is (match, player); {@code id} and {@code timeMs} are only echoed. {@code lang} is echoed and passed to the scorer. */
+/**
+ * One fan message. Its key is (match, player); {@code id} and {@code timeMs} are only echoed.
+ * {@code lang} is echoed and passed to the scorer.
+ */
 public record Message(
     String match,
     @Nullable String player,
     String text,
     @Nullable String id,
-    @Nullable Long timeMs, @Nullable String lang) {
-  public Message(String match, @Nullable String player, String text, @Nullable String id, @Nullable Long timeMs) {
+    @Nullable Long timeMs,
+    @Nullable String lang) {
+  public Message(
+      String match,
+      @Nullable String player,
+      String text,
+      @Nullable String id,
+      @Nullable Long timeMs) {
     this(match, player, text, id, timeMs, null);
   }
 
@@ -27,7 +36,8 @@ public record Message(
             .put("player", player)
             .put("text", text)
             .put("id", id)
-            .put("time_ms", timeMs).put("lang", lang);
+            .put("time_ms", timeMs)
+            .put("lang", lang);
     return Response.MAPPER.writeValueAsBytes(json.removeNulls());
   }
 }

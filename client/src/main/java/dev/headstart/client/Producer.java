@@ -42,6 +42,11 @@ public final class Producer implements Closeable {
   /** The lines that are neither saved nor rejected, including those in flight. */
   private final PendingBatch queue = new PendingBatch();
 
+  /** The lines that have left the queue, until their futures are complete. */
+  private PendingBatch completing = new PendingBatch();
+
+  private final Thread thread = HttpTransport.createDaemon("headstart-producer", this::sendBatches);
+
   private Progress progress = new Progress(0, 0, 0);
   private long submittedLineCount;
 
@@ -55,7 +60,7 @@ public final class Producer implements Closeable {
 
   static Producer start(BatchSender sender) {
     Producer producer = new Producer(sender);
-    HttpTransport.createDaemon("headstart-producer", producer::sendBatches).start();
+    producer.thread.start();
     return producer;
   }
 
@@ -102,12 +107,17 @@ public final class Producer implements Closeable {
   }
 
   /**
-   * Waits until everything queued so far is saved or rejected, or throws the failure that stopped
-   * the producer.
+   * Waits until everything queued so far is saved or rejected and its future is complete, or throws
+   * the failure that stopped the producer.
    */
   public synchronized void flush() throws IOException {
     long lineCount = submittedLineCount;
-    waitUntil(() -> !queue.hasLineBefore(lineCount));
+    // A future's callback must not wait for itself.
+    boolean isCallback = Thread.currentThread().equals(thread);
+    waitUntil(
+        () ->
+            !queue.hasLineBefore(lineCount)
+                && (isCallback || !completing.hasLineBefore(lineCount)));
     throwIfFailed();
   }
 
@@ -136,11 +146,18 @@ public final class Producer implements Closeable {
         } catch (RequestRejectedException e) {
           handleRejection(batch, e).failLines(e);
         }
+        finishCompletion();
       }
     } catch (IOException | RuntimeException e) {
       IOException cause = e instanceof IOException ioFailure ? ioFailure : new IOException(e);
       recordFailure(cause).failLines(cause);
+      finishCompletion();
     }
+  }
+
+  private synchronized void finishCompletion() {
+    completing = new PendingBatch();
+    notifyAll();
   }
 
   /** A busy cluster may refuse a large batch indefinitely, so such a batch is split instead. */
@@ -180,7 +197,7 @@ public final class Producer implements Closeable {
       sizer.capLimits();
     }
     recordRejected(rejected.getLineCount(), rejection);
-    notifyAll();
+    completing = rejected;
     return rejected;
   }
 
@@ -209,7 +226,7 @@ public final class Producer implements Closeable {
   }
 
   private synchronized void recordSaved(PendingBatch batch, int messageCount) {
-    queue.removePrefix(batch.getLineCount());
+    completing = queue.removePrefix(batch.getLineCount());
     progress =
         new Progress(
             progress.savedLineCount() + batch.getLineCount(),
@@ -225,7 +242,8 @@ public final class Producer implements Closeable {
       setUnknownLineCount(0);
     }
     notifyAll();
-    return queue.removePrefix(queue.getLineCount());
+    completing = queue.removePrefix(queue.getLineCount());
+    return completing;
   }
 
   /** Throws a new instance each time, because try-with-resources cannot suppress the same one. */

@@ -91,8 +91,8 @@ final class ScoreDecoder implements StreamDecoder {
     String text = null;
     String error = null;
     String model = null;
- String lang = null;
- Long receivedMs = null;
+    String lang = null;
+    Long receivedMs = null;
     Long timeMs = null;
     Float score = null;
     Double keyScore = null;
@@ -106,8 +106,8 @@ final class ScoreDecoder implements StreamDecoder {
         case "id" -> id = parser.getValueAsString();
         case "time_ms" -> timeMs = parser.getLongValue();
         case "received_ms" -> receivedMs = parser.getLongValue();
- case "model" -> model = parser.getValueAsString();
- case "lang" -> lang = parser.getValueAsString();
+        case "model" -> model = parser.getValueAsString();
+        case "lang" -> lang = parser.getValueAsString();
         case "text" -> text = parser.getValueAsString();
         case "score" -> score = parser.getFloatValue();
         case "error" -> error = parser.getValueAsString();
@@ -128,6 +128,19 @@ final class ScoreDecoder implements StreamDecoder {
     }
     messages.add(
         new ScoredMessage(
-            shard, offset, match, player, id, timeMs, text, score, error, keySequence, keyScore, receivedMs, model, lang));
+            shard,
+            offset,
+            match,
+            player,
+            id,
+            timeMs,
+            text,
+            score,
+            error,
+            keySequence,
+            keyScore,
+            receivedMs,
+            model,
+            lang));
   }
 }

@@ -1,6 +1,7 @@
 package dev.headstart.client;
 
 import static dev.headstart.client.BatchSender.RefusalPolicy.ABANDON;
+import static dev.headstart.client.BatchSender.RefusalPolicy.ABANDON_FIRST_ATTEMPT;
 import static dev.headstart.client.BatchSender.RefusalPolicy.RETRY;
 import static dev.headstart.client.StubBroker.ACCEPTED;
 import static dev.headstart.client.StubBroker.REFUSED;
@@ -10,6 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.headstart.client.StubBroker.Reply;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -38,14 +40,37 @@ class BatchSenderTest {
   }
 
   @Test
-  void abandonsARefusedBatchOnlyIfNoAttemptHadAnUnknownOutcome() throws IOException {
+  void abandonsARefusedBatchOnlyAfterCancellingItsSequence() throws IOException {
+    Reply registered = replyWith(409, "{\"latest_sequence\":2}");
     try (StubBroker broker =
-            new StubBroker(REFUSED, replyWith(503, ""), REFUSED, REFUSED, ACCEPTED);
+            new StubBroker(REFUSED, REFUSED, ACCEPTED, REFUSED, registered, ACCEPTED);
         HeadstartClient client = HeadstartClient.connect(createConfig(broker))) {
       BatchSender sender = client.createBatchSender("p");
       assertThat(sender.sendBatch(BODY, 4, ABANDON).refusalReason()).isEqualTo("ceiling");
       assertThat(sender.sendBatch(BODY, 4, ABANDON).refusalReason()).isNull();
-      assertThat(broker.requests).hasSize(5);
+      assertThat(broker.requests)
+          .map(request -> request.replace("/v1/producers/p/batches/", ""))
+          .containsExactly("1 body", "1 ", "1 ", "2 body", "2 ", "2 body");
+    }
+  }
+
+  @Test
+  void retriesARefusalThatFollowsAFailedAttemptIfThePolicySaysSo() throws IOException {
+    try (StubBroker broker = new StubBroker(replyWith(503, ""), REFUSED, REFUSED, ACCEPTED);
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker))) {
+      assertThat(client.createBatchSender("p").sendBatch(BODY, 4, ABANDON_FIRST_ATTEMPT))
+          .isEqualTo(new BatchSender.Outcome(1, null));
+      assertThat(broker.requests).hasSize(4).containsOnly("/v1/producers/p/batches/1 body");
+    }
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeIfARefusedBatchCannotBeCancelled() throws IOException {
+    try (StubBroker broker = new StubBroker(replyWith(429, "{\"retry_after_ms\":999999}"));
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker))) {
+      BatchSender sender = client.createBatchSender("p");
+      assertThatThrownBy(() -> sender.sendBatch(BODY, 4, RETRY)).hasMessageContaining("HTTP 429");
+      assertThat(sender.isOutcomeUnknown()).isTrue();
     }
   }
 
@@ -59,7 +84,7 @@ class BatchSenderTest {
             .isInstanceOf(RequestRejectedException.class)
             .hasMessage("cause (HTTP " + status + ")");
         assertThat(sender.isOutcomeUnknown()).isFalse();
-        assertThat(broker.requests).hasSize(1);
+        assertThat(broker.requests).containsOnlyOnce("/v1/producers/p/batches/1 body");
       }
     }
   }

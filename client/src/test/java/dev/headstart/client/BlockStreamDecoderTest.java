@@ -1,11 +1,10 @@
 package dev.headstart.client;
 
-import dev.headstart.core.message.Utf8Slice;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.message.ZstdBlocks;
 import dev.headstart.core.record.BlockFrameEncoder;
 import dev.headstart.core.record.KeyState;
@@ -39,7 +38,7 @@ class BlockStreamDecoderTest {
     KeyState runStart = key;
     MessageBlockWriter block = new MessageBlockWriter();
     float[] scores = new float[75];
- String[] models = new String[75];
+    String[] models = new String[75];
     for (int offset = 0; offset < RECORD_COUNT; offset++) {
       if (offset % 75 == 0) {
         runStart = new KeyState(key.getSequence(), key.getScore());
@@ -48,8 +47,8 @@ class BlockStreamDecoderTest {
       String text = "gól ⚽ " + new BigInteger(1000, random).toString(36);
       String id = failed ? null : "a" + offset;
       String lang = offset % 3 == 0 ? "pt-BR" : null;
- block.writeLanguage(Utf8Slice.of(lang));
- models[offset % 75] = failed ? "" : "model:" + offset / 10;
+      block.writeLanguage(Utf8Slice.of(lang));
+      models[offset % 75] = failed ? "" : "model:" + offset / 10;
       block.append("m", "p", id, text, failed ? MessageBlockWriter.NO_TIME : -offset);
       scores[offset % 75] = failed ? Float.NaN : random.nextFloat();
       key.addScore(scores[offset % 75]);
@@ -65,10 +64,18 @@ class BlockStreamDecoderTest {
               failed ? null : scores[offset % 75],
               failed ? "the scorer failed on this message" : null,
               offset + 1,
-              offset == 0 ? null : key.getScore(), 5000L + offset / 100, failed ? null : models[offset % 75], lang));
+              offset == 0 ? null : key.getScore(),
+              5000L + offset / 100,
+              failed ? null : models[offset % 75],
+              lang));
       if (offset % 100 == 99) {
         chunks.add(
-            SegmentRecord.create(offset - 99, 100, 0, 5000 + offset / 100, ZstdBlocks.compress(block.toByteArray())));
+            SegmentRecord.create(
+                offset - 99,
+                100,
+                0,
+                5000 + offset / 100,
+                ZstdBlocks.compress(block.toByteArray())));
         block.reset();
       }
       if (offset % 75 == 74) {

@@ -5,20 +5,30 @@ import static dev.headstart.client.StubBroker.createConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -62,35 +72,117 @@ class ProducerTest {
       assertThatThrownBy(producer::close).isInstanceOf(RequestRejectedException.class);
       assertThat(producer.getProgress())
           .isEqualTo(new Producer.Progress(BatchSizer.INITIAL_LINE_LIMIT, 1, 0));
-      assertThat(broker.requests).hasSize(2);
+      assertThat(broker.requests).hasSize(3).last().asString().endsWith("/batches/2 ");
     }
   }
 
-  /** A 409 for the empty batch means that the first attempt has registered the sequence since. */
+  /**
+   * A proxy delivers some requests twice, and returns the second answer. The other delivery is
+   * registered at once or after the next request.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {200, 409})
-  void continuesAfterAKeyLimitThatFollowsAnUnknownOutcome(int emptyBatchStatus) throws IOException {
-    StubBroker.Reply keyLimit =
-        StubBroker.replyWith(413, "{\"limit\":\"storage.max_keys_per_shard\",\"lines\":[1]}");
-    try (StubBroker broker =
-            new StubBroker(
-                StubBroker.replyWith(503, ""),
-                keyLimit,
-                StubBroker.REFUSED,
-                keyLimit,
-                StubBroker.replyWith(emptyBatchStatus, "{\"accepted\":0}"),
-                ACCEPTED);
+  @ValueSource(ints = {1, 2, 3})
+  void savesNoMessageTwiceBehindAProxyThatRepeatsRequests(int seed) throws IOException {
+    Random random = new Random(seed);
+    NavigableMap<Long, String> bodiesBySequence = new ConcurrentSkipListMap<>(Map.of(0L, ""));
+    Queue<Runnable> delayedDeliveries = new ConcurrentLinkedQueue<>();
+    AtomicReference<StubBroker> self = new AtomicReference<>();
+    StubBroker.Reply reply =
+        exchange -> {
+          String[] request = self.get().requests.get(self.get().requests.size() - 1).split(" ", 2);
+          long sequence = Long.parseLong(request[0].replaceFirst(".*/", ""));
+          String body = request[1];
+          Runnable delivery =
+              () -> {
+                if (sequence > bodiesBySequence.lastKey()) {
+                  bodiesBySequence.put(sequence, body);
+                }
+              };
+          StubBroker.Reply answer;
+          if (!body.isEmpty() && random.nextInt(3) == 0) {
+            delayedDeliveries.add(delivery);
+            answer =
+                random.nextBoolean()
+                    ? StubBroker.REFUSED
+                    : StubBroker.replyWith(random.nextBoolean() ? 400 : 413, "{\"lines\":[1]}");
+          } else {
+            delivery.run();
+            answer =
+                body.equals(bodiesBySequence.get(sequence))
+                    ? ACCEPTED
+                    : StubBroker.replyWith(
+                        409, "{\"latest_sequence\":" + bodiesBySequence.lastKey() + "}");
+          }
+          while (!delayedDeliveries.isEmpty() && random.nextBoolean()) {
+            delayedDeliveries.remove().run();
+          }
+          answer.writeTo(exchange);
+        };
+    List<CompletableFuture<Void>> futures = new ArrayList<>();
+    try (StubBroker broker = new StubBroker(reply);
         HeadstartClient client = HeadstartClient.connect(createConfig(broker));
         Producer producer = client.createProducer()) {
-      CompletableFuture<Void> first = producer.sendMessage(Message.of("m", "new", "goal"));
-      producer.flush();
+      self.set(broker);
+      for (int index = 0; index < 20_000; index++) {
+        futures.add(producer.sendMessage(Message.of("m", null, String.valueOf(index))));
+      }
+    }
 
-      assertThat(producer.sendMessage(Message.of("m", null, "goal")))
-          .succeedsWithin(Duration.ofSeconds(30));
-      assertThat(first.isCompletedExceptionally()).isEqualTo(emptyBatchStatus == 200);
-      assertThat(broker.requests.get(4)).endsWith("/batches/1 ");
-      assertThat(broker.requests.lastIndexOf(broker.requests.get(0)))
-          .isEqualTo(emptyBatchStatus == 200 ? 3 : 5);
+    assertThat(
+            bodiesBySequence.values().stream()
+                .flatMap(String::lines)
+                .map(line -> Integer.valueOf(line.replaceAll("\\D", "")))
+                .toList())
+        .isEqualTo(
+            IntStream.range(0, futures.size())
+                .filter(index -> !futures.get(index).isCompletedExceptionally())
+                .boxed()
+                .toList());
+  }
+
+  /** A blocked callback holds the producer's thread in the completion of the futures. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 400, 401})
+  void completesEveryFutureBeforeCloseReturns(int status) throws Exception {
+    CountDownLatch callbackAdded = new CountDownLatch(1);
+    CountDownLatch callbackStarted = new CountDownLatch(1);
+    Semaphore callbackPermits = new Semaphore(0);
+    AtomicBoolean callbackEnded = new AtomicBoolean();
+    String body = status == 400 ? "{\"lines\":[1]}" : "{\"accepted\":1}";
+    try (StubBroker broker =
+            new StubBroker(
+                exchange -> {
+                  callbackAdded.await();
+                  StubBroker.replyWith(status, body).writeTo(exchange);
+                },
+                ACCEPTED);
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker))) {
+      Producer producer = client.createProducer();
+      var unused =
+          producer
+              .sendMessage(Message.of("m", null, "goal"))
+              .whenComplete(
+                  (result, failure) -> {
+                    callbackStarted.countDown();
+                    callbackPermits.acquireUninterruptibly();
+                    callbackEnded.set(true);
+                  });
+      callbackAdded.countDown();
+      callbackStarted.await();
+      FutureTask<Boolean> closing =
+          new FutureTask<>(
+              () -> {
+                assertThat(catchThrowable(producer::close) != null).isEqualTo(status == 401);
+                return callbackEnded.get();
+              });
+      Thread closer = new Thread(closing);
+      closer.start();
+      while (closer.isAlive() && closer.getState() != Thread.State.WAITING) {
+        Thread.onSpinWait();
+      }
+      callbackPermits.release();
+
+      assertThat(closing.get()).isTrue();
     }
   }
 

@@ -290,8 +290,11 @@ public final class AdmissionGate {
   private double getOverloadQuota(long nowMs) {
     double messagesPerMs = capacity.getCapacity() / 1000;
     return Math.min(
-        LARGE_BATCH_OVERLOAD_SHARE * messagesPerMs * Math.min(MAX_PART_INTERVAL_MS, nowMs - lastPartMs),
-        SPARED_WAIT_MULTIPLIER * budget.getMaxBacklogMs() * messagesPerMs - backlog.getMessageCount(nowMs));
+        LARGE_BATCH_OVERLOAD_SHARE
+            * messagesPerMs
+            * Math.min(MAX_PART_INTERVAL_MS, nowMs - lastPartMs),
+        SPARED_WAIT_MULTIPLIER * budget.getMaxBacklogMs() * messagesPerMs
+            - backlog.getMessageCount(nowMs));
   }
 
   private double getLargeBatchQueueLimit(double messagesPerSecond) {

@@ -20,6 +20,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -130,6 +131,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       } else {
         receiveContent((HttpContent) message);
       }
+    } catch (BodyRefusedException e) {
+      discardExchange();
+      sendRefusal(e.getResponse());
     } catch (RuntimeException e) {
       discardExchange();
       sendResponse(FailureResponses.toResponse(e));
@@ -142,7 +146,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     boolean continueExpected = HttpUtil.is100ContinueExpected(head);
     try {
       exchange = settings.exchangeFactory().apply(head);
-    } catch (ApiException e) {
+    } catch (ApiException | BodyRefusedException e) {
       // After a refusal such a client may or may not send the body, so framing is ambiguous.
       keepAlive &= !continueExpected;
       throw e;
@@ -177,6 +181,20 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                   channel.eventLoop());
       exchange = null;
     }
+  }
+
+  /** The request may time out, and get its 408, before {@code response} completes. */
+  private void sendRefusal(CompletableFuture<ApiResponse> response) {
+    var unused =
+        response
+            .exceptionally(FailureResponses::toResponse)
+            .thenAcceptAsync(
+                refusal -> {
+                  if (writer == null) {
+                    sendResponse(refusal);
+                  }
+                },
+                channel.eventLoop());
   }
 
   /** Answers a request whose end will never be found, and closes the connection. */

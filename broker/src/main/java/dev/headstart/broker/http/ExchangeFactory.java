@@ -10,6 +10,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Makes every check that needs only the headers, so that a refused body is never buffered. */
 record ExchangeFactory(
@@ -34,23 +36,24 @@ record ExchangeFactory(
     }
     accessControl.checkAccess(
         match.route().role(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
-    Runnable refusalListener = createRefusalListener(match, queryParameters, request);
     return new Exchange(
         match,
         queryParameters,
         request.headers(),
-        new RequestBody(request, budget, maxBodyBytes, refusalListener));
+        new RequestBody(
+            request, budget, maxBodyBytes, createRefusalHandler(match, queryParameters, request)));
   }
 
-  private static Runnable createRefusalListener(
+  private static Function<ApiResponse, CompletableFuture<ApiResponse>> createRefusalHandler(
       RouteMatch match, Map<String, List<String>> queryParameters, HttpRequest request) {
-    return () ->
+    return refusal ->
         match
             .route()
             .handler()
-            .onBodyRefused(
+            .refuseBody(
                 new ApiRequest(
-                    match.pathParameters(), queryParameters, request.headers(), new byte[0]));
+                    match.pathParameters(), queryParameters, request.headers(), new byte[0]),
+                refusal);
   }
 
   /** Without tokens, this is all that keeps a web page from writing to a loopback listener. */

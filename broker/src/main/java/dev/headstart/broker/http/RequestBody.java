@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -27,17 +29,21 @@ final class RequestBody {
 
   private final InFlightBudget budget;
   private final int maxBytes;
-  private final Runnable refusalListener;
+  private final Function<ApiResponse, CompletableFuture<ApiResponse>> refusalHandler;
   private final boolean gzipEncoded;
   private byte[] bytes = EMPTY;
   private int length;
   private long reservedBytes;
 
-  /** Throws 400, 413 or 429 if the headers already show that the body cannot be accepted. */
-  RequestBody(HttpRequest request, InFlightBudget budget, int maxBytes, Runnable refusalListener) {
+  /** Throws if the headers already show that the body cannot be accepted. */
+  RequestBody(
+      HttpRequest request,
+      InFlightBudget budget,
+      int maxBytes,
+      Function<ApiResponse, CompletableFuture<ApiResponse>> refusalHandler) {
     this.budget = budget;
     this.maxBytes = maxBytes;
-    this.refusalListener = refusalListener;
+    this.refusalHandler = refusalHandler;
     this.gzipEncoded = isGzipEncoded(request);
     ensureCapacity(HttpUtil.getContentLength(request, 0L));
   }
@@ -97,8 +103,8 @@ final class RequestBody {
     long addedBytes = countMeteredBytes(capacity) - countMeteredBytes(bytes.length);
     if (!budget.tryReserveBytes(addedBytes)) {
       String detail = "the request bodies in flight on this broker reach limits.max_in_flight_size";
-      refusalListener.run();
-      throw ApiException.ofRefusal(BUDGET_REFUSAL, detail);
+      throw new BodyRefusedException(
+          refusalHandler.apply(ApiException.ofRefusal(BUDGET_REFUSAL, detail).getResponse()));
     }
     reservedBytes += addedBytes;
     bytes = Arrays.copyOf(bytes, capacity);

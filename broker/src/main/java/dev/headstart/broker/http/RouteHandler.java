@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 public interface RouteHandler {
   CompletableFuture<ApiResponse> handleRequest(ApiRequest request);
 
-  /** Called instead, with an empty body, before a 429 for {@code limits.max_in_flight_size}. */
-  default void onBodyRefused(ApiRequest request) {}
+  /** Called instead, with an empty body, if the body exceeds {@code limits.max_in_flight_size}. */
+  default CompletableFuture<ApiResponse> refuseBody(ApiRequest request, ApiResponse refusal) {
+    return CompletableFuture.completedFuture(refusal);
+  }
 }

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  *
  * <p>A registered batch may be partly saved, so its retry is never refused. The local replica's
  * record of the producer may be stale, so the leader is asked before every refusal; an admitted
- * batch does not pay for that round trip.
+ * batch does not pay for that round trip. An empty batch cancels a sequence, and is never refused.
  */
 final class BatchWriter {
   private static final Refusal DISK_REFUSAL = new Refusal(Refusal.Reason.DISK, 5000);
@@ -43,20 +43,37 @@ final class BatchWriter {
     refusals = new RefusalCounter(gate, meters);
   }
 
-  /** Accounts for a batch that got a 429 because the broker could not hold its body. */
-  void recordUnreadBatch(String producer, long sequence, Map<String, Double> countsByMatch) {
-    if (recentBatches.recordAttempt(producer, sequence)) {
-      countsByMatch.forEach(gate::sampleCount);
-    }
-    refusals.countMessages(
-        Refusal.Reason.CAPACITY,
-        countsByMatch.values().stream().mapToDouble(Double::doubleValue).sum());
+  /**
+   * Answers a batch whose body the broker could not hold: with {@code refusal}, or with 503 if its
+   * sequence is registered.
+   */
+  CompletableFuture<ApiResponse> refuseUnreadBatch(
+      String producer, long sequence, Map<String, Double> countsByMatch, ApiResponse refusal) {
+    return shards
+        .findLatestBatch(producer)
+        .thenApply(
+            latest -> {
+              if (isSequenceUsed(sequence, latest)) {
+                return ApiResponse.ofUnavailable(
+                    "sequence "
+                        + sequence
+                        + " is registered, but this broker has reached limits.max_in_flight_size; retry");
+              }
+              if (recentBatches.recordAttempt(producer, sequence)) {
+                countsByMatch.forEach(gate::sampleCount);
+              }
+              refusals.countMessages(
+                  Refusal.Reason.CAPACITY,
+                  countsByMatch.values().stream().mapToDouble(Double::doubleValue).sum());
+              return refusal;
+            });
   }
 
   /** Completes when every message of {@code batch} is on the disks of two replicas. */
   CompletableFuture<Void> saveBatch(BatchId id, ParsedBatch batch) {
     boolean isLarge = gate.isLargeBatch(batch);
-    if (isSequenceUsed(id, shards.findLatestBatchLocally(id.producer()))) {
+    if (batch.getMessageCount() == 0
+        || isSequenceUsed(id.sequence(), shards.findLatestBatchLocally(id.producer()))) {
       return registerAndAppend(id, batch.compressBlocks(), isLarge);
     }
     if (recentBatches.recordAttempt(id.producer(), id.sequence())) {
@@ -104,7 +121,7 @@ final class BatchWriter {
         .findLatestBatch(id.producer())
         .thenAccept(
             latest -> {
-              if (!isSequenceUsed(id, latest)) {
+              if (!isSequenceUsed(id.sequence(), latest)) {
                 throw error.get();
               }
             });
@@ -139,8 +156,8 @@ final class BatchWriter {
     return ApiException.ofRefusal(refusal, detail);
   }
 
-  private static boolean isSequenceUsed(BatchId id, Optional<BatchId> latest) {
-    return latest.isPresent() && latest.get().sequence() >= id.sequence();
+  private static boolean isSequenceUsed(long sequence, Optional<BatchId> latest) {
+    return latest.isPresent() && latest.get().sequence() >= sequence;
   }
 
   private static void requireAccepted(BatchId id, Registration registration) {

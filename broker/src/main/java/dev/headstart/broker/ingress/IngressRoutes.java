@@ -59,9 +59,12 @@ public final class IngressRoutes implements RouteHandler {
   }
 
   @Override
-  public void onBodyRefused(ApiRequest request) {
-    writer.recordUnreadBatch(
-        getProducer(request), getSequence(request), estimator.estimateCountsByMatch(request));
+  public CompletableFuture<ApiResponse> refuseBody(ApiRequest request, ApiResponse refusal) {
+    return writer.refuseUnreadBatch(
+        getProducer(request),
+        getSequence(request),
+        estimator.estimateCountsByMatch(request),
+        refusal);
   }
 
   private static long getSequence(ApiRequest request) {

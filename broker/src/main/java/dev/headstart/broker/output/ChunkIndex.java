@@ -1,11 +1,9 @@
 package dev.headstart.broker.output;
-import dev.headstart.core.message.Identifiers;
 
+import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.ScoredCursor;
 import dev.headstart.core.record.ScoredRecords;
-import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
@@ -66,8 +64,7 @@ final class ChunkIndex {
       if (entry != null
           && entry.equals(
               new Entry(shard, firstOffset, endOffset, chunkChecksum, entry.matchBits()))) {
-        skipsChunk =
-            (entry.matchBits() & requestedBits) != requestedBits;
+        skipsChunk = (entry.matchBits() & requestedBits) != requestedBits;
         indexedEndOffset = -1;
       } else {
         skipsChunk = false;

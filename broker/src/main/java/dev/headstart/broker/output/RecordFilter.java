@@ -6,10 +6,8 @@ import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.ScoredCursor;
 import java.util.Arrays;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * The {@code match} and {@code stripe} parameters. Stripes divide a shard's offsets into runs, so
@@ -30,7 +28,8 @@ record RecordFilter(Utf8Slice match, int stripeIndex, int stripeCount) {
       int count = Integer.parseInt(parts.group(2));
       if (index < count && count <= MAX_STRIPE_COUNT) {
         return new RecordFilter(
-            Utf8Slice.of(request.getQueryParameter("match").map(Identifiers::normalize).orElse(null)),
+            Utf8Slice.of(
+                request.getQueryParameter("match").map(Identifiers::normalize).orElse(null)),
             index,
             count);
       }

@@ -20,10 +20,13 @@ public record KeySummary(PlayerSummary state, boolean normalized) {
     String player = storedPlayer == null ? null : Identifiers.normalize(storedPlayer);
     return new KeySummary(
         new PlayerSummary(player, count, keyScore),
-        match.equals(Identifiers.normalize(match)) && (player == null || player.equals(storedPlayer)));
+        match.equals(Identifiers.normalize(match))
+            && (player == null || player.equals(storedPlayer)));
   }
 
-  /** Returns one summary per player, sorted: the sum of the counts, and the newest running score. */
+  /**
+   * Returns one summary per player, sorted: the sum of the counts, and the newest running score.
+   */
   public static List<PlayerSummary> mergeByPlayer(Collection<KeySummary> keys) {
     Map<@Nullable String, PlayerSummary> players =
         new TreeMap<>(Comparator.nullsFirst(Comparator.<String>naturalOrder()));

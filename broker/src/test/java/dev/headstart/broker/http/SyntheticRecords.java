@@ -10,7 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Even offsets are scored messages of m1 with every field; odd ones are errors of m2 with none. */
-public record SyntheticRecords(long first, long end, String text, String matchSuffix) implements ScoredRecords {
+public record SyntheticRecords(long first, long end, String text, String matchSuffix)
+    implements ScoredRecords {
   public SyntheticRecords(long first, long end, String text) {
     this(first, end, text, "");
   }

@@ -129,7 +129,9 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Test
-  void emptyBatchFencesADelayedAttempt() throws Exception {
+  void emptyBatchCancelsADelayedAttemptAndIsNeverRefused() throws Exception {
+    refusal = Optional.of(new Refusal(Refusal.Reason.CEILING, 1200));
+    shards.diskFull = true;
     assertThat(putBatch(1, "").statusCode()).isEqualTo(200);
     assertThat(putBatch(1, BODY).statusCode()).isEqualTo(409);
     assertThat(shards.countSavedMessages()).isZero();
@@ -241,6 +243,12 @@ class IngressRoutesTest implements IngressGate {
             .isEqualTo(429);
       }
 
+      assertThat(
+              small
+                  .sendPut("/v1/producers/p/batches/1", BODY.repeat(10).getBytes(UTF_8))
+                  .statusCode())
+          .as("a registered sequence")
+          .isEqualTo(503);
       assertThat(sampledCount).hasValue(20 + 200);
       assertThat(refusedCounts).isEqualTo(Map.of(Refusal.Reason.CAPACITY, 400.0));
       assertThat(

@@ -1,5 +1,4 @@
 package dev.headstart.broker.output;
-import dev.headstart.broker.http.SyntheticRecords;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -10,6 +9,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdInputStream;
 import dev.headstart.broker.http.InMemoryShards;
 import dev.headstart.broker.http.RawConnection;
+import dev.headstart.broker.http.SyntheticRecords;
 import dev.headstart.broker.http.TestServer;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.ShardFixtures;

@@ -6,7 +6,6 @@ import dev.headstart.broker.http.SyntheticRecords;
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.ScoredCursor;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 

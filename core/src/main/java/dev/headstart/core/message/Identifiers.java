@@ -16,8 +16,8 @@ public final class Identifiers {
   /** Points {@code identifier} at its NFC. Composed Latin text costs no allocation. */
   public static void normalize(Utf8Slice identifier) {
     if (identifier.isPresent()) {
-    Utf8Slice normalized = toNormalized(identifier);
-    identifier.set(normalized.getBytes(), normalized.getOffset(), normalized.getLength());
+      Utf8Slice normalized = toNormalized(identifier);
+      identifier.set(normalized.getBytes(), normalized.getOffset(), normalized.getLength());
     }
   }
 

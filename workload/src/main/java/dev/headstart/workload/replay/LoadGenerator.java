@@ -108,7 +108,8 @@ final class LoadGenerator {
       int length = encoder.encodeBatch(batch, sent);
       ledger.recordSend(sent);
       if (sender
-              .sendBatch(encoder.getBuffer(), length, BatchSender.RefusalPolicy.ABANDON)
+              .sendBatch(
+                  encoder.getBuffer(), length, BatchSender.RefusalPolicy.ABANDON_FIRST_ATTEMPT)
               .refusalReason()
           == null) {
         ledger.recordAcknowledgement(sent);

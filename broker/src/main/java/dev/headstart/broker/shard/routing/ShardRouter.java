@@ -1,5 +1,4 @@
 package dev.headstart.broker.shard.routing;
-import dev.headstart.broker.shard.KeySummary;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -7,6 +6,7 @@ import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.KeySummary;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
@@ -29,9 +29,7 @@ import dev.headstart.core.record.ScoredRecords;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -184,7 +182,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     return callAllShards(LeaderOperation.SUMMARIZE_MATCH, match)
         .thenApply(
             summaries ->
-KeySummary.mergeByPlayer(summaries.stream().flatMap(List::stream).toList()));
+                KeySummary.mergeByPlayer(summaries.stream().flatMap(List::stream).toList()));
   }
 
   @Override

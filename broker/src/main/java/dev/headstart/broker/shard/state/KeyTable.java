@@ -1,13 +1,12 @@
 package dev.headstart.broker.shard.state;
-import dev.headstart.broker.shard.KeySummary;
-import dev.headstart.core.message.Identifiers;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.headstart.broker.shard.KeySummary;
 import dev.headstart.broker.shard.MessageKey;
-import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.message.Identifiers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -79,9 +78,8 @@ public final class KeyTable {
     return matchRows.stream()
         .map(
             row ->
-                KeySummary.of(row.key(),
-                    row.sequence(),
-                    Double.isNaN(row.score()) ? null : row.score()))
+                KeySummary.of(
+                    row.key(), row.sequence(), Double.isNaN(row.score()) ? null : row.score()))
         .toList();
   }
 
@@ -91,7 +89,9 @@ public final class KeyTable {
 
   synchronized void putRow(Row row) {
     if (rows.remove(row.key()) == null) {
-      keysByMatch.computeIfAbsent(Identifiers.normalize(row.key().getMatch()), match -> new HashSet<>()).add(row.key());
+      keysByMatch
+          .computeIfAbsent(Identifiers.normalize(row.key().getMatch()), match -> new HashSet<>())
+          .add(row.key());
     }
     rows.put(row.key(), row);
   }

@@ -1,5 +1,4 @@
 package dev.headstart.broker.shard.state;
-import dev.headstart.broker.shard.KeySummary;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -7,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.KeySummary;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.Registration;
@@ -133,7 +133,8 @@ class ShardStateTest {
   /** Release 0.1 stored identifiers as they arrived. */
   @Test
   void summarizesAllSpellingsOfAMatchAndPlayerTogether() throws IOException {
-    ShardFixtures.Message decomposed = new ShardFixtures.Message("Ko\u0308ln", "Mbappe\u0301", "goal");
+    ShardFixtures.Message decomposed =
+        new ShardFixtures.Message("Ko\u0308ln", "Mbappe\u0301", "goal");
     apply(0, createAppend("a", 1, List.of(decomposed)), createScores(0, 0.5f));
     assertThat(KeySummary.mergeByPlayer(replica.getState().getKeys().summarizeMatch("Köln")))
         .containsExactly(new PlayerSummary("Mbappé", 1, 0.5));
