@@ -32,8 +32,8 @@ class CheckerTest {
   @Test
   void acceptsCorrectRecords() {
     appendRecord(batch, 0, Map.of());
-    appendRecord(batch, SECOND_INDEX, Map.of("score", -0.5, "key_score", 0.49));
-    appendRecord(laterBatch, 0, Map.of("key_score", 0.4901));
+    appendRecord(batch, SECOND_INDEX, Map.of("score", -0.5, "key_score", 0.0));
+    appendRecord(laterBatch, 0, Map.of("key_score", 0.5 / 3));
     laterBatch.addAttempt(createAttempt(200, 1, ""));
     assertViolations();
   }
