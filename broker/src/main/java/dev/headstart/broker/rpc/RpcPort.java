@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * connect at once can delay a heartbeat. Thread-safe.
  */
 final class RpcPort implements AutoCloseable {
-  private static final int MAX_THREAD_COUNT = 4;
+  /** Without encryption one thread carries a port, and each of its wake-ups serves more messages. */
+  private static final int MAX_TLS_THREAD_COUNT = 4;
+
 
   private final Transport transport;
   private final boolean isRaftPort;
@@ -47,9 +49,11 @@ final class RpcPort implements AutoCloseable {
     this.identity = identity;
     this.isRaftPort = isRaftPort;
     this.peerPorts = peerPorts;
-    transport =
-        Transport.createForBroker(
-            security, Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+    int threadCount =
+        security.isEnabled()
+            ? Math.min(MAX_TLS_THREAD_COUNT, Runtime.getRuntime().availableProcessors())
+            : 1;
+    transport = Transport.createForBroker(security, threadCount, /* coalescesWakeUps= */ !isRaftPort);
     handlers.onRequest(Handshake.TYPE, this::acceptHandshake);
   }
 

@@ -38,12 +38,14 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   private final Channel channel;
   private final MessageHandlers handlers;
   private final PendingRequests requests;
+ private final FrameWriter writer;
   private @Nullable Boolean peerIsBroker;
 
   private ChannelConnection(Channel channel, MessageHandlers handlers) {
     this.channel = channel;
     this.handlers = handlers;
     requests = new PendingRequests(this, channel.eventLoop());
+ writer = new FrameWriter(channel);
   }
 
   static ChannelConnection attach(Channel channel, MessageHandlers handlers) {
@@ -182,13 +184,6 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
       close();
       return;
     }
-    ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + HEADER_BYTES + payload.length);
-    frame
-        .writeInt(HEADER_BYTES + payload.length)
-        .writeByte(kind)
-        .writeShort(code)
-        .writeInt(requestId)
-        .writeBytes(payload);
-    channel.writeAndFlush(frame, channel.voidPromise());
-  }
+    writer.writeFrame(kind, code, requestId, payload);
+}
 }

@@ -1,4 +1,5 @@
 package dev.headstart.core.net;
+import org.jspecify.annotations.Nullable;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -13,12 +14,20 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 
-/** The requests that one {@link Connection} has sent, until they end. Thread-safe. */
+/**
+ * The requests that one {@link Connection} has sent, until they end. One timer serves all of them,
+ * because scheduling one for each would wake the timer's thread. Thread-safe.
+ */
 final class PendingRequests {
+  private record Request(
+      MessageType type, Duration timeout, long deadlineNs, CompletableFuture<byte[]> response) {}
+
   private final Connection connection;
   private final ScheduledExecutorService timer;
-  private final Map<Integer, CompletableFuture<byte[]>> responsesById = new ConcurrentHashMap<>();
+  private final Map<Integer, Request> requestsById = new ConcurrentHashMap<>();
   private final AtomicInteger lastRequestId = new AtomicInteger();
+  private @Nullable Future<?> timeoutTask;
+  private long timeoutTaskDueNs;
 
   PendingRequests(Connection connection, ScheduledExecutorService timer) {
     this.connection = connection;
@@ -30,19 +39,11 @@ final class PendingRequests {
       MessageType type, Duration timeout, IntConsumer frameWriter) {
     int requestId = lastRequestId.incrementAndGet();
     CompletableFuture<byte[]> response = new CompletableFuture<>();
-    responsesById.put(requestId, response);
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    requestsById.put(requestId, new Request(type, timeout, deadlineNs, response));
+    var unused = response.whenComplete((result, failure) -> requestsById.remove(requestId));
     try {
-      Future<?> timeoutTask =
-          timer.schedule(
-              () -> failAsTimedOut(response, type, timeout),
-              timeout.toNanos(),
-              TimeUnit.NANOSECONDS);
-      var unused =
-          response.whenComplete(
-              (result, failure) -> {
-                responsesById.remove(requestId);
-                timeoutTask.cancel(false);
-              });
+      scheduleTimeout(deadlineNs);
       frameWriter.accept(requestId);
     } catch (RejectedExecutionException e) {
       failAsClosed(response);
@@ -55,28 +56,56 @@ final class PendingRequests {
 
   /** Ignores the response to a request that has timed out. */
   void completeRequest(int requestId, boolean isFailure, byte[] payload) {
-    CompletableFuture<byte[]> response = responsesById.get(requestId);
-    if (response == null) {
+    Request request = requestsById.get(requestId);
+    if (request == null) {
       return;
     }
     if (isFailure) {
-      response.completeExceptionally(RemoteException.decodeFailure(payload));
+      request.response().completeExceptionally(RemoteException.decodeFailure(payload));
     } else {
-      response.complete(payload);
+      request.response().complete(payload);
     }
   }
 
   /** Must be called after the connection has closed. */
   void failRequests() {
-    responsesById.values().forEach(this::failAsClosed);
+    requestsById.values().forEach(request -> failAsClosed(request.response()));
+    cancelTimeout();
   }
 
-  private void failAsTimedOut(
-      CompletableFuture<byte[]> response, MessageType type, Duration timeout) {
-    response.completeExceptionally(
-        new TimeoutException(
-            "%s to %s timed out after %s ms"
-                .formatted(type.name(), connection, timeout.toMillis())));
+  private synchronized void scheduleTimeout(long deadlineNs) {
+    if (timeoutTask == null || deadlineNs - timeoutTaskDueNs < 0) {
+      cancelTimeout();
+      timeoutTask =
+          timer.schedule(
+              this::failExpiredRequests, deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+      timeoutTaskDueNs = deadlineNs;
+    }
+  }
+
+  private synchronized void cancelTimeout() {
+    if (timeoutTask != null) {
+      timeoutTask.cancel(false);
+      timeoutTask = null;
+    }
+  }
+
+  private void failExpiredRequests() {
+    cancelTimeout();
+    long nowNs = System.nanoTime();
+    for (Request request : requestsById.values()) {
+      if (request.deadlineNs() - nowNs > 0) {
+        scheduleTimeout(request.deadlineNs());
+      } else {
+        request
+            .response()
+            .completeExceptionally(
+                new TimeoutException(
+                    "%s to %s timed out after %s ms"
+                        .formatted(
+                            request.type().name(), connection, request.timeout().toMillis())));
+      }
+    }
   }
 
   private void failAsClosed(CompletableFuture<byte[]> response) {

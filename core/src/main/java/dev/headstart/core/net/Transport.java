@@ -1,4 +1,7 @@
 package dev.headstart.core.net;
+import java.nio.channels.spi.SelectorProvider;
+import io.netty.channel.DefaultSelectStrategyFactory;
+import io.netty.channel.SelectStrategyFactory;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.SecurityConfig;
@@ -51,23 +54,38 @@ public final class Transport implements Dialer {
   private final Optional<SslContext> clientTls;
   private final SecurityConfig security;
 
-  private Transport(int threadCount, SecurityConfig security, Optional<SslContext> clientTls) {
+  private Transport(
+      int threadCount,
+      SelectStrategyFactory strategy,
+      SecurityConfig security,
+      Optional<SslContext> clientTls) {
     this.eventLoops =
         new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory("transport", true), NioIoHandler.newFactory());
+            threadCount,
+            new DefaultThreadFactory("transport", true),
+            NioIoHandler.newFactory(SelectorProvider.provider(), strategy));
     this.security = security;
     this.clientTls = clientTls;
   }
 
   public static Transport createForBroker(SecurityConfig security, int threadCount) {
+    return createForBroker(security, threadCount, /* coalescesWakeUps= */ false);
+  }
+
+  /** {@code coalescesWakeUps} saves CPU under many small messages, and delays them by up to 1 ms. */
+  public static Transport createForBroker(
+      SecurityConfig security, int threadCount, boolean coalescesWakeUps) {
     return new Transport(
-        threadCount, security, security.getCredentials().map(InternalTls::createBrokerContext));
+        threadCount,
+        coalescesWakeUps ? CoalescingSelectStrategy::new : DefaultSelectStrategyFactory.INSTANCE,
+        security,
+        security.getCredentials().map(InternalTls::createBrokerContext));
   }
 
   /** Creates the one-thread transport of an agent or a worker. */
   public static Transport createForAgent(SecurityConfig security) {
     return new Transport(
-        1, security, security.getCredentials().map(InternalTls::createAgentContext));
+        1, DefaultSelectStrategyFactory.INSTANCE, security, security.getCredentials().map(InternalTls::createAgentContext));
   }
 
   /** Returns the I/O threads, which also run short timers. */

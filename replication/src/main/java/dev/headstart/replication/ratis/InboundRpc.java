@@ -1,4 +1,5 @@
 package dev.headstart.replication.ratis;
+import java.util.concurrent.CompletionException;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
@@ -163,8 +164,8 @@ public final class InboundRpc implements AutoCloseable {
           appendEntries(omitStoredEntries(request))
               .thenCombine(previousAppend, (current, previous) -> current);
       previousAppend = reply.handle((result, failure) -> true);
-      return reply.thenCompose(
-          synced -> priorityExecutor.submit(() -> verifyReply(request, synced)));
+      // Ratis completes the reply on a pool thread, which may wait for the monitor.
+      return reply.thenApply(synced -> verifyReply(request, synced));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -180,7 +181,7 @@ public final class InboundRpc implements AutoCloseable {
 
   /** Acknowledges entries only if they and their leader's term are synced and still current. */
   private AppendEntriesReplyProto verifyReply(
-      AppendEntriesRequestProto request, AppendEntriesReplyProto reply) throws IOException {
+      AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
     TermIndex lastEntry = findLastEntry(request);
     if (lastEntry == null || reply.getResult() != AppendResult.SUCCESS) {
       return reply;
@@ -191,9 +192,13 @@ public final class InboundRpc implements AutoCloseable {
       if (term != request.getLeaderTerm()) {
         return reply.toBuilder().setResult(AppendResult.NOT_LEADER).setTerm(term).build();
       }
-      if (lastEntry.getIndex() > log.getFlushIndex() || log.loadMetadata().getTerm() != term) {
-        throw new IOException(
-            "log index " + lastEntry.getIndex() + " or term " + term + " is not on disk");
+      try {
+        if (lastEntry.getIndex() > log.getFlushIndex() || log.loadMetadata().getTerm() != term) {
+          throw new IOException(
+              "log index " + lastEntry.getIndex() + " or term " + term + " is not on disk");
+        }
+      } catch (IOException e) {
+        throw new CompletionException(e);
       }
     }
     return reply;
