@@ -1,4 +1,10 @@
 package dev.headstart.core.net;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.net.Socket;
+import java.io.DataInputStream;
+import java.util.Arrays;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,7 +55,61 @@ class TransportTest {
   }
 
   @Test
-  void failsPendingRequestWhenPeerCloses() {
+  void timesOutEachRequestAtItsOwnDeadline() {
+    CompletableFuture<byte[]> last = connection.request(UNANSWERED, PAYLOAD, Duration.ofHours(1));
+    CompletableFuture<byte[]> second =
+        connection.request(UNANSWERED, PAYLOAD, Duration.ofMillis(60));
+    CompletableFuture<byte[]> first =
+        connection.request(UNANSWERED, PAYLOAD, Duration.ofMillis(20));
+
+    assertThatThrownBy(first::join).hasCauseInstanceOf(TimeoutException.class);
+    assertThatThrownBy(second::join).hasCauseInstanceOf(TimeoutException.class);
+    assertThat(last).isNotDone();
+  }
+
+  @Test
+  void keepsFramesWholeAndInOrderWhenTheSocketFillsUp() throws Exception {
+    int frameCount = 300;
+    try (Transport oneLoop = Transport.createForBroker(SecurityConfig.DEFAULTS, 1);
+        ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Connection sender = oneLoop.connect(HOST, server.getLocalPort(), handlers).join();
+      // The loop is held while a caller fills the socket, and then writes before its queued tasks.
+      CountDownLatch socketFilled = new CountDownLatch(1);
+      Future<?> loopWrite =
+          oneLoop
+              .getTimer()
+              .submit(
+                  () -> {
+                    socketFilled.await();
+                    sender.send(ECHO, createFilledPayload(frameCount));
+                    return true;
+                  });
+      for (int index = 0; index < frameCount; index++) {
+        sender.send(ECHO, createFilledPayload(index));
+        TimeUnit.MICROSECONDS.sleep(100); // Frames in close succession are not written directly.
+      }
+      socketFilled.countDown();
+      loopWrite.get();
+
+      try (Socket peer = server.accept()) {
+        DataInputStream input = new DataInputStream(peer.getInputStream());
+        for (int index = 0; index <= frameCount; index++) {
+          byte[] expected = createFilledPayload(index);
+          assertThat(input.readInt()).isEqualTo(ChannelConnection.HEADER_BYTES + expected.length);
+          input.skipNBytes(ChannelConnection.HEADER_BYTES);
+          assertThat(Arrays.mismatch(input.readNBytes(expected.length), expected)).isEqualTo(-1);
+        }
+      }
+    }
+  }
+
+  private static byte[] createFilledPayload(int index) {
+    byte[] payload = new byte[FrameWriter.MAX_DIRECT_BYTES - 1000];
+    Arrays.fill(payload, (byte) index);
+    return payload;
+  }
+
+  @Test void failsPendingRequestWhenPeerCloses() {
     CompletableFuture<byte[]> response = connection.request(UNANSWERED, PAYLOAD, TIMEOUT);
     listener.close();
     assertThatThrownBy(response::join).hasCauseInstanceOf(IOException.class);
