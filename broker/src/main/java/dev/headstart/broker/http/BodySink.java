@@ -5,18 +5,14 @@ import java.util.concurrent.Executor;
 
 /** The destination of a {@link BodyStream}. Call it only on {@link #getExecutor}. */
 public interface BodySink {
-  /** The streams of each class share a limited number of cores, which leaves the rest to writes. */
-  enum CpuClass {
-    CURRENT,
-    CATCH_UP
-  }
-
   Executor getExecutor();
 
   /**
    * Waits until the running task may use a core. Call it before and during each long computation.
+   *
+   * @param backlogMs how far behind the stream is while it catches up, and otherwise 0
    */
-  void awaitTimeSlice(CpuClass cpuClass);
+  void awaitTimeSlice(long backlogMs);
 
   /** Returns false while the client has not read enough of what was written. */
   boolean isWritable();

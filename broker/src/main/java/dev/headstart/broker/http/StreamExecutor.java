@@ -2,16 +2,15 @@ package dev.headstart.broker.http;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread of one streamed response. A task starts at once, but needs a permit for each time
- * slice after its first. So hundreds of streams that are catching up starve neither the broker's
- * other threads nor a stream that is current (journal/output-encoding.md).
+ * The thread of one streamed response. A task starts at once, but needs the scheduler's grant for
+ * each time slice after its first. So hundreds of streams that are catching up starve neither the
+ * broker's other threads nor a stream that is current (journal/output-encoding.md).
  *
  * <p>A task must not block. Tasks that are submitted after the shutdown are discarded.
  */
@@ -19,29 +18,29 @@ final class StreamExecutor extends ThreadPoolExecutor {
   static final long TIME_SLICE_NS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final ThreadFactory THREADS = new DefaultThreadFactory("http-stream", true);
 
-  private final Semaphore cpuPermits;
+  private final TimeSliceScheduler scheduler;
   private long sliceStartNs;
-  private @Nullable Semaphore heldPermits;
+  private long backlogMs;
+  private boolean holdsCore;
 
-  /** {@code cpuPermits} is shared by all streams, and must be fair. */
-  StreamExecutor(Semaphore cpuPermits) {
+  StreamExecutor(TimeSliceScheduler scheduler) {
     super(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), THREADS, new DiscardPolicy());
-    this.cpuPermits = cpuPermits;
+    this.scheduler = scheduler;
   }
 
-  /** Queues for a permit if the time slice has ended. Only the running task may call it. */
+  /** Queues for a core if the time slice has ended. Only the running task may call it. */
   void renewTimeSlice() {
     if (hasTimeSliceEnded()) {
-      awaitTimeSlice(heldPermits == null ? cpuPermits : heldPermits);
+      awaitTimeSlice(backlogMs);
     }
   }
 
-  /** Queues for one of {@code permits}, unless the running task is in a time slice with one. */
-  void awaitTimeSlice(Semaphore permits) {
-    if (!permits.equals(heldPermits) || hasTimeSliceEnded()) {
-      releasePermit();
-      permits.acquireUninterruptibly();
-      heldPermits = permits;
+  /** Implements {@link BodySink#awaitTimeSlice}. */
+  void awaitTimeSlice(long backlogMs) {
+    this.backlogMs = backlogMs;
+    if (!holdsCore || hasTimeSliceEnded()) {
+      scheduler.acquireCore(backlogMs, holdsCore);
+      holdsCore = true;
       sliceStartNs = System.nanoTime();
     }
   }
@@ -53,17 +52,14 @@ final class StreamExecutor extends ThreadPoolExecutor {
   @Override
   protected void beforeExecute(Thread thread, Runnable task) {
     sliceStartNs = System.nanoTime();
+    backlogMs = 0;
   }
 
   @Override
   protected void afterExecute(Runnable task, @Nullable Throwable failure) {
-    releasePermit();
-  }
-
-  private void releasePermit() {
-    if (heldPermits != null) {
-      heldPermits.release();
-      heldPermits = null;
+    if (holdsCore) {
+      holdsCore = false;
+      scheduler.releaseCore();
     }
   }
 }

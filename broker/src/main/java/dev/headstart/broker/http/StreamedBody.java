@@ -5,7 +5,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import java.io.OutputStream;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 
 /**
  * Runs one {@link BodyStream} on a thread of its own. Encoding can take most of a core, so on an
@@ -16,13 +15,11 @@ import java.util.concurrent.Semaphore;
  * answers one of the stream's own reads or writes.
  */
 final class StreamedBody implements BodySink {
-  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-  private static final Semaphore CURRENT_PERMITS =
-      new Semaphore(Math.max(2, CORE_COUNT / 2), /* fair= */ true);
-  private static final Semaphore CATCH_UP_PERMITS =
-      new Semaphore(Math.max(1, CORE_COUNT / 8), /* fair= */ true);
+  /** The other half of the cores is left to writes. */
+  private static final TimeSliceScheduler SCHEDULER =
+      new TimeSliceScheduler(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
 
-  private final StreamExecutor executor = new StreamExecutor(CURRENT_PERMITS);
+  private final StreamExecutor executor = new StreamExecutor(SCHEDULER);
   private final Channel channel;
   private final BodyStream stream;
   private final Runnable lastChunkWriter;
@@ -52,8 +49,8 @@ final class StreamedBody implements BodySink {
   }
 
   @Override
-  public void awaitTimeSlice(CpuClass cpuClass) {
-    executor.awaitTimeSlice(cpuClass == CpuClass.CURRENT ? CURRENT_PERMITS : CATCH_UP_PERMITS);
+  public void awaitTimeSlice(long backlogMs) {
+    executor.awaitTimeSlice(backlogMs);
   }
 
   @Override

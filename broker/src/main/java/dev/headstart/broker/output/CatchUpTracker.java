@@ -1,7 +1,7 @@
 package dev.headstart.broker.output;
 
-import dev.headstart.broker.http.BodySink;
-import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Decides in which shards one stream is catching up. That state lasts until the stream reaches the
@@ -13,14 +13,15 @@ final class CatchUpTracker {
 
   private static final long TAIL_AGE_MS = 250;
 
-  private final BitSet catchingUpShards = new BitSet();
+  private final Map<Integer, Long> backlogMsByShard = new HashMap<>();
 
   void recordRead(int shard, long ageMs) {
-    catchingUpShards.set(
-        shard, ageMs > (catchingUpShards.get(shard) ? TAIL_AGE_MS : CATCH_UP_AGE_MS));
+    boolean isCatchingUp = ageMs > (getBacklogMs(shard) > 0 ? TAIL_AGE_MS : CATCH_UP_AGE_MS);
+    backlogMsByShard.put(shard, isCatchingUp ? ageMs : 0);
   }
 
-  BodySink.CpuClass getCpuClass(int shard) {
-    return catchingUpShards.get(shard) ? BodySink.CpuClass.CATCH_UP : BodySink.CpuClass.CURRENT;
+  /** Returns the age of the shard's latest read while catching up, and otherwise 0. */
+  long getBacklogMs(int shard) {
+    return backlogMsByShard.getOrDefault(shard, 0L);
   }
 }

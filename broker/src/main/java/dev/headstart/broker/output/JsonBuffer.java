@@ -23,10 +23,18 @@ final class JsonBuffer {
           .mapToObj(code -> JsonStringEncoder.getInstance().quoteAsUTF8(Character.toString(code)))
           .toArray(byte[][]::new);
 
-  private byte[] bytes = new byte[1024];
+  private byte[] bytes;
   private int size;
   private String repeatedText = "";
   private Utf8Slice repeatedSlice = Utf8Slice.of(repeatedText);
+
+  JsonBuffer() {
+    this(1024);
+  }
+
+  JsonBuffer(int initialCapacity) {
+    bytes = new byte[initialCapacity];
+  }
 
   int getSize() {
     return size;

@@ -3,6 +3,8 @@ package dev.headstart.broker.output;
 import dev.headstart.core.record.RecordChecksums;
 import dev.headstart.core.record.ScoredCursor;
 import dev.headstart.core.record.ScoredRecords;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,16 +17,17 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The JSON lines of the newest records, which the first unfiltered stream encodes for all others.
- * Thread-safe.
+ * The JSON lines that unfiltered streams have encoded last, so that the first stream encodes for
+ * those that follow it. The tail and the backlog have separate budgets: streams that catch up share
+ * their work too, and evict nothing that current streams need. Thread-safe.
  */
 final class LineCache {
-  private static final int MAX_CACHE_BYTES = 16 << 20;
+  private static final int MAX_REGION_BYTES = 16 << 20;
   private static final int ENTRY_BYTES = 60 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 192;
   private static final int SOURCE_BYTES = 40;
 
-  /** A stream that is further behind the shard's newest entry adds none, so it evicts none. */
+  /** Lines that are further behind the shard's newest entry belong to the backlog. */
   private static final int MAX_OFFSET_DISTANCE = 1 << 16;
 
   /** The lines of consecutive offsets. Immutable. */
@@ -66,6 +69,11 @@ final class LineCache {
       json.appendRange(bytes, start, boundaries[(int) (endOffset - firstOffset)] - start);
     }
 
+    void writeRange(long startOffset, long endOffset, OutputStream output) throws IOException {
+      int start = boundaries[(int) (startOffset - firstOffset)];
+      output.write(bytes, start, boundaries[(int) (endOffset - firstOffset)] - start);
+    }
+
     /** A recovery replaces a suffix of the log, so only the last common offset is compared. */
     private boolean isEncodedFrom(ScoredRecords records) {
       return sources.contains(
@@ -85,9 +93,27 @@ final class LineCache {
    */
   private record ShardLines(NavigableMap<Long, Lines> byFirstOffset, JsonBuffer buffer) {}
 
+  /** A share of the cache, which evicts its oldest entries. */
+  private final class Region {
+    private final Queue<Lines> insertionOrder = new ArrayDeque<>();
+    private long sizeBytes;
+
+    synchronized Lines addLines(Lines lines) {
+      getShardLines(lines.shard).byFirstOffset().put(lines.firstOffset, lines);
+      insertionOrder.add(lines);
+      sizeBytes += lines.getMemoryBytes();
+      while (sizeBytes > MAX_REGION_BYTES) {
+        Lines evicted = insertionOrder.remove();
+        getShardLines(evicted.shard).byFirstOffset().remove(evicted.firstOffset, evicted);
+        sizeBytes -= evicted.getMemoryBytes();
+      }
+      return lines;
+    }
+  }
+
   private final Map<Integer, ShardLines> linesByShard = new ConcurrentHashMap<>();
-  private final Queue<Lines> insertionOrder = new ArrayDeque<>();
-  private long cacheBytes;
+  private final Region tail = new Region();
+  private final Region backlog = new Region();
 
   /** Returns lines that include {@code offset}. They are valid up to the end of {@code result}. */
   Lines getLines(ReadResult result, long offset) {
@@ -97,15 +123,11 @@ final class LineCache {
       return lines;
     }
     if (cached.byFirstOffset().higherKey(offset + MAX_OFFSET_DISTANCE) != null) {
-      return new Lines(result, offset, new JsonBuffer());
+      return backlog.addLines(new Lines(result, offset, new JsonBuffer(ENTRY_BYTES + 4096)));
     }
     synchronized (cached.buffer()) {
       lines = findLines(cached, result.records, offset);
-      if (lines == null) {
-        lines = new Lines(result, offset, cached.buffer());
-        addLines(lines);
-      }
-      return lines;
+      return lines != null ? lines : tail.addLines(new Lines(result, offset, cached.buffer()));
     }
   }
 
@@ -121,16 +143,5 @@ final class LineCache {
             && entry.getValue().isEncodedFrom(records)
         ? entry.getValue()
         : null;
-  }
-
-  private synchronized void addLines(Lines lines) {
-    getShardLines(lines.shard).byFirstOffset().put(lines.firstOffset, lines);
-    insertionOrder.add(lines);
-    cacheBytes += lines.getMemoryBytes();
-    while (cacheBytes > MAX_CACHE_BYTES) {
-      Lines evicted = insertionOrder.remove();
-      getShardLines(evicted.shard).byFirstOffset().remove(evicted.firstOffset, evicted);
-      cacheBytes -= evicted.getMemoryBytes();
-    }
   }
 }

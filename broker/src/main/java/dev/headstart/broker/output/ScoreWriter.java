@@ -12,6 +12,7 @@ import java.io.OutputStream;
 /** Encodes scored records in a {@link StreamFormat}. Not thread-safe. */
 public final class ScoreWriter implements Closeable {
   private static final int CHUNK_BYTES = 60 << 10;
+  private static final int MIN_UNBUFFERED_LINES = 64;
   private static final byte[] EVENT_RETRY = "retry: 250\n".getBytes(UTF_8);
   private static final byte[] EVENT_ID = "id: ".getBytes(UTF_8);
   private static final byte[] EVENT_DATA = "\ndata: ".getBytes(UTF_8);
@@ -60,6 +61,11 @@ public final class ScoreWriter implements Closeable {
   void writeLines(int shard, LineCache.Lines lines, long limitOffset, OffsetList nextOffsets)
       throws IOException {
     long endOffset = Math.min(limitOffset, lines.getEndOffset());
+    if (!serverSentEvents && endOffset - nextOffsets.getOffset(shard) >= MIN_UNBUFFERED_LINES) {
+      json.drainTo(output);
+      lines.writeRange(nextOffsets.getOffset(shard), endOffset, output);
+      nextOffsets.setOffset(shard, endOffset);
+    }
     for (long offset = nextOffsets.getOffset(shard); offset < endOffset; ) {
       long nextOffset = serverSentEvents ? offset + 1 : endOffset;
       nextOffsets.setOffset(shard, nextOffset);

@@ -27,9 +27,10 @@ import org.jspecify.annotations.Nullable;
  * connect at once can delay a heartbeat. Thread-safe.
  */
 final class RpcPort implements AutoCloseable {
-  /** Without encryption one thread carries a port, and each of its wake-ups serves more messages. */
+  /**
+   * Without encryption one thread carries a port, and each of its wake-ups serves more messages.
+   */
   private static final int MAX_TLS_THREAD_COUNT = 4;
-
 
   private final Transport transport;
   private final boolean isRaftPort;
@@ -53,7 +54,8 @@ final class RpcPort implements AutoCloseable {
         security.isEnabled()
             ? Math.min(MAX_TLS_THREAD_COUNT, Runtime.getRuntime().availableProcessors())
             : 1;
-    transport = Transport.createForBroker(security, threadCount, /* coalescesWakeUps= */ !isRaftPort);
+    transport =
+        Transport.createForBroker(security, threadCount, /* coalescesWakeUps= */ !isRaftPort);
     handlers.onRequest(Handshake.TYPE, this::acceptHandshake);
   }
 

@@ -27,6 +27,16 @@ class SharedReadsTest {
   }
 
   @Test
+  void encodesABacklogOnceForStreamsThatCatchUpTogether() {
+    readLines(1_000_000, 1_001_000);
+    String backlog = readLines(0, 20_000);
+    missCount = 0;
+
+    assertThat(readLines(0, 20_000)).isEqualTo(backlog);
+    assertThat(missCount).isZero();
+  }
+
+  @Test
   void evictsTheOldestLines() {
     String head = readLines(0, 10);
     readLines(10, 200_000);

@@ -38,14 +38,14 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
   private final Channel channel;
   private final MessageHandlers handlers;
   private final PendingRequests requests;
- private final FrameWriter writer;
+  private final FrameWriter writer;
   private @Nullable Boolean peerIsBroker;
 
   private ChannelConnection(Channel channel, MessageHandlers handlers) {
     this.channel = channel;
     this.handlers = handlers;
     requests = new PendingRequests(this, channel.eventLoop());
- writer = new FrameWriter(channel);
+    writer = new FrameWriter(channel);
   }
 
   static ChannelConnection attach(Channel channel, MessageHandlers handlers) {
@@ -185,5 +185,5 @@ final class ChannelConnection extends SimpleChannelInboundHandler<ByteBuf> imple
       return;
     }
     writer.writeFrame(kind, code, requestId, payload);
-}
+  }
 }

@@ -1,7 +1,4 @@
 package dev.headstart.core.net;
-import java.nio.channels.spi.SelectorProvider;
-import io.netty.channel.DefaultSelectStrategyFactory;
-import io.netty.channel.SelectStrategyFactory;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.SecurityConfig;
@@ -11,9 +8,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -24,6 +23,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.nio.channels.spi.SelectorProvider;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -72,7 +72,9 @@ public final class Transport implements Dialer {
     return createForBroker(security, threadCount, /* coalescesWakeUps= */ false);
   }
 
-  /** {@code coalescesWakeUps} saves CPU under many small messages, and delays them by up to 1 ms. */
+  /**
+   * {@code coalescesWakeUps} saves CPU under many small messages, and delays them by up to 1 ms.
+   */
   public static Transport createForBroker(
       SecurityConfig security, int threadCount, boolean coalescesWakeUps) {
     return new Transport(
@@ -85,7 +87,10 @@ public final class Transport implements Dialer {
   /** Creates the one-thread transport of an agent or a worker. */
   public static Transport createForAgent(SecurityConfig security) {
     return new Transport(
-        1, DefaultSelectStrategyFactory.INSTANCE, security, security.getCredentials().map(InternalTls::createAgentContext));
+        1,
+        DefaultSelectStrategyFactory.INSTANCE,
+        security,
+        security.getCredentials().map(InternalTls::createAgentContext));
   }
 
   /** Returns the I/O threads, which also run short timers. */

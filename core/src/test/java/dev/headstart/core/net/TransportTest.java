@@ -1,22 +1,22 @@
 package dev.headstart.core.net;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Future;
-import java.net.Socket;
-import java.io.DataInputStream;
-import java.util.Arrays;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.core.config.SecurityConfig;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -109,7 +109,8 @@ class TransportTest {
     return payload;
   }
 
-  @Test void failsPendingRequestWhenPeerCloses() {
+  @Test
+  void failsPendingRequestWhenPeerCloses() {
     CompletableFuture<byte[]> response = connection.request(UNANSWERED, PAYLOAD, TIMEOUT);
     listener.close();
     assertThatThrownBy(response::join).hasCauseInstanceOf(IOException.class);

@@ -1,5 +1,4 @@
 package dev.headstart.replication.ratis;
-import java.util.concurrent.CompletionException;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
@@ -11,6 +10,7 @@ import dev.headstart.replication.ratis.LeaderFailureDetector.Suspicion;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;

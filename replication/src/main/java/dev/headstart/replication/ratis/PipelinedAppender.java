@@ -1,5 +1,4 @@
 package dev.headstart.replication.ratis;
-import java.util.concurrent.locks.ReentrantLock;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -71,7 +71,7 @@ final class PipelinedAppender extends LogAppenderBase {
   private final List<RaftPeer> previousVoters;
   private final long heartbeatIntervalNs;
   private final ReentrantLock lock = new ReentrantLock();
- private final Semaphore wakeUps = new Semaphore(0);
+  private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicBoolean heartbeatRequested = new AtomicBoolean(true);
   private final Deque<Call> appends = new ArrayDeque<>();
   private final AnnouncementTimer announcements = new AnnouncementTimer(System.nanoTime());
@@ -182,7 +182,7 @@ final class PipelinedAppender extends LogAppenderBase {
     try {
       isActive = true;
       handleReplies();
-wakeUpAtNs = sendDueRequests(/* mayReadDisk= */ true);
+      wakeUpAtNs = sendDueRequests(/* mayReadDisk= */ true);
       return wakeUpAtNs - System.nanoTime();
     } finally {
       lock.unlock();
@@ -197,7 +197,8 @@ wakeUpAtNs = sendDueRequests(/* mayReadDisk= */ true);
       return nowNs;
     }
     boolean mayAnnounce = announcements.getDelayNs(nowNs) == 0;
-    if (sendAppendIfDue(mayAnnounce) && getFollower().getNextIndex() < getRaftLog().getNextIndex()) {
+    if (sendAppendIfDue(mayAnnounce)
+        && getFollower().getNextIndex() < getRaftLog().getNextIndex()) {
       return nowNs;
     }
     long sleepNs = heartbeatDueAtNs - nowNs;
@@ -316,7 +317,8 @@ wakeUpAtNs = sendDueRequests(/* mayReadDisk= */ true);
     long sentAtNs = System.nanoTime();
     CompletableFuture<byte[]> reply =
         context.transport().request(followerId, type, request.toByteArray(), REQUEST_TIMEOUT);
-    var unused = reply.whenComplete((result, failure) -> advanceOnCallerThread(/* handlesReplies= */ true));
+    var unused =
+        reply.whenComplete((result, failure) -> advanceOnCallerThread(/* handlesReplies= */ true));
     return new Call(firstIndex, firstIndex + request.getEntriesCount(), sentAtNs, reply);
   }
 

@@ -1,0 +1,92 @@
+package dev.headstart.broker.http;
+
+import static dev.headstart.broker.http.TestServer.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StreamExecutorTest {
+  private final TimeSliceScheduler scheduler = new TimeSliceScheduler(1);
+  private final List<String> slices = new CopyOnWriteArrayList<>();
+
+  @BeforeEach
+  void occupyTheOnlyCore() {
+    scheduler.acquireCore(0, /* holdsCore= */ false);
+  }
+
+  @Test
+  void currentStreamsAlternateOnOneCore() throws InterruptedException {
+    startStream("a", 0, 3);
+    startStream("b", 0, 3);
+    assertThat(slices).isEmpty();
+
+    assertThat(runSlices(6)).isEqualTo("ababab");
+  }
+
+  @Test
+  void aCurrentStreamGetsSevenOfEightSlices() throws InterruptedException {
+    startStream("b", 5000, 3);
+    startStream("a", 0, 15);
+
+    assertThat(runSlices(18)).isEqualTo("aaaaaaabaaaaaaabab");
+  }
+
+  @Test
+  void theStreamThatIsLeastBehindGetsHalfOfTheSlicesAndNoneStarves() throws InterruptedException {
+    startStream("c", 30_000, 2);
+    startStream("b", 20_000, 2);
+    startStream("a", 10_000, 3);
+
+    assertThat(runSlices(7)).isEqualTo("acabacb");
+  }
+
+  @Test
+  void aTaskStartsWithoutACoreAndQueuesAfterItsFirstSlice() throws InterruptedException {
+    StreamExecutor executor = new StreamExecutor(scheduler);
+    var unused =
+        executor.submit(
+            () -> {
+              useSlice("a");
+              executor.renewTimeSlice();
+              return slices.add("b");
+            });
+    executor.shutdown();
+    waitUntil(() -> scheduler.getWaiterCount() == 1);
+    assertThat(slices).containsExactly("a");
+
+    assertThat(runSlices(2)).isEqualTo("ab");
+  }
+
+  private String runSlices(int sliceCount) throws InterruptedException {
+    scheduler.releaseCore();
+    waitUntil(() -> slices.size() == sliceCount);
+    scheduler.acquireCore(0, /* holdsCore= */ false); // Returns only if the streams released it.
+    return String.join("", slices);
+  }
+
+  private void startStream(String name, long backlogMs, int sliceCount)
+      throws InterruptedException {
+    int waiterCount = scheduler.getWaiterCount();
+    StreamExecutor executor = new StreamExecutor(scheduler);
+    var unused =
+        executor.submit(
+            () -> {
+              for (int sliceIndex = 0; sliceIndex < sliceCount; sliceIndex++) {
+                executor.awaitTimeSlice(backlogMs);
+                useSlice(name);
+              }
+              return name;
+            });
+    executor.shutdown();
+    waitUntil(() -> scheduler.getWaiterCount() > waiterCount);
+  }
+
+  private void useSlice(String name) throws InterruptedException {
+    slices.add(name);
+    TimeUnit.NANOSECONDS.sleep(2 * StreamExecutor.TIME_SLICE_NS);
+  }
+}
