@@ -6,7 +6,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -16,18 +15,17 @@ public final class StateFiles {
   private StateFiles() {}
 
   /** Deletes every file that {@code files} omits, and truncates the others to their prefixes. */
-  public static void truncateTo(Path directory, List<FilePrefix> files) throws IOException {
+  public static void truncateTo(Path directory, List<FilePrefix> files, FileEraser eraser)
+      throws IOException {
     Files.createDirectories(directory);
     Map<String, Long> lengthByName = indexByName(files);
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
       for (Path path : paths) {
         Long lengthBytes = lengthByName.get(String.valueOf(path.getFileName()));
         if (lengthBytes == null) {
-          Files.delete(path);
+          eraser.delete(path);
         } else if (Files.size(path) > lengthBytes) {
-          try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
-            channel.truncate(lengthBytes);
-          }
+          eraser.truncate(path, lengthBytes);
         }
       }
     }
@@ -35,11 +33,12 @@ public final class StateFiles {
 
   /** Deletes the files that {@code previous} lists and {@code current} does not. */
   public static void deleteDropped(
-      Path directory, List<FilePrefix> previous, List<FilePrefix> current) throws IOException {
+      Path directory, List<FilePrefix> previous, List<FilePrefix> current, FileEraser eraser)
+      throws IOException {
     Map<String, Long> lengthByName = indexByName(current);
     for (FilePrefix file : previous) {
       if (!lengthByName.containsKey(file.name())) {
-        Files.deleteIfExists(directory.resolve(file.name()));
+        eraser.delete(directory.resolve(file.name()));
       }
     }
   }

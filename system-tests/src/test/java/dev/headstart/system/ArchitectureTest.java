@@ -1,10 +1,13 @@
 package dev.headstart.system;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
@@ -108,6 +111,52 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyFileEraserDestroysReplicaData() {
+    noClasses()
+        .that(resideInAnyPackage("dev.headstart.replication..", "dev.headstart.broker.."))
+        .and()
+        .doNotHaveSimpleName("FileEraser")
+        // It overwrites only its own probe file.
+        .and()
+        .doNotHaveSimpleName("BrokerDisk")
+        .should()
+        .accessTargetWhere(
+            hasTarget(
+                "java.nio.file.Files.(delete|move|write|newBufferedWriter).*",
+                "java.nio.file.Standard(OpenOption.(TRUNCATE|DELETE)|CopyOption.REPLACE).*",
+                "java.nio.channels.\\w+.truncate.*",
+                "java.io.(File.(delete|renameTo)|File(OutputStream|Writer)).*",
+                "java.io.RandomAccessFile.setLength.*",
+                ".*.FileTrees.deleteRecursively.*",
+                "org.apache.ratis.util.(FileUtils|AtomicFileOutputStream).*"))
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .haveNameNotMatching(".*\\.(SegmentLog|ReplicaHost)")
+        .should()
+        .accessTargetWhere(hasTarget(".*.FileEraser.forCommittedDecision.*"))
+        .check(CLASSES);
+  }
+
+  /** These methods return false, 0 or null if their system call fails. */
+  @Test
+  void storageUsesNoQueryThatHidesAFailure() {
+    noClasses()
+        .that(
+            resideInAnyPackage(
+                "dev.headstart.replication..",
+                "dev.headstart.broker..",
+                "dev.headstart.core.io..",
+                "dev.headstart.worker.agent.."))
+        .should()
+        .accessTargetWhere(
+            hasTarget(
+                "java.nio.file.Files.(exists|notExists|isDirectory|isRegularFile|isReadable).*",
+                "java.io.File.(exists|isDirectory|isFile|length|list|lastModified|mkdir).*"))
+        .check(CLASSES);
+  }
+
+  @Test
   void autoscalerHasNoIoThreadsOrClock() {
     noClasses()
         .that()
@@ -125,5 +174,12 @@ class ArchitectureTest {
         .orShould()
         .callMethod(Instant.class, "now")
         .check(CLASSES);
+  }
+
+  private static DescribedPredicate<JavaAccess<?>> hasTarget(String... patterns) {
+    String pattern = String.join("|", patterns);
+    return describe(
+        "the target matches " + pattern,
+        access -> access.getTarget().getFullName().matches(pattern));
   }
 }

@@ -9,10 +9,10 @@ import dev.headstart.broker.cluster.core.MovePlanner;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.rpc.RpcReplicaTransport;
 import dev.headstart.core.config.ReplicationConfig;
-import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.io.FileTrees;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.FileEraser;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.GroupMembers;
 import dev.headstart.replication.NotLeaderException;
@@ -29,7 +29,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -181,11 +180,10 @@ final class ReplicaHost implements GroupDirectory, AutoCloseable {
     // The rename is atomic, so a crash cannot leave half a replica.
     Path deleted = directory.resolveSibling(group + ".deleted");
     try {
-      FileTrees.deleteRecursively(deleted);
-      if (Files.exists(directory)) {
-        Files.move(directory, deleted);
-        DurableFiles.syncDirectory(context.directory());
-        FileTrees.deleteRecursively(deleted);
+      FileEraser.deleteTemporary(deleted);
+      if (FileTrees.exists(directory)) {
+        FileEraser.rename(directory, deleted);
+        FileEraser.forCommittedDecision().delete(deleted);
         LOG.info(
             "Deleted the replica of {}, which is now on brokers {}", group, getReplicaIds(group));
       }

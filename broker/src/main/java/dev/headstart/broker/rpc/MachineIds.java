@@ -2,6 +2,7 @@ package dev.headstart.broker.rpc;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.io.FileTrees;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -29,7 +30,7 @@ final class MachineIds {
     try {
       List<String> parts = new ArrayList<>();
       for (Path file : IDENTITY_FILES) {
-        if (Files.isReadable(file)) {
+        if (FileTrees.exists(file)) {
           parts.addAll(Files.readAllLines(file));
         }
       }

@@ -1,5 +1,6 @@
 package dev.headstart.broker.replication;
 
+import dev.headstart.replication.FileEraser;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.NotLeaderException;
 import dev.headstart.replication.ReplicatedGroup;
@@ -50,7 +51,8 @@ public final class InMemoryGroup implements ReplicatedGroup {
     runAndWait(
         () -> {
           StateSnapshot next = stateMachine.takeSnapshot().join();
-          StateFiles.deleteDropped(directory, getSnapshotFiles(), next.files());
+          StateFiles.deleteDropped(
+              directory, getSnapshotFiles(), next.files(), FileEraser.forCommittedDecision());
           snapshot = Optional.of(next);
           entriesAfterSnapshot.clear();
         });
@@ -64,7 +66,7 @@ public final class InMemoryGroup implements ReplicatedGroup {
           if (stateMachine != null) {
             stateMachine.close();
           }
-          StateFiles.truncateTo(directory, getSnapshotFiles());
+          StateFiles.truncateTo(directory, getSnapshotFiles(), FileEraser.forCommittedDecision());
           stateMachine = factory.open(this, directory, snapshot);
           for (Entry entry : entriesAfterSnapshot) {
             stateMachine.apply(entry.term(), entry.index(), entry.data().asReadOnlyBuffer());

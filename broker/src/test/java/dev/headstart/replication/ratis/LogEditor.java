@@ -2,6 +2,7 @@ package dev.headstart.replication.ratis;
 
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.FileEraser;
 import dev.headstart.replication.GroupMembers;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -21,7 +22,7 @@ public final class LogEditor {
     List<SegmentFile> segments = SegmentFile.listSegments(logDirectory);
     SegmentFile segment = segments.get(segments.size() - 1);
     SegmentFile.ValidPrefix prefix = segment.readValidPrefix();
-    segment.truncateTo(prefix);
+    segment.truncateTo(prefix, FileEraser.forCommittedDecision());
     var position = new EntryPosition(prefix.getLast().term(), prefix.getLast().index() + 1);
     ByteArrayOutputStream entry = new ByteArrayOutputStream();
     RatisTypes.toConfigurationEntry(new GroupMembers(position, newIds, oldIds))

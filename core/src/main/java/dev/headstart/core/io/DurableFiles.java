@@ -31,7 +31,13 @@ public final class DurableFiles {
   public static void write(Path file, int formatVersion, byte[] payload) throws IOException {
     ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + payload.length + Integer.BYTES);
     content.putInt(MAGIC).putInt(formatVersion).put(payload);
-    content.putInt(computeChecksum(content.array(), 0, content.position())).flip();
+    content.putInt(computeChecksum(content.array(), 0, content.position()));
+    replaceContent(file, content.array());
+  }
+
+  /** Like {@link #write}, for a file of another layout. */
+  public static void replaceContent(Path file, byte[] bytes) throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(bytes);
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     createDirectories(directory);
     Path temporary = directory.resolve(file.getFileName() + ".tmp");
@@ -58,12 +64,17 @@ public final class DurableFiles {
   /** Like {@link #read(Path, int)}, for a decoder that also reads back to {@code oldestVersion}. */
   public static Optional<byte[]> read(Path file, int oldestVersion, int formatVersion)
       throws IOException {
-    byte[] bytes;
     try {
-      bytes = Files.readAllBytes(file);
+      return Optional.of(
+          decodePayload(file, Files.readAllBytes(file), oldestVersion, formatVersion));
     } catch (NoSuchFileException e) {
       return Optional.empty();
     }
+  }
+
+  /** Like {@link #read(Path, int, int)}, for {@code bytes} that were read from {@code file}. */
+  public static byte[] decodePayload(Path file, byte[] bytes, int oldestVersion, int formatVersion)
+      throws IOException {
     ByteBuffer content = ByteBuffer.wrap(bytes);
     int end = bytes.length - Integer.BYTES;
     if (end < HEADER_BYTES
@@ -80,13 +91,13 @@ public final class DurableFiles {
               + "; this release reads version "
               + formatVersion);
     }
-    return Optional.of(Arrays.copyOfRange(bytes, HEADER_BYTES, end));
+    return Arrays.copyOfRange(bytes, HEADER_BYTES, end);
   }
 
   /** Creates {@code directory} and its missing parents, and makes their entries durable. */
   public static void createDirectories(Path directory) throws IOException {
     Path parent = directory.toAbsolutePath().getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
+    if (parent != null && !FileTrees.exists(directory)) {
       createDirectories(parent);
       Files.createDirectories(directory);
       syncDirectory(parent);

@@ -11,4 +11,9 @@ public record DurableState(long term, String votedFor, long syncedIndex) {
     return syncedIndex >= previous.syncedIndex
         && (term == previous.term ? votedFor.equals(previous.votedFor) : term > previous.term);
   }
+
+  /** Returns this state without the entries after {@code index}. */
+  public DurableState truncateTo(long index) {
+    return new DurableState(term, votedFor, Math.min(syncedIndex, index));
+  }
 }

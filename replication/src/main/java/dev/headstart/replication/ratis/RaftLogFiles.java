@@ -1,24 +1,26 @@
 package dev.headstart.replication.ratis;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.io.FileTrees;
 import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.FileContent;
+import dev.headstart.replication.FileEraser;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.GroupMembers;
-import dev.headstart.replication.StateFiles;
+import dev.headstart.replication.ratis.TermFile.Vote;
+import dev.headstart.replication.snapshot.SnapshotManifest;
+import dev.headstart.replication.snapshot.SnapshotStore;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,11 +31,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftLogFiles {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLogFiles.class);
-  private static final Pattern TERM_LINE = Pattern.compile("^term=(\\d{1,18})$", Pattern.MULTILINE);
 
   private final Path storageDirectory;
   private final Path logDirectory;
-  private final Path termFile;
+  private final TermFile termFile;
+  private final Path replicaDirectory;
+  private final GroupId group;
   private volatile @Nullable Path syncedOpenSegment;
 
   public RaftLogFiles(Path replicaDirectory, GroupId group) {
@@ -42,12 +45,26 @@ public final class RaftLogFiles {
         storageDirectory
             .resolve(RatisTypes.toRaftGroupId(group).getUuid().toString())
             .resolve("current");
-    termFile = logDirectory.resolve("raft-meta");
+    termFile = new TermFile(logDirectory.resolve("raft-meta"));
+    this.replicaDirectory = replicaDirectory;
+    this.group = group;
   }
 
   /** Returns the root of all of Ratis's files, so one rename moves the log, term and vote. */
   public Path getStorageDirectory() {
     return storageDirectory;
+  }
+
+  Path getLogDirectory() {
+    return logDirectory;
+  }
+
+  public void createDirectory() throws IOException {
+    DurableFiles.createDirectories(logDirectory);
+  }
+
+  public StagedLog getStagedLog() {
+    return new StagedLog(replicaDirectory, group);
   }
 
   public List<String> listSegmentNames() throws IOException {
@@ -68,16 +85,25 @@ public final class RaftLogFiles {
     return logDirectory.resolve(name);
   }
 
-  /** Overwrites the term and vote with those of {@code source}. Synced, but not atomic. */
+  /** Stores the term and vote of {@code source}, unless a term at least as high is stored. */
   public void copyTermAndVote(RaftLogFiles source) throws IOException {
-    Files.copy(source.termFile, termFile, StandardCopyOption.REPLACE_EXISTING);
-    StateFiles.syncFile(termFile);
+    termFile.raiseTo(source.termFile.raiseTo(new Vote(0, "")));
+  }
+
+  /** Restores a synced vote. If Ratis fails to write the next one, it leaves an empty file. */
+  public void restoreVote(DurableState state) throws IOException {
+    termFile.raiseTo(new Vote(state.term(), state.votedFor()));
+  }
+
+  /** Stores {@code minTerm} with no vote, unless the stored term is at least as high. */
+  public void raiseTerm(long minTerm) throws IOException {
+    termFile.raiseTo(new Vote(minTerm, ""));
   }
 
   /** Ratis syncs a new segment's content but not its directory entry, so this does. */
   void syncNewSegmentName() throws IOException {
     Path synced = syncedOpenSegment;
-    if (synced == null || !Files.exists(synced)) {
+    if (synced == null || !FileTrees.exists(synced)) {
       List<SegmentFile> segments = SegmentFile.listSegments(logDirectory);
       DurableFiles.syncDirectory(logDirectory);
       syncedOpenSegment =
@@ -90,96 +116,136 @@ public final class RaftLogFiles {
   }
 
   /**
-   * Replaces Ratis's member files, which have no checksum, with the snapshot's members. Later
-   * changes are in the log. Also syncs the log: Ratis counts whatever it reads at start as synced,
-   * although a killed process leaves its last writes in the page cache.
+   * Verifies, repairs and syncs the log for Ratis, which counts whatever it reads at start as
+   * synced. Returns the state that Ratis must then load.
    */
-  void resetMembers(Optional<GroupMembers> members) throws IOException {
-    DurableFiles.createDirectories(logDirectory);
+  DurableState prepareLog(SnapshotStore snapshots) throws IOException {
+    getStagedLog().installLog();
+    createDirectory();
+    checkUnlocked();
     syncedOpenSegment = null;
-    Files.deleteIfExists(logDirectory.resolve("raft-meta.bootstrap"));
-    Files.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
-    if (!Files.exists(termFile)) {
-      raiseTerm(0);
-    }
+    FileContent manifest = snapshots.readProof();
+    EntryPosition last = truncateAtDamage(snapshots.getPosition(), manifest);
+    Vote vote = termFile.raiseTo(new Vote(last.term(), ""));
+    // The member files have no checksum, so the snapshot's members replace them.
+    FileEraser eraser = FileEraser.afterVerifying(List.of(manifest));
+    eraser.delete(logDirectory.resolve("raft-meta.bootstrap"));
+    eraser.delete(logDirectory.resolve("raft-meta.conf"));
+    Optional<GroupMembers> members = snapshots.getLatest().map(SnapshotManifest::members);
     if (members.isPresent()) {
-      Files.write(
+      DurableFiles.replaceContent(
           logDirectory.resolve("raft-meta.conf"),
           RatisTypes.toConfigurationEntry(members.get()).toByteArray());
     }
     for (SegmentFile segment : SegmentFile.listSegments(logDirectory)) {
       if (segment.isOpen()) {
-        StateFiles.syncFile(segment.path());
+        segment.rewriteAndSync();
       }
-    }
-  }
-
-  /** Stores {@code minTerm} with no vote, unless a readable term file is at least as high. */
-  public void raiseTerm(long minTerm) throws IOException {
-    String content =
-        Files.exists(termFile) ? Files.readString(termFile, StandardCharsets.ISO_8859_1) : "";
-    Matcher term = TERM_LINE.matcher(content);
-    if (term.find() && content.contains("votedFor=") && Long.parseLong(term.group(1)) >= minTerm) {
-      return;
-    }
-    DurableFiles.createDirectories(logDirectory);
-    try (OutputStream output = new AtomicFileOutputStream(termFile.toFile())) {
-      output.write(("term=" + minTerm + "\nvotedFor=\n").getBytes(UTF_8));
     }
     DurableFiles.syncDirectory(logDirectory);
+    return new DurableState(vote.term(), vote.votedFor(), last.index());
   }
 
-  /**
-   * Raft's rule for a received snapshot: a log that lacks its last entry holds nothing of value.
-   */
-  public void discardUnlessContains(EntryPosition snapshot) throws IOException {
-    raiseTerm(snapshot.term());
-    List<SegmentFile> segments = SegmentFile.listSegments(logDirectory);
-    if (!segments.isEmpty() && segments.get(0).startIndex() == snapshot.index() + 1) {
-      return;
-    }
-    for (SegmentFile segment : segments) {
-      if (segment.mayContain(snapshot.index())
-          && segment.readValidPrefix().positions().contains(snapshot)) {
-        return;
+  /** Returns the intact entry at {@code index}, if the log has one. */
+  public Optional<EntryPosition> findEntry(long index) throws IOException {
+    for (SegmentFile segment : SegmentFile.listSegments(logDirectory)) {
+      if (segment.mayContain(index)) {
+        return segment.readValidPrefix().positions().stream()
+            .filter(position -> position.index() == index)
+            .findFirst();
       }
     }
-    deleteSegments(segments);
+    return Optional.empty();
   }
 
   /**
-   * Cuts the log back to its longest intact run that continues {@code snapshot}. The result is
-   * indistinguishable from an old disk, so the replica must pass a new rejoin guard.
+   * Raft's rule for a received snapshot: a log with another entry at its index holds nothing of
+   * value. {@link #truncateAtDamage} later discards a log that does not reach the index.
    */
-  public void truncateAtDamage(EntryPosition snapshot) throws IOException {
+  public void discardIfConflicting(EntryPosition snapshot, FileEraser eraser) throws IOException {
+    raiseTerm(snapshot.term());
+    if (conflictsWith(snapshot)) {
+      deleteSegments(SegmentFile.listSegments(logDirectory), eraser);
+    }
+  }
+
+  public boolean conflictsWith(EntryPosition snapshot) throws IOException {
+    return findEntry(snapshot.index()).filter(entry -> !entry.equals(snapshot)).isPresent();
+  }
+
+  /**
+   * Cuts the log back to its longest intact run that continues {@code snapshot}, and returns the
+   * last entry of that run, or {@code snapshot}. An intact log remains unchanged.
+   *
+   * @param manifest the proof of {@code snapshot}
+   */
+  public EntryPosition truncateAtDamage(EntryPosition snapshot, FileContent manifest)
+      throws IOException {
+    List<FileContent> proof = new ArrayList<>(List.of(manifest));
+    Map<SegmentFile, SegmentFile.ValidPrefix> truncated = new HashMap<>();
     List<SegmentFile> discarded = new ArrayList<>();
+    List<SegmentFile> run = new ArrayList<>();
     EntryPosition last = snapshot;
-    boolean ended = false;
+    long nextIndex = -1;
+    boolean isRunOpen = false;
     for (SegmentFile segment : SegmentFile.listSegments(logDirectory)) {
-      if (ended || !segment.mayContain(last.index() + 1)) {
-        discarded.add(segment);
-        continue;
+      if (isRunOpen || segment.startIndex() != nextIndex) {
+        if (segment.startIndex() > snapshot.index() + 1 || nextIndex > snapshot.index() + 1) {
+          discarded.add(segment);
+          continue;
+        }
+        // The snapshot covers the earlier run and the gap after it.
+        discarded.addAll(run);
+        run.clear();
       }
       SegmentFile.ValidPrefix prefix = segment.readValidPrefix();
-      ended = prefix.getLast().index() != segment.endIndex();
-      if (prefix.getLast().index() <= last.index()) {
-        discarded.add(segment);
-      } else {
-        last = prefix.getLast();
-        segment.truncateTo(prefix);
+      if (prefix.damage() != null) {
+        proof.add(prefix.damage());
+        truncated.put(segment, prefix);
+      }
+      (prefix.positions().isEmpty() ? discarded : run).add(segment);
+      nextIndex = segment.startIndex() + prefix.positions().size();
+      isRunOpen = segment.mayContain(nextIndex);
+      last = prefix.getLast().index() > snapshot.index() ? prefix.getLast() : last;
+    }
+    if (nextIndex <= snapshot.index()) {
+      discarded.addAll(run);
+    }
+    if (!discarded.isEmpty() || !truncated.isEmpty()) {
+      FileEraser eraser = FileEraser.afterVerifying(proof);
+      deleteSegments(discarded, eraser);
+      discarded.forEach(truncated::remove);
+      for (var entry : truncated.entrySet()) {
+        entry.getKey().truncateTo(entry.getValue(), eraser);
       }
     }
-    deleteSegments(discarded);
-    raiseTerm(last.term());
-    LOG.warn(
-        "The log in {} is intact up to index {}; the other replicas supply the rest",
-        storageDirectory,
-        last.index());
+    if (proof.size() > 1 || discarded.stream().anyMatch(SegmentFile::isOpen)) {
+      LOG.warn(
+          "The log in {} is intact up to index {}; the other replicas supply the rest",
+          storageDirectory,
+          last.index());
+    }
+    return last;
   }
 
-  private void deleteSegments(List<SegmentFile> segments) throws IOException {
-    for (int index = segments.size() - 1; index >= 0; index--) {
-      Files.delete(segments.get(index).path());
+  /** A node whose close has timed out may still write. */
+  private void checkUnlocked() throws IOException {
+    Path lockFile = logDirectory.resolveSibling("in_use.lock");
+    try (FileChannel channel =
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      var unused = channel.tryLock();
+    } catch (OverlappingFileLockException e) {
+      throw new IOException("another node still holds " + lockFile, e);
+    }
+  }
+
+  /** Starts with the last segment, so that a failure leaves a prefix of the log. */
+  private void deleteSegments(List<SegmentFile> segments, FileEraser eraser) throws IOException {
+    for (SegmentFile segment :
+        segments.stream()
+            .sorted(Comparator.comparingLong(SegmentFile::startIndex).reversed())
+            .toList()) {
+      eraser.delete(segment.path());
     }
     DurableFiles.syncDirectory(logDirectory);
   }

@@ -3,7 +3,6 @@ package dev.headstart.replication.ratis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
@@ -11,7 +10,6 @@ import dev.headstart.replication.GroupMembers;
 import dev.headstart.replication.LogState;
 import dev.headstart.replication.NotLeaderException;
 import dev.headstart.replication.ReplicatedGroup;
-import dev.headstart.replication.StateFiles;
 import dev.headstart.replication.StateMachineFactory;
 import dev.headstart.replication.StateSnapshot;
 import dev.headstart.replication.snapshot.CapturedState;
@@ -19,8 +17,6 @@ import dev.headstart.replication.snapshot.SnapshotManifest;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -41,7 +37,6 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -92,7 +87,7 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
                 .setParameters(RatisRpcType.createParameters(outboundRpc))
                 .build());
     division = server.getDivision(groupId);
-    loadLog(server);
+    server.start();
     submitExecutor = resources.add(new SerialExecutor(context.group() + "-submit", threads));
     readBarrier = new ReadBarrier(context, division, adapter, quorum);
     leaderOperations = new LeaderOperations(context, division, quorum, outboundRpc, submitExecutor);
@@ -103,22 +98,24 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
   }
 
   /**
-   * Loads the log. The node takes no part in its group until {@link #openStateMachine}.
+   * Repairs and loads the log. The node takes no part in its group until {@link #openStateMachine}.
    *
    * @param placedIds the voters to assume while neither the snapshot nor the log names any
-   * @throws CorruptDataException if the files may need {@link RaftLogFiles#truncateAtDamage}
    */
   public static RaftNode openLog(RaftNodeContext context, List<Integer> placedIds)
       throws IOException {
-    Optional<GroupMembers> members = context.snapshots().getLatest().map(SnapshotManifest::members);
-    context.logFiles().resetMembers(members);
+    DurableState stored = context.logFiles().prepareLog(context.snapshots());
+    StagedLog backup = context.logFiles().getStagedLog();
+    backup.stageBackup();
     ResourceStack resources = new ResourceStack();
     try {
-      boolean usesPlacement = members.isEmpty() && placedIds.contains(context.brokerId());
+      boolean usesPlacement =
+          context.snapshots().getLatest().isEmpty() && placedIds.contains(context.brokerId());
       RaftNode node = new RaftNode(context, usesPlacement ? placedIds : List.of(), resources);
-      node.checkLogContinuesSnapshot();
+      node.checkLoadedState(stored);
+      backup.deleteBackup();
       return node;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       resources.close();
       throw e;
     }
@@ -129,7 +126,7 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
     Optional<StateSnapshot> snapshot =
         context.snapshots().getLatest().map(SnapshotManifest::toStateSnapshot);
     Path directory = context.snapshots().getStateDirectory();
-    StateFiles.truncateTo(directory, snapshot.map(StateSnapshot::files).orElse(List.of()));
+    context.snapshots().truncateStateFiles();
     adapter.attach(factory.open(this, directory, snapshot), division);
     Future<?> healthChecks =
         context
@@ -240,10 +237,12 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
 
   /** Also works after {@link #close}, when the result is final. */
   public DurableState getDurableState() {
+    // Ratis raises its term in memory before it writes the term file.
+    RaftStorageMetadata vote = getSyncedVote();
     return new DurableState(
-        getTerm(),
-        Objects.toString(getSyncedVote().getVotedFor(), ""),
-        division.getRaftLog().getFlushIndex());
+        vote.getTerm(),
+        Objects.toString(vote.getVotedFor(), ""),
+        Math.min(division.getRaftLog().getFlushIndex(), adapter.getTruncationIndex() - 1));
   }
 
   public EntryPosition getAppliedPosition() {
@@ -347,28 +346,15 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
     }
   }
 
-  private void loadLog(RaftServer server) throws IOException {
-    try {
-      server.start();
-    } catch (IOException | RuntimeException e) {
-      // Ratis reports corruption with many exception types, so this excludes the other causes.
-      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
-        if (cause instanceof Error
-            || cause instanceof FileSystemException
-            || cause instanceof OverlappingFileLockException) {
-          throw e;
-        }
-      }
-      throw new CorruptDataException("cannot load the log of " + getId() + ": " + e, e);
+  /** Ratis takes a file whose {@code stat} fails for a missing or empty one. */
+  private void checkLoadedState(DurableState stored) throws IOException {
+    if (!getDurableState().equals(stored)) {
+      throw new IOException(
+          "Ratis loaded " + getDurableState() + " for " + getId() + ", expected " + stored);
     }
-  }
-
-  private void checkLogContinuesSnapshot() {
-    RaftLog log = division.getRaftLog();
-    long firstNeededIndex = context.snapshots().getPosition().index() + 1;
-    if (log.getStartIndex() > firstNeededIndex || log.getNextIndex() < firstNeededIndex) {
-      throw new CorruptDataException(
-          "the log of " + getId() + " does not continue at index " + firstNeededIndex);
+    if (context.snapshots().getLatest().isPresent()
+        && division.getRaftConf().getAllPeers().isEmpty()) {
+      throw new IOException("Ratis did not load the members of " + getId());
     }
   }
 }

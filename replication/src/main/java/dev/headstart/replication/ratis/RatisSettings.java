@@ -27,7 +27,9 @@ final class RatisSettings {
   static RaftProperties createProperties(ReplicationConfig config, Path storageDirectory) {
     RaftProperties properties = new RaftProperties();
     properties.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisRpcType.class.getName());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
+    // With a single volume, Ratis formats it if listing it fails. The second one never exists.
+    RaftServerConfigKeys.setStorageDir(
+        properties, List.of(storageDirectory.toFile(), storageDirectory.resolve("none").toFile()));
 
     TimeDuration electionTimeout =
         TimeDuration.valueOf(config.electionTimeout().toMillis(), MILLISECONDS);

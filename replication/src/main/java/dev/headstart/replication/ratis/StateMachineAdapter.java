@@ -46,6 +46,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   private volatile RaftServer.@Nullable Division division;
   private volatile @Nullable GroupMembers members;
   private volatile long leaderTerm = NOT_LEADER;
+  private volatile long truncationIndex = Long.MAX_VALUE;
   private final AtomicLong appliedBytes = new AtomicLong();
 
   StateMachineAdapter(
@@ -169,9 +170,22 @@ final class StateMachineAdapter extends BaseStateMachine {
     failure.complete(cause);
   }
 
+  /** Ratis calls this when a leader's entry conflicts with the one at {@code index}. */
+  @Override
+  public CompletableFuture<Void> truncate(long index) {
+    truncationIndex = Math.min(truncationIndex, index);
+    return CompletableFuture.allOf();
+  }
+
+  /** Returns the first index that a truncation in progress drops, or {@code Long.MAX_VALUE}. */
+  long getTruncationIndex() {
+    return truncationIndex;
+  }
+
   /** Ratis calls this before each fsync of the log. */
   @Override
   public CompletableFuture<Void> flush(long index) {
+    truncationIndex = Long.MAX_VALUE;
     try {
       context.logFiles().syncNewSegmentName();
       return CompletableFuture.allOf();

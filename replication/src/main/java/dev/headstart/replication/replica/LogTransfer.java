@@ -1,22 +1,25 @@
 package dev.headstart.replication.replica;
 
 import dev.headstart.core.Json;
-import dev.headstart.core.io.DurableFiles;
-import dev.headstart.core.io.FileTrees;
 import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.FileEraser;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.ReplicaMessage;
 import dev.headstart.replication.ReplicaMessage.ChunkRequest;
 import dev.headstart.replication.ReplicaTransport;
+import dev.headstart.replication.StateFiles;
 import dev.headstart.replication.ratis.RaftLogFiles;
+import dev.headstart.replication.snapshot.SnapshotStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -31,9 +34,9 @@ public final class LogTransfer {
   private final GroupId group;
   private final ReplicaTransport transport;
   private final BooleanSupplier cancelled;
-  private final Path replicaDirectory;
+
   private final Path downloadDirectory;
-  private final Path stagedStorage;
+
   private final RaftLogFiles localLog;
   private final RaftLogFiles downloadedLog;
 
@@ -41,9 +44,9 @@ public final class LogTransfer {
     this.group = group;
     this.transport = context.transport();
     this.cancelled = cancelled;
-    replicaDirectory = context.getDirectory(group);
+    Path replicaDirectory = context.getDirectory(group);
     downloadDirectory = replicaDirectory.resolve("raft.download");
-    stagedStorage = replicaDirectory.resolve("raft.staged");
+
     localLog = new RaftLogFiles(replicaDirectory, group);
     downloadedLog = new RaftLogFiles(downloadDirectory, group);
   }
@@ -63,10 +66,11 @@ public final class LogTransfer {
   /** Copies the segments of broker {@code sourceId}. The local node can keep running. */
   void downloadLog(int sourceId) throws IOException {
     deleteDownload();
-    downloadedLog.raiseTerm(0);
+    downloadedLog.createDirectory();
     byte[] names = sendRequest(sourceId, ReplicaMessage.LIST_LOG_SEGMENTS, group);
     for (String name : Json.decode(names, String[].class)) {
-      try (OutputStream output = Files.newOutputStream(downloadedLog.resolveSegment(name))) {
+      Path segment = downloadedLog.resolveSegment(name);
+      try (OutputStream output = Files.newOutputStream(segment, StandardOpenOption.CREATE_NEW)) {
         int receivedBytes = CHUNK_BYTES;
         for (long offsetBytes = 0; receivedBytes == CHUNK_BYTES; offsetBytes += receivedBytes) {
           ChunkRequest request = new ChunkRequest(group, name, offsetBytes, CHUNK_BYTES);
@@ -75,6 +79,7 @@ public final class LogTransfer {
           receivedBytes = chunk.length;
         }
       }
+      StateFiles.syncFile(segment);
     }
   }
 
@@ -82,34 +87,28 @@ public final class LogTransfer {
    * Verifies, syncs, commits and installs the download. The replica keeps its own term and vote,
    * unless the new log ends in a higher term. No node may be open.
    *
-   * @throws IOException unless the download is intact from {@code snapshot} to {@code lastEntry}
+   * @throws IOException unless the download is intact from the snapshot to {@code lastEntry}
    */
-  void commitDownload(EntryPosition snapshot, EntryPosition lastEntry) throws IOException {
+  void commitDownload(SnapshotStore snapshots, EntryPosition lastEntry) throws IOException {
+    EntryPosition snapshot = snapshots.getPosition();
     downloadedLog.copyTermAndVote(localLog);
-    downloadedLog.truncateAtDamage(snapshot);
-    downloadedLog.discardUnlessContains(lastEntry);
-    if (downloadedLog.listSegmentNames().isEmpty()) {
+    downloadedLog.raiseTerm(downloadedLog.truncateAtDamage(snapshot, snapshots.readProof()).term());
+    if (!downloadedLog.findEntry(lastEntry.index()).equals(Optional.of(lastEntry))) {
       throw new IOException(
           "the copy is not intact from log index " + snapshot.index() + " to " + lastEntry.index());
     }
-    Files.move(downloadedLog.getStorageDirectory(), stagedStorage);
-    DurableFiles.syncDirectory(replicaDirectory);
+    localLog.getStagedLog().stageLog(downloadedLog);
     installStaged();
   }
 
   /** Completes a committed replacement. Repeatable after a crash. No node may be open. */
   void installStaged() throws IOException {
     deleteDownload();
-    if (Files.exists(stagedStorage)) {
-      Path storage = localLog.getStorageDirectory();
-      FileTrees.deleteRecursively(storage);
-      Files.move(stagedStorage, storage);
-      DurableFiles.syncDirectory(replicaDirectory);
-    }
+    localLog.getStagedLog().installLog();
   }
 
   void deleteDownload() throws IOException {
-    FileTrees.deleteRecursively(downloadDirectory);
+    FileEraser.deleteTemporary(downloadDirectory);
   }
 
   private byte[] sendRequest(int sourceId, ReplicaMessage type, Object request) throws IOException {

@@ -2,7 +2,6 @@ package dev.headstart.replication.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.LogState;
 import dev.headstart.replication.RaftGuard;
@@ -14,7 +13,6 @@ import dev.headstart.replication.snapshot.SnapshotManifest;
 import dev.headstart.replication.snapshot.SnapshotStore;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,8 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One run of a local replica. Its thread does all blocking work: it starts the node, carries out
  * commands, saves and installs snapshots, repairs files, and restarts the node after a failure such
- * as a full disk. The run ends if the disk may have lost data, because its guard then no longer
- * holds. Public methods are thread-safe.
+ * as a full disk. The run ends if the disk has lost synced entries, because its guard then no
+ * longer holds. Public methods are thread-safe.
  */
 public final class Replica implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -56,9 +54,12 @@ public final class Replica implements AutoCloseable {
   private volatile @Nullable RaftNode node;
   private volatile String stoppedReason = "starting";
   private @Nullable SnapshotSchedule schedule;
-  private @Nullable DurableState stateAtFailure;
+
+  /** What the last node of this run had synced when it stopped, and the next one must find. */
+  private @Nullable DurableState promisedState;
+
   private boolean abandonsLog;
-  private boolean hasReportedLog;
+
   private boolean verifyFilesAtStart;
 
   private Replica(
@@ -235,31 +236,30 @@ public final class Replica implements AutoCloseable {
       throw e;
     }
     schedule = new SnapshotSchedule(context.config(), context.groups(), opened, getSnapshots());
-    stateAtFailure = null;
-    hasReportedLog = true;
+
     node = opened;
     return opened;
   }
 
   private RaftNode openLog() throws IOException {
-    List<Integer> placedIds = context.groups().getReplicaIds(group);
-    RaftNode opened;
-    try {
-      opened = RaftNode.openLog(createNodeContext(), placedIds);
-    } catch (CorruptDataException e) {
-      LOG.warn("Verifying the log of {}: {}", group, e.getMessage());
-      if (hasReportedLog && stateAtFailure == null) {
-        throw e;
-      }
-      storage.getLogFiles().truncateAtDamage(getSnapshots().getPosition());
-      opened = RaftNode.openLog(createNodeContext(), placedIds);
+    if (promisedState != null) {
+      storage.getLogFiles().restoreVote(promisedState);
     }
-    if (stateAtFailure == null || opened.getDurableState().includesState(stateAtFailure)) {
+    RaftNode opened = RaftNode.openLog(createNodeContext(), context.groups().getReplicaIds(group));
+    DurableState loaded = opened.getDurableState();
+    if (promisedState == null || loaded.includesState(promisedState)) {
       return opened;
     }
     opened.close();
-    stateAtFailure = null;
-    throw new IOException("the disk has lost synced entries");
+    // A new guard waits for every other member, so it is used only if the disk has lost data.
+    failed = true;
+    throw new IOException(
+        "the disk has lost synced entries: " + loaded + ", expected " + promisedState);
+  }
+
+  /** Allows the next node to lack the entries after {@code index}, which a leader has replaced. */
+  private void releaseEntriesAfter(long index) {
+    promisedState = promisedState == null ? null : promisedState.truncateTo(index);
   }
 
   private RaftNodeContext createNodeContext() {
@@ -282,6 +282,9 @@ public final class Replica implements AutoCloseable {
     Optional<SnapshotManifest> staged = storage.stageSnapshot(minIndex, damagedNames);
     if (staged.isPresent()) {
       stopNode("installing a snapshot");
+      if (storage.getLogFiles().conflictsWith(staged.get().position())) {
+        releaseEntriesAfter(staged.get().position().index());
+      }
       getSnapshots().commitStaged(staged.get());
       damagedNames.forEach(repairs::completeRepair);
     }
@@ -304,7 +307,8 @@ public final class Replica implements AutoCloseable {
           return;
         }
       }
-      getLogTransfer().commitDownload(getSnapshots().getPosition(), source.lastEntry());
+      releaseEntriesAfter(source.lastEntry().index());
+      getLogTransfer().commitDownload(getSnapshots(), source.lastEntry());
       LOG.warn(
           "Copied the log of {} from broker {} so that a leader can be elected",
           group,
@@ -324,13 +328,7 @@ public final class Replica implements AutoCloseable {
       LOG.error("The replica of {} failed and will restart", group, failure);
     }
     context.getCounter("failures", group).increment();
-    RaftNode stopped = node;
     stopNode(reason);
-    // A new guard waits for every other member, so it is used only if the disk may have lost data.
-    if (stopped != null) {
-      stateAtFailure = stopped.getDurableState();
-    }
-    failed = hasReportedLog && stateAtFailure == null;
   }
 
   private void stopNode(String reason) {
@@ -339,6 +337,7 @@ public final class Replica implements AutoCloseable {
     node = null;
     if (running != null) {
       running.close();
+      promisedState = running.getDurableState();
     }
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param log null while the log is closed
  * @param leaderAgeMs how long it has led, if {@code leader}
- * @param failed whether the run has ended, because its disk may have lost data
+ * @param failed whether the run has ended, because its disk has lost synced entries
  * @param problem why the replica is not caught up; null if it is
  */
 public record ReplicaReport(

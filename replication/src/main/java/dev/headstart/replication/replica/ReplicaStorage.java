@@ -1,7 +1,8 @@
 package dev.headstart.replication.replica;
 
-import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.io.FileTrees;
+import dev.headstart.replication.FileEraser;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.ratis.RaftLogFiles;
 import dev.headstart.replication.snapshot.BalancedSnapshotSource;
@@ -13,7 +14,6 @@ import dev.headstart.replication.snapshot.SnapshotSource;
 import dev.headstart.replication.snapshot.SnapshotStore;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -87,22 +87,19 @@ final class ReplicaStorage {
   /** Completes a committed snapshot installation and loads the manifest. No node may be open. */
   void load() throws IOException {
     DurableFiles.createDirectories(snapshots.getStateDirectory());
+    // An earlier attempt may have failed between a rename and its sync.
+    DurableFiles.syncDirectory(context.directory());
+    DurableFiles.syncDirectory(directory);
     logTransfer.installStaged();
-    try {
-      Optional<SnapshotManifest> staged = snapshots.readStaged();
-      if (staged.isPresent()) {
-        logFiles.discardUnlessContains(staged.get().position());
-        snapshots.installStaged(staged.get());
-        context.getCounter("snapshots.installed", group).increment();
-      }
-      snapshots.load();
-    } catch (CorruptDataException e) {
-      LOG.warn("Rebuilding {} from the other replicas: {}", group, e.getMessage());
-      Files.deleteIfExists(caughtUpMarker);
-      DurableFiles.syncDirectory(directory);
-      snapshots.deleteManifests();
+    logFiles.createDirectory();
+    if (snapshots.deleteIfCorrupt(caughtUpMarker)) {
+      LOG.warn("Rebuilding {} from the other replicas: its manifest fails its checksum", group);
     }
-    initialized = Files.exists(caughtUpMarker);
+    if (snapshots.installStaged(logFiles::discardIfConflicting)) {
+      context.getCounter("snapshots.installed", group).increment();
+    }
+    snapshots.load();
+    initialized = FileTrees.exists(caughtUpMarker);
   }
 
   /**
@@ -167,8 +164,11 @@ final class ReplicaStorage {
 
   /** Renames the directory, which leaves this replica uninitialized. */
   Path renameDirectory(String suffix) throws IOException {
-    Path target = Files.move(directory, directory.resolveSibling(group + "." + suffix));
-    DurableFiles.syncDirectory(context.directory());
+    Path target = directory.resolveSibling(group + "." + suffix);
+    // An earlier attempt may have failed after the rename.
+    if (FileTrees.exists(directory)) {
+      FileEraser.rename(directory, target);
+    }
     return target;
   }
 

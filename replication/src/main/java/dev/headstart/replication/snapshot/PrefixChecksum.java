@@ -1,5 +1,6 @@
 package dev.headstart.replication.snapshot;
 
+import dev.headstart.core.io.FileTrees;
 import dev.headstart.replication.snapshot.SnapshotManifest.StoredFile;
 import java.io.EOFException;
 import java.io.IOException;
@@ -18,7 +19,7 @@ final class PrefixChecksum {
 
   /** True if {@code path} exists and starts with the bytes that {@code expected} describes. */
   static boolean matchesFile(Path path, StoredFile expected) throws IOException {
-    if (!Files.exists(path) || Files.size(path) < expected.lengthBytes()) {
+    if (!FileTrees.exists(path) || Files.size(path) < expected.lengthBytes()) {
       return false;
     }
     try (FileChannel channel = FileChannel.open(path)) {

@@ -3,13 +3,15 @@ package dev.headstart.replication.snapshot;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.io.FileTrees;
 import dev.headstart.core.net.RemoteException;
+import dev.headstart.replication.FileEraser;
 import dev.headstart.replication.ReplicaTransport;
 import dev.headstart.replication.StateFiles;
 import dev.headstart.replication.snapshot.SnapshotManifest.StoredFile;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.io.RandomAccessFile;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -92,7 +94,7 @@ public final class SnapshotFetcher {
       Files.copy(staged, Channels.newOutputStream(target));
       target.force(false);
     }
-    Files.delete(staged);
+    FileEraser.deleteTemporary(staged);
   }
 
   private static SnapshotManifest fetchManifest(SnapshotSource source) throws IOException {
@@ -112,13 +114,13 @@ public final class SnapshotFetcher {
     for (int index = files.size() - 1; index >= 0; index--) {
       StoredFile file = files.get(index);
       Path staged = store.getStagingDirectory().resolve(file.name());
-      if (file.equals(stagedFiles.get(file.name())) && Files.exists(staged)) {
+      if (file.equals(stagedFiles.get(file.name())) && FileTrees.exists(staged)) {
         continue;
       }
       if (!damagedNames.contains(file.name())
           && (localFiles.contains(file) || syncIfIntact(file))) {
         localFiles.add(file);
-        Files.deleteIfExists(staged);
+        FileEraser.deleteTemporary(staged);
         continue;
       }
       try {
@@ -147,10 +149,12 @@ public final class SnapshotFetcher {
     Path staged = store.getStagingDirectory().resolve(file.name());
     Path local = store.getStateDirectory().resolve(file.name());
     stagedFiles.remove(file.name());
-    if (!Files.exists(staged) && Files.exists(local) && Files.size(local) < file.lengthBytes()) {
+    if (!FileTrees.exists(staged)
+        && FileTrees.exists(local)
+        && Files.size(local) < file.lengthBytes()) {
       Files.copy(local, staged);
     }
-    boolean isExtended = Files.exists(staged) && downloadRemainder(source, file, staged);
+    boolean isExtended = FileTrees.exists(staged) && downloadRemainder(source, file, staged);
     if (!isExtended && !downloadRemainder(source, file, staged)) {
       throw new IOException(file.name() + " from " + source + " fails its checksum");
     }
@@ -163,10 +167,12 @@ public final class SnapshotFetcher {
   private boolean downloadRemainder(SnapshotSource source, StoredFile file, Path target)
       throws IOException {
     Deque<CompletableFuture<byte[]>> inFlight = new ArrayDeque<>();
-    try (RandomAccessFile output = new RandomAccessFile(target.toFile(), "rw")) {
-      long requestedBytes = Math.min(output.length(), file.lengthBytes());
-      output.setLength(requestedBytes);
-      output.seek(requestedBytes);
+    if (FileTrees.exists(target) && Files.size(target) > file.lengthBytes()) {
+      FileEraser.deleteTemporary(target);
+    }
+    try (OutputStream output =
+        Files.newOutputStream(target, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      long requestedBytes = Files.size(target);
       while (requestedBytes < file.lengthBytes() || !inFlight.isEmpty()) {
         if (cancelled.getAsBoolean()) {
           throw new InterruptedIOException("the transfer of " + file.name() + " was cancelled");
@@ -184,7 +190,7 @@ public final class SnapshotFetcher {
     }
     boolean isIntact = PrefixChecksum.matchesFile(target, file);
     if (!isIntact) {
-      Files.delete(target);
+      FileEraser.deleteTemporary(target);
     }
     return isIntact;
   }

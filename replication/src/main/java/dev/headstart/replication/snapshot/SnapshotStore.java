@@ -1,7 +1,11 @@
 package dev.headstart.replication.snapshot;
 
+import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.io.FileTrees;
 import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.FileContent;
+import dev.headstart.replication.FileEraser;
 import dev.headstart.replication.StateFiles;
 import dev.headstart.replication.StateSnapshot;
 import dev.headstart.replication.StateSnapshot.FilePrefix;
@@ -11,12 +15,10 @@ import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -30,6 +32,7 @@ public final class SnapshotStore {
   static final int MAX_CHUNK_BYTES = 1 << 20;
   private static final int FORMAT_VERSION = 1;
 
+  private final Path replicaDirectory;
   private final Path manifestFile;
   private final Path stagedManifestFile;
   private final Path stateDirectory;
@@ -38,6 +41,7 @@ public final class SnapshotStore {
   private volatile Optional<SnapshotManifest> latest = Optional.empty();
 
   public SnapshotStore(Path replicaDirectory) {
+    this.replicaDirectory = replicaDirectory;
     manifestFile = replicaDirectory.resolve("snapshot");
     stagedManifestFile = replicaDirectory.resolve("snapshot.staged");
     stateDirectory = replicaDirectory.resolve("state");
@@ -67,13 +71,47 @@ public final class SnapshotStore {
   /** Reads the manifest, or throws {@link CorruptDataException}. */
   public void load() throws IOException {
     runningChecksums.clear();
-    latest = DurableFiles.read(manifestFile, FORMAT_VERSION).map(SnapshotManifest::decode);
+    latest = decodeManifest(manifestFile, FileContent.read(manifestFile));
   }
 
-  public void deleteManifests() throws IOException {
-    latest = Optional.empty();
-    Files.deleteIfExists(manifestFile);
-    Files.deleteIfExists(stagedManifestFile);
+  /** Reads the manifest as proof of what {@link #getLatest} returns, or throws if it differs. */
+  public FileContent readProof() throws IOException {
+    FileContent content = FileContent.read(manifestFile);
+    if (!decodeManifest(manifestFile, content)
+        .map(SnapshotManifest::position)
+        .equals(latest.map(SnapshotManifest::position))) {
+      throw new IOException(manifestFile + " has changed since it was loaded");
+    }
+    return content;
+  }
+
+  /** Cuts the state machine's files back to the snapshot. */
+  public void truncateStateFiles() throws IOException {
+    StateFiles.truncateTo(
+        stateDirectory, listPrefixes(), FileEraser.afterVerifying(List.of(readProof())));
+  }
+
+  /**
+   * If a manifest fails its checksum, deletes {@code dependentFile} and then both manifests.
+   *
+   * @return whether it did
+   */
+  public boolean deleteIfCorrupt(Path dependentFile) throws IOException {
+    // A staged manifest supersedes the other one.
+    Path file = FileTrees.exists(stagedManifestFile) ? stagedManifestFile : manifestFile;
+    FileContent content = FileContent.read(file);
+    try {
+      var unused = decodeManifest(file, content);
+      return false;
+    } catch (CorruptDataException e) {
+      FileEraser eraser = FileEraser.afterVerifying(List.of(content));
+      latest = Optional.empty();
+      for (Path path : List.of(dependentFile, manifestFile, stagedManifestFile)) {
+        eraser.delete(path);
+        DurableFiles.syncDirectory(replicaDirectory);
+      }
+      return true;
+    }
   }
 
   /**
@@ -99,10 +137,13 @@ public final class SnapshotStore {
   /** Replaces the manifest, then deletes the files that it no longer lists. May be retried. */
   public void saveManifest(SnapshotManifest manifest) throws IOException {
     DurableFiles.write(manifestFile, FORMAT_VERSION, manifest.encode());
-    List<FilePrefix> previousPrefixes =
-        latest.map(old -> old.toStateSnapshot().files()).orElse(List.of());
+    List<FilePrefix> previousPrefixes = listPrefixes();
     latest = Optional.of(manifest);
-    StateFiles.deleteDropped(stateDirectory, previousPrefixes, manifest.toStateSnapshot().files());
+    StateFiles.deleteDropped(
+        stateDirectory,
+        previousPrefixes,
+        listPrefixes(),
+        FileEraser.afterVerifying(List.of(readProof())));
     runningChecksums
         .keySet()
         .retainAll(manifest.files().stream().map(StoredFile::name).collect(Collectors.toSet()));
@@ -111,7 +152,7 @@ public final class SnapshotStore {
   /** True if the file is at least as long as listed. Reads no content. */
   public boolean hasListedLength(StoredFile file) throws IOException {
     Path path = stateDirectory.resolve(file.name());
-    return Files.exists(path) && Files.size(path) >= file.lengthBytes();
+    return FileTrees.exists(path) && Files.size(path) >= file.lengthBytes();
   }
 
   /** Reads the file's prefix and compares its checksum. */
@@ -135,29 +176,53 @@ public final class SnapshotStore {
 
   /**
    * Commits to a snapshot whose files have been staged. The state machine must be closed. After a
-   * crash, {@link #readStaged} finds it and {@link #installStaged} can be repeated.
+   * crash, {@link #installStaged} can be repeated.
    */
   public void commitStaged(SnapshotManifest manifest) throws IOException {
     DurableFiles.syncDirectory(stagingDirectory);
     DurableFiles.write(stagedManifestFile, FORMAT_VERSION, manifest.encode());
   }
 
-  public Optional<SnapshotManifest> readStaged() throws IOException {
-    return DurableFiles.read(stagedManifestFile, FORMAT_VERSION).map(SnapshotManifest::decode);
+  /** Adapts the log to a staged snapshot. Must be repeatable. */
+  public interface LogAdapter {
+    void adaptLog(EntryPosition snapshot, FileEraser eraser) throws IOException;
   }
 
-  public void installStaged(SnapshotManifest manifest) throws IOException {
+  /** Installs the committed staged snapshot, and returns false if there is none. */
+  public boolean installStaged(LogAdapter log) throws IOException {
+    FileContent content = FileContent.read(stagedManifestFile);
+    SnapshotManifest manifest = decodeManifest(stagedManifestFile, content).orElse(null);
+    if (manifest == null) {
+      return false;
+    }
+    FileEraser eraser = FileEraser.afterVerifying(List.of(content));
+    log.adaptLog(manifest.position(), eraser);
     DurableFiles.createDirectories(stateDirectory);
     for (StoredFile file : manifest.files()) {
       Path staged = stagingDirectory.resolve(file.name());
-      if (Files.exists(staged)) {
-        Files.move(staged, stateDirectory.resolve(file.name()), StandardCopyOption.ATOMIC_MOVE);
+      if (FileTrees.exists(staged)) {
+        eraser.replace(staged, stateDirectory.resolve(file.name()));
       }
     }
     DurableFiles.syncDirectory(stateDirectory);
-    Files.move(stagedManifestFile, manifestFile, StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.syncDirectory(Objects.requireNonNull(manifestFile.getParent()));
-    StateFiles.truncateTo(stagingDirectory, List.of());
+    eraser.replace(stagedManifestFile, manifestFile);
+    DurableFiles.syncDirectory(replicaDirectory);
+    FileEraser.deleteTemporary(stagingDirectory);
+    return true;
+  }
+
+  private List<FilePrefix> listPrefixes() {
+    return latest.map(manifest -> manifest.toStateSnapshot().files()).orElse(List.of());
+  }
+
+  private static Optional<SnapshotManifest> decodeManifest(Path file, FileContent content)
+      throws IOException {
+    byte[] bytes = content.getBytes().orElse(null);
+    return bytes == null
+        ? Optional.empty()
+        : Optional.of(
+            SnapshotManifest.decode(
+                DurableFiles.decodePayload(file, bytes, FORMAT_VERSION, FORMAT_VERSION)));
   }
 
   private StoredFile syncFile(FilePrefix prefix) throws IOException {

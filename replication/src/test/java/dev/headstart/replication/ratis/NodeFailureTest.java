@@ -8,8 +8,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.headstart.core.io.CorruptDataException;
-import dev.headstart.replication.EntryPosition;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -96,21 +94,19 @@ class NodeFailureTest extends RaftTestBase {
   }
 
   @Test
-  void onlyDamagedFilesCountAsCorruption() throws Exception {
+  void startTruncatesOnlyADamagedLog() throws Exception {
     RaftNode node = startScriptedFollower();
-    assertThatThrownBy(this::startScriptedFollower)
-        .as("the directory is locked")
-        .isNotInstanceOf(CorruptDataException.class);
+    assertThatThrownBy(this::startScriptedFollower).hasMessageContaining("in_use.lock");
     node.close();
-
     Path segment = group.getLogDirectory(1).resolve("log_inprogress_0");
     byte[] content = Files.readAllBytes(segment);
-    group.getLogFiles(1).truncateAtDamage(EntryPosition.NONE);
+    group.startNode(1, RaftTestGroup.MAX_ELECTION_TIMEOUT).close();
     assertThat(segment).hasBinaryContent(content);
 
     content[content.length - 6] ^= 1;
     Files.write(segment, content);
-    assertThatThrownBy(this::startScriptedFollower).isInstanceOf(CorruptDataException.class);
+    assertThat(group.startNode(1, RaftTestGroup.MAX_ELECTION_TIMEOUT).getDurableState())
+        .isEqualTo(new DurableState(1, "", 0));
   }
 
   @Test

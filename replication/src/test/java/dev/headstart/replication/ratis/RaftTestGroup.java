@@ -135,7 +135,7 @@ public final class RaftTestGroup implements AutoCloseable {
                 transport,
                 new OpenGuard(true),
                 getLogFiles(brokerId),
-                new SnapshotStore(directory.resolve("broker-" + brokerId)),
+                getSnapshots(brokerId),
                 timer,
                 name -> CompletableFuture.allOf(),
                 id -> true,
@@ -189,6 +189,12 @@ public final class RaftTestGroup implements AutoCloseable {
 
   RaftLogFiles getLogFiles(int brokerId) {
     return new RaftLogFiles(directory.resolve("broker-" + brokerId), GROUP);
+  }
+
+  SnapshotStore getSnapshots(int brokerId) throws IOException {
+    SnapshotStore snapshots = new SnapshotStore(directory.resolve("broker-" + brokerId));
+    snapshots.load();
+    return snapshots;
   }
 
   Path getLogDirectory(int brokerId) throws IOException {

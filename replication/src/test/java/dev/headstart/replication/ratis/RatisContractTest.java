@@ -13,6 +13,7 @@ import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupMembers;
 import dev.headstart.replication.ReplicaMessage;
 import dev.headstart.replication.ReplicatedGroup;
+import dev.headstart.replication.snapshot.SnapshotManifest;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -21,13 +22,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.storage.RaftStorageImpl;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -166,17 +165,16 @@ class RatisContractTest extends RaftTestBase {
   @Test
   void ratisReadsTheTermAndMemberFilesThatThisPackageWrites() throws Exception {
     group.getLogFiles(1).raiseTerm(7);
-    RaftServer.Division division =
-        group.startNode(1, RaftTestGroup.MAX_ELECTION_TIMEOUT).getDivision();
-    assertThat(division.getInfo().getCurrentTerm()).isEqualTo(7);
+    RaftNode node = group.startNode(1, RaftTestGroup.MAX_ELECTION_TIMEOUT);
+    assertThat(node.getTerm()).isEqualTo(7);
+    node.close();
 
+    GroupMembers members = new GroupMembers(new EntryPosition(7, 3), List.of(1, 4, 5), List.of());
     group
-        .getLogFiles(1)
-        .resetMembers(
-            Optional.of(new GroupMembers(new EntryPosition(7, 3), List.of(1, 4, 5), List.of())));
-    var storage = (RaftStorageImpl) division.getRaftStorage();
-    assertThat(RatisTypes.toBrokerIds(storage.readRaftConfiguration().getAllPeers()))
-        .containsExactlyInAnyOrder(1, 4, 5);
+        .getSnapshots(1)
+        .saveManifest(new SnapshotManifest(members.position(), members, List.of(), new byte[0]));
+    node = group.startNode(1, RaftTestGroup.MAX_ELECTION_TIMEOUT);
+    assertThat(node.readLogState(true).memberIds()).containsExactlyInAnyOrder(1, 4, 5);
   }
 
   /** RATIS-2717: Ratis cannot read a record that is within a few bytes of its size limit. */
@@ -193,7 +191,8 @@ class RatisContractTest extends RaftTestBase {
         .isEqualTo(
             new SegmentFile.ValidPrefix(
                 List.of(new EntryPosition(2, 1), new EntryPosition(2, 2)),
-                Files.size(segment.path())));
+                (int) Files.size(segment.path()),
+                null));
     group.startNode(1, RaftTestGroup.MAX_ELECTION_TIMEOUT);
     assertThat(group.getLog(1).getNextIndex()).isEqualTo(3);
   }

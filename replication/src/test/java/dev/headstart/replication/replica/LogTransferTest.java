@@ -8,6 +8,7 @@ import dev.headstart.replication.GroupId;
 import dev.headstart.replication.ReplicaMessage.ChunkRequest;
 import dev.headstart.replication.ratis.RaftLogFiles;
 import dev.headstart.replication.ratis.RaftTestGroup;
+import dev.headstart.replication.snapshot.SnapshotStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ class LogTransferTest {
     Path termFile = Files.writeString(segment.resolveSibling("raft-meta"), vote);
     byte[] expected = Files.readAllBytes(downloadedSegment);
 
-    transfer.commitDownload(EntryPosition.NONE, DOWNLOAD_END);
+    transfer.commitDownload(new SnapshotStore(replica), DOWNLOAD_END);
     transfer.installStaged();
     assertThat(segment).hasBinaryContent(expected);
     assertThat(termFile).hasContent(vote);
@@ -48,7 +49,7 @@ class LogTransferTest {
   /** A recovery raises the term while no node is open, so it can run before the next start. */
   @Test
   void keepsATermThatIsRaisedBeforeTheNextStart() throws IOException {
-    transfer.commitDownload(EntryPosition.NONE, DOWNLOAD_END);
+    transfer.commitDownload(new SnapshotStore(replica), DOWNLOAD_END);
     new RaftLogFiles(replica, GROUP).raiseTerm(9);
     transfer.installStaged();
     assertThat(segment.resolveSibling("raft-meta")).content().contains("term=9");
@@ -71,7 +72,7 @@ class LogTransferTest {
     corrupt[corrupt.length / 2] ^= 1;
     Files.write(downloadedSegment, corrupt);
 
-    assertThatThrownBy(() -> transfer.commitDownload(EntryPosition.NONE, DOWNLOAD_END))
+    assertThatThrownBy(() -> transfer.commitDownload(new SnapshotStore(replica), DOWNLOAD_END))
         .hasMessageContaining("not intact");
     transfer.installStaged();
     assertThat(segment).hasBinaryContent(expected);

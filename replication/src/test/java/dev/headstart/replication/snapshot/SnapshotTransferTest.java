@@ -87,7 +87,7 @@ class SnapshotTransferTest {
     Files.write(remote.getStateDirectory().resolve("older"), new byte[50]);
     assertThatThrownBy(() -> fetcher.stageSnapshot(source, 0, Set.of()))
         .hasMessageContaining("fails its checksum");
-    assertThat(local.readStaged()).isEmpty();
+    assertThat(local.installStaged((snapshot, eraser) -> {})).isFalse();
 
     writeFile(remote, new FilePrefix("older", 50));
     reopenLocal();
@@ -193,7 +193,7 @@ class SnapshotTransferTest {
 
   private void assertInstallsAfterCrash() throws IOException {
     reopenLocal();
-    local.installStaged(local.readStaged().orElseThrow());
+    assertThat(local.installStaged((snapshot, eraser) -> {})).isTrue();
     local.load();
     assertThat(local.getPosition()).isEqualTo(remote.getPosition());
     for (SnapshotManifest.StoredFile file : remote.getFiles()) {

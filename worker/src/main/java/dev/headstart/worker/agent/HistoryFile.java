@@ -2,6 +2,7 @@ package dev.headstart.worker.agent;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.headstart.core.Json;
+import dev.headstart.core.io.FileTrees;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -62,7 +63,7 @@ final class HistoryFile {
       return;
     }
     try {
-      if (!tailVerified && Files.exists(file)) {
+      if (!tailVerified && FileTrees.exists(file)) {
         truncatePartialLine();
       }
       Files.writeString(file, pendingLines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);

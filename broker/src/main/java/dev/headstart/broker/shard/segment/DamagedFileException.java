@@ -8,13 +8,24 @@ public final class DamagedFileException extends IOException {
   private static final long serialVersionUID = 1L;
 
   private final String fileName;
+  private final boolean needsRepair;
 
-  DamagedFileException(Path directory, String fileName, Exception cause) {
-    super(directory.resolve(fileName) + " is damaged: " + cause, cause);
+  DamagedFileException(Path directory, String fileName, Exception cause, boolean needsRepair) {
+    super(
+        directory.resolve(fileName)
+            + (needsRepair ? " is damaged: " : " cannot be opened: ")
+            + cause,
+        cause);
+    this.needsRepair = needsRepair;
     this.fileName = fileName;
   }
 
   public String getFileName() {
     return fileName;
+  }
+
+  /** False if the file could not be opened, which says nothing about its content. */
+  public boolean needsRepair() {
+    return needsRepair;
   }
 }

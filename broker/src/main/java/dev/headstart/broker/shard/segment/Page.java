@@ -1,7 +1,9 @@
 package dev.headstart.broker.shard.segment;
 
 import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.io.FileTrees;
 import dev.headstart.core.record.SegmentRecord;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -16,8 +18,19 @@ record Page(String fileName, int position, int lengthBytes, long firstOffset) {
       file.seek(position);
       file.readFully(bytes);
       return SegmentRecord.decodeAll(bytes, firstOffset);
+    } catch (FileNotFoundException e) {
+      // Also thrown if the process has no free descriptor.
+      throw new DamagedFileException(directory, fileName, e, isMissing(directory));
     } catch (IOException | CorruptDataException e) {
-      throw new DamagedFileException(directory, fileName, e);
+      throw new DamagedFileException(directory, fileName, e, true);
+    }
+  }
+
+  private boolean isMissing(Path directory) {
+    try {
+      return !FileTrees.exists(directory.resolve(fileName));
+    } catch (IOException e) {
+      return false;
     }
   }
 }

@@ -3,9 +3,9 @@ package dev.headstart.broker.shard.segment;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.record.SegmentRecord;
+import dev.headstart.replication.FileEraser;
 import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -128,7 +128,7 @@ public final class SegmentLog {
       }
     }
     for (String fileName : deletions) {
-      Files.deleteIfExists(directory.resolve(fileName));
+      FileEraser.forCommittedDecision().delete(directory.resolve(fileName));
       synchronized (this) {
         pendingDeletions.remove();
       }

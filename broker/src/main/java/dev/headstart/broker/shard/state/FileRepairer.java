@@ -29,7 +29,7 @@ public final class FileRepairer {
   @SuppressWarnings("FutureReturnValueIgnored")
   public void startRepair(DamagedFileException damage) {
     String fileName = damage.getFileName();
-    if (filesInRepair.add(fileName)) {
+    if (damage.needsRepair() && filesInRepair.add(fileName)) {
       LOG.warn("{}; repairing it from another replica", damage.getMessage());
       repairFile.apply(fileName).whenComplete((result, failure) -> filesInRepair.remove(fileName));
     }
@@ -46,6 +46,9 @@ public final class FileRepairer {
   }
 
   private void awaitRepair(DamagedFileException damage) throws DamagedFileException {
+    if (!damage.needsRepair()) {
+      throw damage;
+    }
     LOG.warn("{}; the shard waits for its repair", damage.getMessage());
     try {
       repairFile.apply(damage.getFileName()).get(APPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);

@@ -9,6 +9,7 @@ import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.record.StoredRecords;
+import dev.headstart.replication.FileEraser;
 import dev.headstart.replication.StateFiles;
 import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
@@ -55,7 +56,8 @@ final class TestReplica {
     Supplier<StateSnapshot> captured = state.captureSnapshot();
     writePending();
     StateSnapshot next = captured.get();
-    StateFiles.deleteDropped(directory, getSnapshotFiles(), next.files());
+    StateFiles.deleteDropped(
+        directory, getSnapshotFiles(), next.files(), FileEraser.forCommittedDecision());
     snapshot = Optional.of(next);
     entriesAfterSnapshot.clear();
     return next;
@@ -81,7 +83,7 @@ final class TestReplica {
   }
 
   void restart() throws IOException {
-    StateFiles.truncateTo(directory, getSnapshotFiles());
+    StateFiles.truncateTo(directory, getSnapshotFiles(), FileEraser.forCommittedDecision());
     state =
         new ShardState(
             directory, cacheBytes, new FileRepairer(name -> repairFile.apply(name)), snapshot);
