@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.cli.common.NodeLifecycle;
 import dev.headstart.core.io.JdkExecutables;
+import dev.headstart.core.io.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
@@ -59,6 +60,7 @@ public final class NodeProcess {
     if (isAlive()) {
       throw new IllegalStateException(name + " is already running");
     }
+    PrivateFiles.prepareFile(logFile); // A log can quote a message.
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)

@@ -94,12 +94,15 @@ public final class DurableFiles {
     return Arrays.copyOfRange(bytes, HEADER_BYTES, end);
   }
 
-  /** Creates {@code directory} and its missing parents, and makes their entries durable. */
+  /**
+   * Creates {@code directory} and its missing parents for their owner alone, and makes their
+   * entries durable.
+   */
   public static void createDirectories(Path directory) throws IOException {
     Path parent = directory.toAbsolutePath().getParent();
     if (parent != null && !FileTrees.exists(directory)) {
       createDirectories(parent);
-      Files.createDirectories(directory);
+      PrivateFiles.createDirectory(directory);
       syncDirectory(parent);
     }
   }

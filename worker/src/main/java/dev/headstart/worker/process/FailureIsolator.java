@@ -74,7 +74,10 @@ final class FailureIsolator {
     }
     for (int index = 0; index < scores.length; index++) {
       if (!isValidScore(scores[index])) {
-        scores[index] = monitor.isInOutage() ? DEFERRED : rescoreText(texts.get(index), languages.get(index), deferrable);
+        scores[index] =
+            monitor.isInOutage()
+                ? DEFERRED
+                : rescoreText(texts.get(index), languages.get(index), deferrable);
       }
     }
     return scores;

@@ -79,7 +79,10 @@ final class TaskRunner {
       }
       long startNs = System.nanoTime();
       System.arraycopy(
-          isolator.scoreTexts(texts.subList(index, index + step), languages.subList(index, index + step), task.deferrable()),
+          isolator.scoreTexts(
+              texts.subList(index, index + step),
+              languages.subList(index, index + step),
+              task.deferrable()),
           0,
           scores,
           index,

@@ -129,7 +129,9 @@ public final class Worker {
       if (active) {
         connection.send(
             TaskProtocol.HELLO,
-            new WorkerHello(workerId, runner.join().getRatePerSecond(), announcedState, monitor.getModel()).encode());
+            new WorkerHello(
+                    workerId, runner.join().getRatePerSecond(), announcedState, monitor.getModel())
+                .encode());
       }
     }
   }
@@ -138,7 +140,7 @@ public final class Worker {
     synchronized (helloLock) {
       ScorerState state = monitor.getState();
       if (state != announcedState || !monitor.getModel().equals(announcedModel)) {
- announcedModel = monitor.getModel();
+        announcedModel = monitor.getModel();
         announcedState = state;
         brokers.getConnections().forEach(this::sendHello);
       }

@@ -3,6 +3,7 @@ package dev.headstart.worker.provision;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.io.FileTrees;
 import dev.headstart.core.io.JdkExecutables;
 import dev.headstart.worker.process.WorkerMain;
@@ -51,6 +52,7 @@ final class WorkerLauncher {
     this.directory = directory.toAbsolutePath();
     this.settings = settings;
     FileTrees.deleteRecursively(directory);
+    DurableFiles.createDirectories(directory);
 
     commandPrefix.add(JdkExecutables.resolvePath("java"));
     commandPrefix.addAll(JVM_OPTIONS);

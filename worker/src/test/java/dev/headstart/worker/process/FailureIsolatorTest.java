@@ -1,7 +1,5 @@
 package dev.headstart.worker.process;
 
-import java.util.Collections;
-
 import static dev.headstart.core.task.TaskResult.DEFERRED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,7 @@ import dev.headstart.core.task.ScorerState;
 import dev.headstart.scorer.Scorer;
 import dev.headstart.scorer.ScorerUnavailableException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -190,7 +189,8 @@ class FailureIsolatorTest {
     assertThat(CalibrationTask.measureRate(scorer)).isBetween(1.0, 500.0);
   }
 
-  private static float[] scoreTexts(FailureIsolator isolator, List<String> texts, boolean deferrable) {
+  private static float[] scoreTexts(
+      FailureIsolator isolator, List<String> texts, boolean deferrable) {
     return isolator.scoreTexts(texts, Collections.nCopies(texts.size(), ""), deferrable);
   }
 }
