@@ -34,6 +34,7 @@ final class BrokerCommand implements Callable<Integer> {
             config.cluster().getBroker(brokerId).getUrl(config.security()),
             config.node().bindHost(),
             config.node().dataDirectory().toAbsolutePath());
+    NodeLifecycle.exitOnFailure(broker.getFailure());
     NodeLifecycle.runUntilStopped(broker);
     return ExitCode.OK;
   }

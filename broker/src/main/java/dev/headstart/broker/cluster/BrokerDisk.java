@@ -103,8 +103,8 @@ final class BrokerDisk implements AutoCloseable {
       recordState(
           isFull ? DiskState.FULL : DiskState.WRITABLE,
           freeBytes,
-          "%s new batches: %s of disk space is free, and storage.min_free_disk is %s"
-              .formatted(isFull ? "Refusing" : "Accepting", new ByteSize(freeBytes), minFreeDisk));
+          "%s of disk space is free, which is %s storage.min_free_disk (%s)"
+              .formatted(new ByteSize(freeBytes), isFull ? "below" : "above", minFreeDisk));
     } catch (IOException | RuntimeException e) {
       recordState(
           DiskState.FAILED, freeBytes, "The disk has failed, and the other brokers continue: " + e);

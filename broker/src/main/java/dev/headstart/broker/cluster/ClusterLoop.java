@@ -14,19 +14,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs the {@link ClusterCore} on its thread, publishes its view, and hands each action to a thread
  * that may block. Thread-safe.
  */
 final class ClusterLoop implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ClusterLoop.class);
+
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
   private final ResourceStack resources = new ResourceStack();
@@ -40,7 +39,7 @@ final class ClusterLoop implements AutoCloseable {
   private final BrokerDisk disk;
   private final Queue<CompletableFuture<?>> pendingReplies = new ConcurrentLinkedQueue<>();
   private long nextTickMs;
-  private boolean failed;
+  private final CompletableFuture<Throwable> coreFailure = new CompletableFuture<>();
 
   ClusterLoop(
       ClusterCore core,
@@ -78,6 +77,10 @@ final class ClusterLoop implements AutoCloseable {
     return reply;
   }
 
+  CompletionStage<Throwable> getFailure() {
+    return coreFailure.minimalCompletionStage();
+  }
+
   @Override
   public void close() {
     resources.close();
@@ -103,8 +106,8 @@ final class ClusterLoop implements AutoCloseable {
 
   /** After an exception the core's state is unknown, so the broker leaves every group. */
   private void handleEvent(Supplier<ClusterEvent> event) {
-    if (failed) {
-      IOException failure = new IOException("this broker has had an internal error; restart it");
+    if (coreFailure.isDone()) {
+      IOException failure = new IOException("this broker has had an internal error");
       pendingReplies.forEach(reply -> reply.completeExceptionally(failure));
       return;
     }
@@ -114,9 +117,9 @@ final class ClusterLoop implements AutoCloseable {
       view.set(core.getView());
       actions.forEach(this::startAction);
     } catch (RuntimeException | Error e) {
-      failed = true;
+
       view.set(core.getView().toFailedView());
-      LOG.error("This broker stops its replicas after an internal error; restart it");
+      coreFailure.complete(e);
       replicas.close();
       throw e;
     }

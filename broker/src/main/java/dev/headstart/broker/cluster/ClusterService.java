@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -82,6 +83,11 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
   /** Joins the cluster. Every kind of group must have been {@linkplain #register registered}. */
   public void start() {
     loop.start();
+  }
+
+  /** Completes if the core throws. The broker then serves no group until its process restarts. */
+  public CompletionStage<Throwable> getFailure() {
+    return loop.getFailure();
   }
 
   public ClusterView getView() {

@@ -29,12 +29,16 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 
 /** Starts the subsystems of one broker in dependency order, and stops them in reverse. */
 public final class Broker implements AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
   private final HttpRouter router = new HttpRouter();
+
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
   private Broker() {}
 
@@ -48,6 +52,11 @@ public final class Broker implements AutoCloseable {
       broker.close();
       throw e;
     }
+  }
+
+  /** Completes after an internal error from which only a new process recovers. */
+  public CompletionStage<Throwable> getFailure() {
+    return failure.minimalCompletionStage();
   }
 
   public List<Route> getRoutes() {
@@ -98,6 +107,7 @@ public final class Broker implements AutoCloseable {
     sampler.setHighestEpochSource(control::getHighestEpoch);
     sampler.setLeadershipVeto(failures::findRecentFailure);
     rpc.listen();
+    var unused = replication.getFailure().thenAccept(failure::complete);
     replication.start();
     HealthRoutes.registerRoutes(router, readinessChecks);
     DashboardRoutes.registerRoutes(router);

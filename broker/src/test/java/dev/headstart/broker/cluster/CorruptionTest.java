@@ -2,6 +2,7 @@ package dev.headstart.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.replication.ratis.RaftLogFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CorruptionTest extends ClusterTestBase {
   @Test
@@ -29,6 +32,53 @@ class CorruptionTest extends ClusterTestBase {
         cluster.assertConsistent(0, 1, 2);
       }
     }
+  }
+
+  /** Without {@code hasOlderSnapshots}, the log still begins at index 0. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebuildsADamagedSnapshotThatIsNewerThanAllOthers(boolean hasOlderSnapshots)
+      throws Exception {
+    if (hasOlderSnapshots) {
+      cluster.startAll(3);
+      RaftLogFiles log = new RaftLogFiles(cluster.getShardDirectory(2), SHARD);
+      do {
+        cluster.appendValues(1);
+      } while (log.listSegmentNames().stream()
+          .anyMatch(name -> name.matches("log_(inprogress_)?0(-.*)?")));
+      cluster.close();
+    }
+    cluster.setOption("replication.snapshot_interval", "1h");
+    cluster.setOption("replication.snapshot_log_size", "64MiB");
+    for (int id = 0; id < 3; id++) {
+      cluster.getAddress(id);
+    }
+    cluster.startBroker(0);
+    cluster.startBroker(1);
+    cluster.setOption("replication.snapshot_interval", "100ms");
+    cluster.startBroker(2);
+    cluster.awaitReady();
+    cluster.appendValues(5);
+    cluster.assertConsistent(0, 1, 2);
+    int valueCount = cluster.getShard(2).getValues().size();
+    // Each value has a log index of at least its position.
+    cluster.waitUntil(
+        "broker 2 has a snapshot of the last value",
+        () ->
+            cluster
+                .getBroker(2)
+                .getView()
+                .findReplica(2, SHARD)
+                .filter(own -> own.applied().index() >= valueCount)
+                .filter(own -> own.snapshotIndex() == own.applied().index())
+                .isPresent());
+    cluster.close();
+
+    for (Path file : findShardFiles(2, "values-")) {
+      damageFile(file, true);
+    }
+    cluster.startAll(3);
+    cluster.assertConsistent(0, 1, 2);
   }
 
   @Test

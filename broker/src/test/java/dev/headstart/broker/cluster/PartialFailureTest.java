@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -71,13 +72,34 @@ class PartialFailureTest extends ClusterTestBase {
   }
 
   @Test
-  void fullDiskOfOneBrokerReachesTheOthers() throws Exception {
+  void nearlyFullDiskRefusesBatchesOnlyIfTheMajorityNeedsIt() throws Exception {
     cluster.startAll(3);
-    assertThat(cluster.getBroker(0).isDiskFull()).isFalse();
     cluster.stopBroker(2);
     cluster.setOption("storage.min_free_disk", "100000TiB");
     cluster.startBroker(2);
-    cluster.waitUntil("broker 0 knows of the full disk", cluster.getBroker(0)::isDiskFull);
+    cluster.waitUntil(
+        "broker 0 knows of the full disk and accepts batches",
+        () ->
+            cluster.getBroker(0).getView().describeLayout().findBroker(2).orElseThrow().problem()
+                    != null
+                && !cluster.getBroker(0).isDiskFull());
+    cluster.stopBroker(1);
+    cluster.waitUntil("broker 0 refuses batches", cluster.getBroker(0)::isDiskFull);
+  }
+
+  @Test
+  void failureOfTheCoreIsReported() throws Exception {
+    cluster.startAll(3);
+    cluster
+        .getBroker(0)
+        .getSampler()
+        .setBurstSignal(
+            () -> {
+              throw new IllegalStateException("injected failure");
+            });
+    assertThat(cluster.getBroker(0).getFailure().toCompletableFuture().get(60, TimeUnit.SECONDS))
+        .hasMessageContaining("injected failure");
+    cluster.assertConsistent(1, 2);
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
  * A follower is partitioned, a process with an empty disk takes its id, and the follower returns.
  */
 class ReplacedBrokerTest extends ClusterTestBase {
+  private static final int SPARE_ID = 3;
   private static final int REPLACEMENT_ID = 7;
 
   private final RequestProxy proxy = new RequestProxy();
@@ -116,6 +117,31 @@ class ReplacedBrokerTest extends ClusterTestBase {
       Thread.sleep(50);
     }
     assertConsistentAfterHealing();
+  }
+
+  @Test
+  void replacementKeepsItsReplicasWhileAPeerStillAcceptsTheOldAddress() throws Exception {
+    connectedSets = List.of(Set.of(0, 1, 2, SPARE_ID));
+    cluster.setOption("replication.replace_after", "1h");
+    processIdByAddress.put(cluster.getAddress(SPARE_ID), SPARE_ID);
+    cluster.startBroker(SPARE_ID);
+    cluster.retryCommand(
+        () -> cluster.getBroker(leaderId).getAdmin().addBroker(cluster.getAddress(SPARE_ID)));
+    cluster.waitUntil(
+        "the old process has polled the spare",
+        () -> cluster.getBroker(replacedId).isReachable(SPARE_ID));
+
+    connectedSets = List.of(Set.of(leaderId, followerId, REPLACEMENT_ID));
+    cluster.stopBroker(replacedId);
+    cluster.startDuplicate(REPLACEMENT_ID, replacedId);
+    awaitReplacement();
+    cluster.stopBroker(followerId);
+
+    connectedSets = List.of(Set.of(leaderId, REPLACEMENT_ID, SPARE_ID));
+    cluster.waitUntil(
+        "the spare accepts the replacement",
+        () -> cluster.getBroker(REPLACEMENT_ID).isReachable(SPARE_ID));
+    cluster.assertConsistent(leaderId, REPLACEMENT_ID);
   }
 
   private void awaitReplacement() {

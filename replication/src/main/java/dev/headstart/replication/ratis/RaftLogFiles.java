@@ -159,6 +159,29 @@ public final class RaftLogFiles {
   }
 
   /**
+   * Returns the first index of the intact run of entries that reaches {@code snapshot}, or the
+   * next.
+   */
+  public long findReplayStart(EntryPosition snapshot) throws IOException {
+    long startIndex = snapshot.index() + 1;
+    List<SegmentFile> segments = SegmentFile.listSegments(logDirectory);
+    for (int index = segments.size() - 1; index >= 0; index--) {
+      SegmentFile segment = segments.get(index);
+      if (segment.startIndex() < startIndex) {
+        if (segment.readValidPrefix().getLast().index() < startIndex - 1) {
+          break;
+        }
+        startIndex = segment.startIndex();
+      }
+    }
+    return startIndex;
+  }
+
+  public FileContent readFirstSegment() throws IOException {
+    return FileContent.read(SegmentFile.listSegments(logDirectory).get(0).path());
+  }
+
+  /**
    * Raft's rule for a received snapshot: a log with another entry at its index holds nothing of
    * value. {@link #truncateAtDamage} later discards a log that does not reach the index.
    */

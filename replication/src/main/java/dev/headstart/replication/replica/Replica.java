@@ -130,6 +130,7 @@ public final class Replica implements AutoCloseable {
             log,
             running.getAppliedPosition(),
             snapshotIndex,
+            storage.getFetchedBytes(),
             running.getCommittedMembers().orElse(null),
             wasLeader && running.isLeaderOfTerm(log.term()),
             running.getLeaderAge().toMillis(),
@@ -221,7 +222,7 @@ public final class Replica implements AutoCloseable {
     storage.load();
     Set<String> damagedNames = storage.repairFiles(verifyFilesAtStart);
     if (!damagedNames.isEmpty()) {
-      if (!installSnapshot(0, damagedNames)) {
+      if (!installSnapshot(0, damagedNames) && !storage.revertSnapshot(damagedNames)) {
         throw new IOException("no reachable replica can replace the damaged files " + damagedNames);
       }
       storage.load();

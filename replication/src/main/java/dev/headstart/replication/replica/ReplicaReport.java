@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The state of one run of a replica.
  *
  * @param log null while the log is closed
+ * @param fetchedBytes how much of other replicas' snapshots the broker has received for the group
  * @param leaderAgeMs how long it has led, if {@code leader}
  * @param failed whether the run has ended, because its disk has lost synced entries
  * @param problem why the replica is not caught up; null if it is
@@ -20,6 +21,7 @@ public record ReplicaReport(
     @Nullable LogState log,
     EntryPosition applied,
     long snapshotIndex,
+    long fetchedBytes,
     @Nullable GroupMembers committedMembers,
     boolean leader,
     long leaderAgeMs,
@@ -28,7 +30,7 @@ public record ReplicaReport(
   public static ReplicaReport ofClosedLog(
       GroupId group, long runId, long snapshotIndex, boolean failed, String problem) {
     return new ReplicaReport(
-        group, runId, null, EntryPosition.NONE, snapshotIndex, null, false, 0, failed, problem);
+        group, runId, null, EntryPosition.NONE, snapshotIndex, 0, null, false, 0, failed, problem);
   }
 
   public ReplicaReport withProblem(String newProblem) {
@@ -38,6 +40,7 @@ public record ReplicaReport(
         log,
         applied,
         snapshotIndex,
+        fetchedBytes,
         committedMembers,
         leader,
         leaderAgeMs,

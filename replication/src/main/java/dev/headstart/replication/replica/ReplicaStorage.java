@@ -44,6 +44,7 @@ final class ReplicaStorage {
   private final SnapshotStore snapshots;
   private final SnapshotFetcher fetcher;
   private final LogTransfer logTransfer;
+  private final Counter fetchedBytes;
   private volatile boolean initialized;
 
   ReplicaStorage(ReplicaContext context, GroupId group, BooleanSupplier cancelled) {
@@ -54,7 +55,7 @@ final class ReplicaStorage {
     logFiles = new RaftLogFiles(directory, group);
     snapshots = new SnapshotStore(directory);
     logTransfer = new LogTransfer(context, group, cancelled);
-    Counter fetchedBytes = context.getCounter("fetched.bytes", group);
+    fetchedBytes = context.getCounter("fetched.bytes", group);
     fetcher =
         new SnapshotFetcher(
             snapshots, cancelled, byteCount -> fetchedBytes.increment((double) byteCount));
@@ -70,6 +71,10 @@ final class ReplicaStorage {
 
   SnapshotStore getSnapshots() {
     return snapshots;
+  }
+
+  long getFetchedBytes() {
+    return (long) fetchedBytes.count();
   }
 
   /** False from the creation or the loss of this storage until {@link #markInitialized}. */
@@ -136,7 +141,29 @@ final class ReplicaStorage {
 
   /** Stages another replica's snapshot that is not older than the local one or {@code minIndex}. */
   Optional<SnapshotManifest> stageSnapshot(long minIndex, Set<String> damagedNames) {
-    long requiredIndex = Math.max(Math.max(0, minIndex), snapshots.getPosition().index());
+    return fetchSnapshot(Math.max(minIndex, snapshots.getPosition().index()), damagedNames);
+  }
+
+  /**
+   * Replaces a damaged snapshot that is newer than every other replica's. The log rebuilds it from
+   * an older one, or from nothing. No node may be open. Returns false if the log is too short.
+   */
+  boolean revertSnapshot(Set<String> damagedNames) throws IOException {
+    long startIndex = logFiles.findReplayStart(snapshots.getPosition());
+    if (startIndex == 0) {
+      snapshots.deleteReplayable(logFiles.readFirstSegment());
+      return true;
+    }
+    SnapshotManifest older = fetchSnapshot(startIndex - 1, damagedNames).orElse(null);
+    if (older == null || logFiles.conflictsWith(older.position())) {
+      return false;
+    }
+    snapshots.commitStaged(older);
+    return true;
+  }
+
+  private Optional<SnapshotManifest> fetchSnapshot(long minIndex, Set<String> damagedNames) {
+    long requiredIndex = Math.max(0, minIndex);
     List<SnapshotSource> sources = new ArrayList<>(listSources(requiredIndex));
     if (!damagedNames.isEmpty()) {
       // Bytes damaged before their first snapshot pass its checksum, so a source can share the

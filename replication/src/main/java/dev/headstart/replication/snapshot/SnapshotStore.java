@@ -114,6 +114,13 @@ public final class SnapshotStore {
     }
   }
 
+  /** Deletes the manifest, if an intact log from {@code firstSegment} on can rebuild the state. */
+  public void deleteReplayable(FileContent firstSegment) throws IOException {
+    FileEraser.afterVerifying(List.of(readProof(), firstSegment)).delete(manifestFile);
+    latest = Optional.empty();
+    DurableFiles.syncDirectory(replicaDirectory);
+  }
+
   /**
    * Syncs the files of {@code captured}. After a failure the state machine must be restored: the
    * kernel may have dropped the unwritten pages, and a second fsync would report success.

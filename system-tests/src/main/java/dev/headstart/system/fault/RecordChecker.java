@@ -101,7 +101,9 @@ final class RecordChecker {
       expectedScore =
           Double.isNaN(state.keyScore)
               ? record.score()
-              : state.keyScore + Math.max(0.01, 1.0 / (state.keySequence + 1)) * (record.score() - state.keyScore);
+              : state.keyScore
+                  + Math.max(0.01, 1.0 / (state.keySequence + 1))
+                      * (record.score() - state.keyScore);
     }
     boolean scoreMatches =
         Double.isNaN(expectedScore)

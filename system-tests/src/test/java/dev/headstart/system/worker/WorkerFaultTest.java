@@ -59,7 +59,8 @@ class WorkerFaultTest {
     FeedLoad load =
         new FeedLoad(
             testbed.getNodes().get(0),
-            (offset, scores, models) -> System.arraycopy(scores, 0, received, (int) offset, scores.length));
+            (offset, scores, models) ->
+                System.arraycopy(scores, 0, received, (int) offset, scores.length));
     load.offerTexts(TEXTS);
     WorkerTestbed.freezeProcess(workers.get(0));
     workers.get(1).destroyForcibly();

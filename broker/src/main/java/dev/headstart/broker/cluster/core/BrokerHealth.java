@@ -33,9 +33,11 @@ public record BrokerHealth(
 
   /** Returns why the broker is unfit to lead any group. */
   Optional<String> findIneligibilityReason() {
-    return disk == DiskState.FAILED
-        ? Optional.of("its disk has failed")
-        : Optional.ofNullable(leadershipVeto);
+    return switch (disk) {
+      case FAILED -> Optional.of("its disk has failed");
+      case FULL -> Optional.of("it has less free disk space than storage.min_free_disk");
+      case WRITABLE -> Optional.ofNullable(leadershipVeto);
+    };
   }
 
   /**

@@ -271,6 +271,8 @@ public final class ClusterCore {
         own,
         moves.listMoves(),
         moves.getResignedKinds(),
+        moves.getStalledIds(),
+        view.listReachableIds(),
         commands.getRecoverySteps());
   }
 
@@ -282,7 +284,9 @@ public final class ClusterCore {
         topology.getCurrent(),
         peers.listBrokers(topology.getCurrent()),
         peers.getStates(),
-        peers.findDuplicateAddress(nowNs),
+        // A peer that was paused may still accept a replaced process. Only a higher incarnation
+        // ends a claim.
+        incarnation.isClaimed() ? null : peers.findDuplicateAddress(nowNs),
         runs,
         shards,
         startedAtNs,

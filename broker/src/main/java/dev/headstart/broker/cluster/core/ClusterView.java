@@ -28,7 +28,7 @@ public final class ClusterView {
   /** By ascending broker id. This broker's own entry is its latest sample. */
   final Map<Integer, PeerState> peers;
 
-  /** The address of another process that a peer accepts as this broker. */
+  /** The address of another process that a peer accepts as this broker, which has no claim. */
   final @Nullable BrokerAddress duplicateAddress;
 
   final long nowNs;
@@ -99,6 +99,10 @@ public final class ClusterView {
     return findSample(brokerId).isPresent();
   }
 
+  List<Integer> listReachableIds() {
+    return peers.keySet().stream().filter(this::isReachable).toList();
+  }
+
   /** Returns the replicas of {@code group} on reachable brokers, by ascending broker id. */
   public Map<Integer, ReplicaReport> collectReplicas(GroupId group) {
     Map<Integer, ReplicaReport> replicas = new TreeMap<>();
@@ -151,17 +155,25 @@ public final class ClusterView {
         && peer.savedTopology().contains(expected);
   }
 
-  /** True if a disk that still receives a shard's entries is nearly full. */
+  /** True if a group has no majority without a replica whose disk is nearly full. */
   public boolean isDiskFull() {
-    for (PeerState peer : peers.values()) {
-      BrokerSample sample = peer.response().sample();
-      if (sample.health().disk() == BrokerHealth.DiskState.FULL
-          && peer.isReachable(nowNs)
-          && !sample.replicas().isEmpty()) {
+    for (Topology.Placement placement :
+        topology == null ? List.<Topology.Placement>of() : topology.placements()) {
+      List<Integer> replicaIds = placement.replicaIds();
+      if (countDisks(replicaIds, BrokerHealth.DiskState.FULL) > 0
+          && 2 * countDisks(replicaIds, BrokerHealth.DiskState.WRITABLE) <= replicaIds.size()) {
         return true;
       }
     }
     return false;
+  }
+
+  private int countDisks(List<Integer> brokerIds, BrokerHealth.DiskState state) {
+    int count = 0;
+    for (int brokerId : brokerIds) {
+      count += findSample(brokerId).filter(own -> own.health().disk() == state).isPresent() ? 1 : 0;
+    }
+    return count;
   }
 
   public ClusterLayout describeLayout() {
@@ -173,7 +185,7 @@ public final class ClusterView {
     if (topology == null) {
       return Optional.of(
           "a new cluster forms once all of cluster.brokers answer, and only %s do"
-              .formatted(peers.keySet().stream().filter(this::isReachable).toList()));
+              .formatted(listReachableIds()));
     }
     if (duplicateAddress != null) {
       return Optional.of(

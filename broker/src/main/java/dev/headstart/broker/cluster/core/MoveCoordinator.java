@@ -40,6 +40,15 @@ final class MoveCoordinator {
   /** How long a new voter must have been caught up before it leads, to keep the pause short. */
   private static final long FOLLOW_UP_DELAY_NS = SECONDS.toNanos(1);
 
+  /** A move is abandoned if its target fetches, appends and applies nothing for this long. */
+  private static final long STALL_TIMEOUT_NS = SECONDS.toNanos(30);
+
+  /** How long other brokers are then preferred as targets. */
+  private static final long STALL_PENALTY_NS = SECONDS.toNanos(600);
+
+  /** The highest counters that a move's target has reported, and when one last rose. */
+  private record Progress(long lastIndex, long appliedIndex, long fetchedBytes, long risenAtNs) {}
+
   /** {@code reply} is null unless an operator asked for the move. */
   private record RunningMove(Move move, @Nullable CompletableFuture<Boolean> reply) {}
 
@@ -48,6 +57,8 @@ final class MoveCoordinator {
   private final Map<GroupId, RunningMove> runningMoves = new LinkedHashMap<>();
   private final Map<Move, Long> followUpTimesNs = new LinkedHashMap<>();
   private final Map<GroupId.Kind, Long> resignationTimesNs = new EnumMap<>(GroupId.Kind.class);
+  private final Map<GroupId, Progress> progressByGroup = new HashMap<>();
+  private final Map<Integer, Long> stallTimesNs = new HashMap<>();
   private Map<GroupId, Long> handoverTimesNs = Map.of();
   private long idleAtNs;
 
@@ -65,9 +76,14 @@ final class MoveCoordinator {
     return Set.copyOf(resignationTimesNs.keySet());
   }
 
+  Set<Integer> getStalledIds() {
+    return Set.copyOf(stallTimesNs.keySet());
+  }
+
   /** Runs at each tick. {@code own} is this broker's latest sample. */
   void advanceMoves(ClusterView view, BrokerSample own) {
     resignationTimesNs.values().removeIf(timeNs -> view.nowNs - timeNs > RESIGNATION_PERIOD_NS);
+    stallTimesNs.values().removeIf(timeNs -> view.nowNs - timeNs > STALL_PENALTY_NS);
     for (Move move : List.copyOf(followUpTimesNs.keySet())) {
       if (view.findReplica(move.toId(), move.group())
           .filter(target -> !target.isCaughtUp())
@@ -91,7 +107,9 @@ final class MoveCoordinator {
     // Ratis gives up on a silent incoming replica only while the group is idle, or with its
     // leadership.
     for (Move move : listMoves()) {
-      if (move.kind() == Move.Kind.REPLICA && !burstExpected && planner.isTargetUnavailable(move)) {
+      if (move.kind() == Move.Kind.REPLICA
+          && (detectStall(view, move) || planner.isTargetUnavailable(move))
+          && !burstExpected) {
         actions.accept(new ClusterAction.CommandReplica(move.group(), new ReplicaCommand.Resign()));
       }
     }
@@ -107,6 +125,7 @@ final class MoveCoordinator {
 
   void completeMove(Move move, @Nullable String failure, int selfId, long nowNs) {
     CompletableFuture<Boolean> reply = requireNonNull(runningMoves.remove(move.group())).reply();
+    progressByGroup.remove(move.group());
     idleAtNs = nowNs + (failure == null ? DELAY_AFTER_SUCCESS_NS : DELAY_AFTER_FAILURE_NS);
     if (failure != null) {
       LOG.warn("Cannot move {}: {}", move, failure);
@@ -124,6 +143,30 @@ final class MoveCoordinator {
               move.group(), move.term(), Move.Kind.LEADERSHIP, selfId, move.toId(), move.reason()),
           nowNs + FOLLOW_UP_DELAY_NS);
     }
+  }
+
+  private boolean detectStall(ClusterView view, Move move) {
+    Progress progress =
+        progressByGroup.computeIfAbsent(move.group(), group -> new Progress(-1, -1, 0, view.nowNs));
+    ReplicaReport target = view.findReplica(move.toId(), move.group()).orElse(null);
+    if (target != null) {
+      Progress next =
+          new Progress(
+              Math.max(progress.lastIndex(), target.getLastEntry().index()),
+              Math.max(progress.appliedIndex(), target.applied().index()),
+              Math.max(progress.fetchedBytes(), target.fetchedBytes()),
+              progress.risenAtNs());
+      if (!next.equals(progress)) {
+        progress =
+            new Progress(next.lastIndex(), next.appliedIndex(), next.fetchedBytes(), view.nowNs);
+        progressByGroup.put(move.group(), progress);
+      }
+    }
+    boolean isStalled = view.nowNs - progress.risenAtNs() > STALL_TIMEOUT_NS;
+    if (isStalled && stallTimesNs.put(move.toId(), view.nowNs) == null) {
+      LOG.warn("Abandoning the move of {}: broker {} makes no progress", move.group(), move.toId());
+    }
+    return isStalled;
   }
 
   /** An unfit leader stalls its group, so these wait neither for a burst nor for other moves. */

@@ -138,7 +138,7 @@ public final class MovePlanner {
                         + group.name()
                         + " to broker "
                         + target.id()
-                        + ": the broker must be reachable, have free disk space and not be draining, and the resulting replicas must be caught up and on different machines"));
+                        + ": the broker must reach the other replicas, have free disk space and not be draining, and the resulting replicas must be caught up and on different machines"));
   }
 
   /**
@@ -155,6 +155,7 @@ public final class MovePlanner {
             .allMatch(
                 host ->
                     isCaughtUp(group, host)
+                        && getResponse(target).reachableIds().contains(host.id())
                         && !Objects.equals(host.machineId(), target.machineId()));
   }
 
@@ -171,7 +172,7 @@ public final class MovePlanner {
     return findHealth(broker.id())
         .map(
             health ->
-                health.disk() == BrokerHealth.DiskState.FAILED
+                health.disk() != BrokerHealth.DiskState.WRITABLE
                     && health.diskStateAgeMs() >= duration.toMillis())
         .orElse(broker.stableMs() >= duration.toMillis());
   }
@@ -190,16 +191,24 @@ public final class MovePlanner {
 
   private boolean canTakeOver(GroupView group, BrokerView host) {
     return isCaughtUp(group, host)
-        && !requireNonNull(view.peers.get(host.id()))
-            .response()
-            .resignedKinds()
-            .contains(GroupId.parseName(group.name()).kind());
+        && !getResponse(host).resignedKinds().contains(GroupId.parseName(group.name()).kind());
   }
 
   private Optional<String> findHandoverReason(GroupView group, int brokerId, int otherId) {
     GroupId.Kind kind = GroupId.parseName(group.name()).kind();
     return findHealth(brokerId)
         .flatMap(own -> findHealth(otherId).flatMap(other -> own.findHandoverReason(kind, other)));
+  }
+
+  private PollResponse getResponse(BrokerView reachable) {
+    return requireNonNull(view.peers.get(reachable.id())).response();
+  }
+
+  private boolean hasStalled(BrokerView target) {
+    return view.peers.values().stream()
+        .anyMatch(
+            peer ->
+                peer.isReachable(view.nowNs) && peer.response().stalledIds().contains(target.id()));
   }
 
   private Optional<BrokerHealth> findHealth(int brokerId) {
@@ -247,6 +256,7 @@ public final class MovePlanner {
                                 .filter(
                                     to ->
                                         isStable(to.stableMs())
+                                            && !hasStalled(to)
                                             && countReplicas(from) - countReplicas(to) > 1)
                                 .flatMap(
                                     to ->
@@ -291,7 +301,7 @@ public final class MovePlanner {
   private Optional<BrokerView> findHost(GroupView group, BrokerView from) {
     return layout.brokers().stream()
         .filter(broker -> canHost(group, from.id(), broker))
-        .min(Comparator.comparingInt(this::countReplicas));
+        .min(Comparator.comparing(this::hasStalled).thenComparingInt(this::countReplicas));
   }
 
   private Stream<GroupView> getLedGroups() {

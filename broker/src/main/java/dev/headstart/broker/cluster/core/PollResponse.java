@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     the poll's sender
  * @param moves those that the broker is carrying out
  * @param resignedKinds the kinds of group that the broker has recently been unfit to lead
+ * @param stalledIds the brokers on which a move of this broker has recently made no progress
+ * @param reachableIds the brokers that answer this broker's polls
  * @param recoverySteps those that the broker asks the named replicas to carry out
  */
 public record PollResponse(
@@ -27,6 +29,8 @@ public record PollResponse(
     BrokerSample sample,
     List<Move> moves,
     Set<GroupId.Kind> resignedKinds,
+    Set<Integer> stalledIds,
+    List<Integer> reachableIds,
     List<RecoveryStep> recoverySteps) {
   /** Returns the broker that is being added to {@code group}. Reporting it starts its replica. */
   @Nullable Integer findIncomingId(GroupId group) {

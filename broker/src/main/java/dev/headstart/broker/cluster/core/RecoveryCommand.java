@@ -2,6 +2,7 @@ package dev.headstart.broker.cluster.core;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.headstart.broker.cluster.topology.Recovery;
@@ -29,6 +30,9 @@ final class RecoveryCommand implements ClusterCommand {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryCommand.class);
   private static final long SETTLING_TIME_NS = MILLISECONDS.toNanos(1500);
   private static final long STAGE_TIMEOUT_NS = SECONDS.toNanos(5);
+
+  /** A replica that has accepted its step may have to load a long log. */
+  private static final long RAISE_TIMEOUT_NS = SECONDS.toNanos(30);
 
   private enum Stage {
     /** Reports are slightly stale, and a group in an election has no leader either. */
@@ -101,11 +105,20 @@ final class RecoveryCommand implements ClusterCommand {
                 .orElseThrow(RecoveryCommand::createChangeError);
         Long expectedRunId =
             step.missingIds().isEmpty() ? step.runIds().get(brokerId) : Long.valueOf(recovery.id());
-        // Loading a long log takes time, so a replica that has accepted the step has no timeout.
+
         if (!Objects.equals(expectedRunId, replica.runId())) {
           checkTimeout(view);
         } else if (replica.getTerm() >= recovery.term()) {
           raised.add(replica);
+        } else if (view.nowNs - stageStartNs > RAISE_TIMEOUT_NS) {
+          throw new IOException(
+              "the replica of %s on broker %d did not store term %d within %d s (%s); repair or stop that broker, then recover again"
+                  .formatted(
+                      step.group(),
+                      brokerId,
+                      recovery.term(),
+                      NANOSECONDS.toSeconds(RAISE_TIMEOUT_NS),
+                      replica.problem()));
         }
       }
       if (raised.size() < step.runIds().size()) {

@@ -128,6 +128,16 @@ class MovePlannerTest {
     assertThat(planMove(true)).as("a spare with a full disk").isEmpty();
   }
 
+  @Test
+  void replacesANearlyFullDiskWithASpareThatReachesTheOtherReplicas() {
+    cluster = new ViewBuilder(5, 1);
+    cluster.brokers.get(2).disk = BrokerHealth.DiskState.FULL;
+    cluster.brokers.get(2).diskStateAgeMs = 3_600_000;
+    assertThat(planMove(true)).map(Move::toId).contains(3);
+    cluster.brokers.get(3).reachesPeers = false;
+    assertThat(planMove(true)).map(Move::toId).contains(4);
+  }
+
   private void setReachableCounts(GroupId.Kind kind, int... counts) {
     for (int id = 0; id < counts.length; id++) {
       cluster.brokers.get(id).reachableCounts.put(kind, counts[id]);

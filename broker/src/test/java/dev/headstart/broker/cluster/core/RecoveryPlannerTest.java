@@ -1,14 +1,17 @@
 package dev.headstart.broker.cluster.core;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.cluster.topology.Recovery;
+import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.LogState;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RecoveryPlannerTest {
@@ -106,6 +109,25 @@ class RecoveryPlannerTest {
         .noneMatch(recovery::abandons);
     assertThat(List.of(createLog(3, 51), createLog(4, 20), followerOfLostLeader))
         .allMatch(recovery::abandons);
+  }
+
+  @Test
+  void commandFailsIfOneReplicaNeverStoresTheTerm() {
+    cluster.brokers.get(3).highestEpoch = 700;
+    RecoveryCommand command =
+        new RecoveryCommand(new CompletableFuture<>(), RECOVERY_ID, ReplicationConfig.DEFAULTS);
+    TopologyTracker topology = new TopologyTracker(1, cluster.topology, action -> {});
+    assertThatThrownBy(
+            () -> {
+              for (; cluster.nowNs < SECONDS.toNanos(50); cluster.nowNs += SECONDS.toNanos(1)) {
+                assertThat(command.advanceCommand(cluster.buildView(0), topology)).isEmpty();
+                if (!command.getSteps().isEmpty()) {
+                  cluster.setReplica(0, GroupId.CONTROL, createLog(1_000_700, 1), true, null);
+                  cluster.setReplica(1, GroupId.CONTROL, createLog(1_000_700, 1), false, null);
+                }
+              }
+            })
+        .hasMessageContaining("control on broker 2 did not store term 1000700");
   }
 
   private static LogState createLog(long term, long lastIndex) {

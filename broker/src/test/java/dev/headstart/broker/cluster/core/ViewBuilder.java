@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Builds a {@link ClusterView} of brokers that have been stable for an hour, on separate machines.
@@ -36,6 +37,9 @@ final class ViewBuilder {
     boolean slow;
     long highestEpoch;
     long silenceNs;
+    long fetchedBytes;
+    boolean reachesPeers = true;
+    Set<Integer> stalledIds = Set.of();
     long reachableForNs = HOUR_NS;
   }
 
@@ -85,6 +89,7 @@ final class ViewBuilder {
                 log,
                 log.lastEntry(),
                 -1,
+                brokers.get(brokerId).fetchedBytes,
                 null,
                 leader,
                 NANOSECONDS.toMillis(HOUR_NS),
@@ -116,6 +121,8 @@ final class ViewBuilder {
               sample,
               List.of(),
               Set.of(),
+              broker.stalledIds,
+              IntStream.range(0, broker.reachesPeers ? brokers.size() : 0).boxed().toList(),
               List.of());
       peers.put(
           peers.size(),

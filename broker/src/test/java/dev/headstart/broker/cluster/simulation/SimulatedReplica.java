@@ -94,6 +94,7 @@ final class SimulatedReplica {
         new LogState(term, log.position, getVoters().getAllIds(), initialized),
         applied.position,
         snapshot.getIndex(),
+        snapshot.getIndex(),
         new GroupMembers(
             applied.configurationPosition,
             committed.newIds(),

@@ -1,0 +1,53 @@
+package dev.headstart.broker.cluster.core;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.config.ReplicationConfig;
+import dev.headstart.replication.EntryPosition;
+import dev.headstart.replication.GroupId;
+import dev.headstart.replication.LogState;
+import dev.headstart.replication.replica.ReplicaCommand;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MoveCoordinatorTest {
+  private static final GroupId GROUP = GroupId.CONTROL;
+  private static final ClusterAction RESIGN =
+      new ClusterAction.CommandReplica(GROUP, new ReplicaCommand.Resign());
+
+  private final ViewBuilder cluster = new ViewBuilder(5, 1);
+  private final List<ClusterAction> actions = new ArrayList<>();
+  private final MoveCoordinator moves =
+      new MoveCoordinator(ReplicationConfig.DEFAULTS, actions::add, 0);
+
+  @Test
+  void abandonsAMoveOnlyOnceItsTargetStopsMakingProgress() {
+    cluster.placeGroup(GroupId.ofShard(0), 0, List.of(0, 1, 4));
+    cluster.brokers.get(2).silenceNs = ViewBuilder.HOUR_NS;
+    advanceSeconds(0);
+    assertThat(moves.listMoves()).extracting(Move::toId).containsExactly(3);
+
+    LogState emptyLog = new LogState(0, EntryPosition.NONE, List.of(), false);
+    for (int step = 0; step < 10; step++) {
+      cluster.brokers.get(3).fetchedBytes++;
+      cluster.setReplica(3, GROUP, emptyLog, false, "catching up");
+      advanceSeconds(20);
+    }
+    assertThat(actions).doesNotContain(RESIGN);
+
+    advanceSeconds(31);
+    assertThat(actions).contains(RESIGN);
+    cluster.brokers.get(0).stalledIds = moves.getStalledIds();
+    assertThat(new MovePlanner(cluster.buildView(1), ReplicationConfig.DEFAULTS).planMove(false))
+        .map(Move::toId)
+        .contains(4);
+  }
+
+  private void advanceSeconds(int seconds) {
+    cluster.nowNs += SECONDS.toNanos(seconds);
+    ClusterView view = cluster.buildView(0);
+    moves.advanceMoves(view, view.findSample(0).orElseThrow());
+  }
+}
