@@ -18,7 +18,7 @@ import java.util.Set;
 public record ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys) {
   private static final int CHUNK_BYTES = 128 << 10;
 
-  /** Whole messages, compressed with {@link ZstdBlocks}. */
+  /** Whole messages, compressed with {@link ZstdBlocks}, and usually their {@link ChunkKeys}. */
   @SuppressWarnings("ArrayRecordComponent")
   public record Chunk(int messageCount, byte[] compressedMessages) {}
 
@@ -33,18 +33,15 @@ public record ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys) {
     MessageKey probe = new MessageKey();
     MessageCursor cursor = new MessageCursor(buffer, 0, messages.getSize());
     int chunkStart = 0;
-    int messageCount = 0;
+    ChunkKeys.Builder chunkKeys = new ChunkKeys.Builder();
     while (cursor.next()) {
-      if (!keys.contains(probe.pointAt(buffer, cursor))) {
-        keys.add(probe.copy());
-      }
-      messageCount++;
+      chunkKeys.addMessage(probe.pointAt(buffer, cursor));
       int end = cursor.getMessageEnd();
       if (end - chunkStart >= CHUNK_BYTES || end == messages.getSize()) {
-        chunks.add(
-            new Chunk(messageCount, ZstdBlocks.compress(buffer, chunkStart, end - chunkStart)));
+        chunks.add(chunkKeys.createChunk(ZstdBlocks.compress(buffer, chunkStart, end - chunkStart)));
+        keys.addAll(chunkKeys.getDistinctKeys());
         chunkStart = end;
-        messageCount = 0;
+        chunkKeys = new ChunkKeys.Builder();
       }
     }
     return new ShardBlock(shard, chunks, keys);

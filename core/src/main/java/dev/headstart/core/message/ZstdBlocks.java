@@ -1,4 +1,7 @@
 package dev.headstart.core.message;
+import java.util.Optional;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -11,6 +14,8 @@ import java.util.Arrays;
 /** Compresses a chunk into one Zstandard frame; see journal/storage-format.md. Thread-safe. */
 public final class ZstdBlocks {
   private static final int LEVEL = 1;
+private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
+private static final int SKIPPABLE_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_CONTENT_BYTES = 16 << 20;
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL));
@@ -33,6 +38,27 @@ public final class ZstdBlocks {
     return Arrays.copyOf(
         output,
         COMPRESSOR.get().compressByteArray(output, 0, output.length, bytes, offset, length));
+  }
+
+  /** Adds a skippable frame to the result of {@link #compress}. Every decoder ignores it. */
+  public static byte[] appendMetadata(byte[] frame, byte[] metadata) {
+    return ByteBuffer.allocate(frame.length + SKIPPABLE_HEADER_BYTES + metadata.length)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .put(frame)
+        .putInt(SKIPPABLE_FRAME_MAGIC)
+        .putInt(metadata.length)
+        .put(metadata)
+        .array();
+  }
+
+  /** Returns what {@link #appendMetadata} has added to the frame that starts at {@code offset}. */
+  public static Optional<ByteBuffer> findMetadata(byte[] bytes, int offset) {
+    try {
+      int start = offset + (int) Zstd.findFrameCompressedSize(bytes, offset) + SKIPPABLE_HEADER_BYTES;
+      return start > bytes.length ? Optional.empty() : Optional.of(ByteBuffer.wrap(bytes).position(start));
+    } catch (ZstdException e) {
+      throw new CorruptDataException("malformed frame of " + (bytes.length - offset) + " bytes", e);
+    }
   }
 
   public static byte[] decompress(byte[] bytes) {

@@ -1,4 +1,5 @@
 package dev.headstart.core.record;
+import java.util.Optional;
 
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.io.CorruptDataException;
@@ -122,6 +123,11 @@ public final class SegmentRecord {
       decompressedPayload = new WeakReference<>(content);
     }
     return content;
+  }
+
+  /** Returns the metadata of a payload that was compressed with {@link ZstdBlocks}. */
+  public Optional<ByteBuffer> findPayloadMetadata() {
+    return ZstdBlocks.findMetadata(bytes, getHeaderBytes(timeMs));
   }
 
   public long getFirstOffset() {

@@ -1,4 +1,6 @@
 package dev.headstart.broker.shard.state;
+import org.jspecify.annotations.Nullable;
+import dev.headstart.broker.shard.ChunkKeys;
 
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.segment.SegmentLog;
@@ -8,14 +10,15 @@ import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
 
 /**
- * Reads the keys of a shard's messages in offset order. It holds one decompressed chunk, so its
- * memory does not depend on the backlog. Used by the apply thread only.
+ * Reads the keys of a shard's messages in offset order. It holds one chunk, so its memory does not depend on the backlog, and decompresses only a chunk without {@link ChunkKeys}. Used by the apply thread only.
  */
 final class MessageScanner {
   private final SegmentLog messages;
   private final FileRepairer repairer;
   private final MessageKey probe = new MessageKey();
   private long offset;
+private long chunkFirstOffset;
+private @Nullable ChunkKeys chunkKeys;
   private long chunkEndOffset;
   private long chunkClockMs;
   private long chunkTimeMs;
@@ -31,8 +34,11 @@ final class MessageScanner {
   /** Returns a view of the next message's key, which is valid until the next call. */
   MessageKey readKey() throws IOException {
     loadChunkIfExhausted();
-    cursor.next();
     offset++;
+    if (chunkKeys != null) {
+      return chunkKeys.getKey((int) (offset - 1 - chunkFirstOffset));
+    }
+    cursor.next();
     return probe.pointAt(chunk, cursor);
   }
 
@@ -51,8 +57,12 @@ final class MessageScanner {
   private void loadChunkIfExhausted() throws IOException {
     if (offset >= chunkEndOffset) {
       SegmentRecord record = repairer.readRecord(messages, offset);
-      chunk = record.decompressPayload();
-      cursor = MessageChunks.openCursor(chunk, offset - record.getFirstOffset());
+      chunkFirstOffset = record.getFirstOffset();
+      chunkKeys = ChunkKeys.findKeys(record).orElse(null);
+      if (chunkKeys == null) {
+        chunk = record.decompressPayload();
+        cursor = MessageChunks.openCursor(chunk, offset - chunkFirstOffset);
+      }
       chunkEndOffset = record.getEndOffset();
       chunkClockMs = record.getClockMs();
       chunkTimeMs = record.getTimeMs();
