@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * This broker's replica of one group. Thread-safe; no method blocks. Futures complete on
+ * This broker's replica of one group. Thread-safe; only {@link #appendOnCallerThread} blocks. Futures complete on
  * replication threads, so their callbacks must not block.
  */
 public interface ReplicatedGroup {
@@ -23,6 +23,14 @@ public interface ReplicatedGroup {
    *     commit although an earlier one did not, so {@code apply} must validate what it depends on.
    */
   CompletableFuture<byte[]> append(byte[] entry, Duration timeout);
+
+  /**
+   * Like {@link #append}, but saves a thread handoff, and can wait for seconds during a change of
+   * leader. It may overtake earlier calls of {@link #append}.
+   */
+  default CompletableFuture<byte[]> appendOnCallerThread(byte[] entry, Duration timeout) {
+    return append(entry, timeout);
+  }
 
   /**
    * Completes once the local state machine has applied every entry that was committed before this

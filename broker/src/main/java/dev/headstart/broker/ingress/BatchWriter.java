@@ -1,4 +1,5 @@
 package dev.headstart.broker.ingress;
+import dev.headstart.core.message.ShardHash;
 
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiResponse;
@@ -113,7 +114,23 @@ final class BatchWriter {
                     ? CompletableFuture.completedFuture(null)
                     : CompletableFuture.supplyAsync(() -> createKeyLimitError(limit.get(), batch))
                         .thenCompose(error -> refuseUnlessRegistered(id, () -> error)))
-        .thenCompose(unused -> registerAndAppend(id, blocks, isLarge));
+        .thenCompose(unused -> isLarge ? registerAndAppend(id, blocks, true) : saveWithHomeBlock(id, blocks));
+  }
+
+  /**
+   * Saves the home shard's block in the registration's commit. Only an admitted batch may: a
+   * conflicting one bypasses admission, and would put its bytes into the log.
+   */
+  private CompletableFuture<Void> saveWithHomeBlock(BatchId id, List<ShardBlock> blocks) {
+    int homeShard = ShardHash.getHomeShard(id.producer(), shards.getShardCount());
+    return appendAfter(
+        blocks.stream()
+            .filter(block -> block.shard() == homeShard)
+            .findAny()
+            .map(block -> shards.registerAndAppend(id, block))
+            .orElseGet(() -> shards.register(id)),
+        id,
+        blocks.stream().filter(block -> block.shard() != homeShard).toList());
   }
 
   private CompletableFuture<Void> refuseUnlessRegistered(BatchId id, Supplier<ApiException> error) {
@@ -129,14 +146,20 @@ final class BatchWriter {
 
   private CompletableFuture<Void> registerAndAppend(
       BatchId id, List<ShardBlock> blocks, boolean isLarge) {
-    CompletableFuture<Void> registered =
-        shards.register(id).thenAccept(registration -> requireAccepted(id, registration));
-    if (isLarge) {
-      return registered.thenCompose(unused -> pacedAppender.appendBlocks(id, blocks));
+    if (!isLarge) {
+      return appendAfter(shards.register(id), id, blocks);
     }
+    return shards
+        .register(id)
+        .thenAccept(registration -> requireAccepted(id, registration))
+        .thenCompose(unused -> pacedAppender.appendBlocks(id, blocks));
+  }
+
+  private CompletableFuture<Void> appendAfter(
+      CompletableFuture<Registration> registration, BatchId id, List<ShardBlock> blocks) {
     CompletableFuture<Void> save =
-        registered.thenCompose(
-            unused ->
+        registration.thenAccept(result -> requireAccepted(id, result)).thenCompose(
+unused ->
                 CompletableFuture.allOf(
                     blocks.stream()
                         .map(block -> shards.append(id, block))

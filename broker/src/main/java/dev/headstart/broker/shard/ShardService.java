@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * on I/O and apply threads, so their callbacks must be short and must not block.
  *
  * <p>A batch is saved in three steps: {@link #checkLimits}, {@link #register}, then {@link #append}
- * for each of its blocks, in parallel. Each step is idempotent.
+ * for each of its blocks, in parallel. Each step is idempotent. {@link #registerAndAppend} combines the last two for the block of the producer's home shard.
  */
 public interface ShardService {
   int getShardCount();
@@ -35,6 +35,19 @@ public interface ShardService {
 
   /** Commits {@code batch} as its producer's latest, unless it conflicts. Saves no message. */
   CompletableFuture<Registration> register(BatchId batch);
+
+  /**
+   * Like {@link #register}, and saves {@code homeBlock} in the same commit if the registration is
+   * accepted. {@code homeBlock} must belong to the producer's home shard.
+   */
+  default CompletableFuture<Registration> registerAndAppend(BatchId batch, ShardBlock homeBlock) {
+    return register(batch)
+        .thenCompose(
+            registration ->
+                registration.isAccepted()
+                    ? append(batch, homeBlock).thenApply(saved -> registration)
+                    : CompletableFuture.completedFuture(registration));
+  }
 
   /**
    * Completes once {@code block} is on the disks of two replicas, through this call or an earlier

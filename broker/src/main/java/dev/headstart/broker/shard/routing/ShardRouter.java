@@ -122,7 +122,20 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> append(BatchId batch, ShardBlock block) {
+  public CompletableFuture<Registration> registerAndAppend(BatchId batch, ShardBlock homeBlock) {
+    return leaders
+        .call(
+            LeaderOperation.SUBMIT,
+            homeBlock.shard(),
+            new ShardCommand.RegisterAndAppend(new ShardCommand.Append(batch, homeBlock.chunks())))
+        .thenCompose(
+            result ->
+                result.outcome() == Registration.Outcome.INCOMPLETE
+                    ? ShardService.super.registerAndAppend(batch, homeBlock)
+                    : completedFuture(result));
+  }
+
+  @Override public CompletableFuture<Void> append(BatchId batch, ShardBlock block) {
     return submitAppend(batch, block, new ShardCommand.Append(batch, block.chunks()))
         .thenCompose(savedCount -> appendRemainder(batch, block, savedCount));
   }

@@ -22,7 +22,8 @@ public sealed interface ShardCommand {
       case Register.TYPE -> new Register(BatchCodec.readBatch(reader));
       case Append.TYPE ->
           new Append(BatchCodec.readBatch(reader), reader.readList(Append::readChunk));
-      case AppendPart.TYPE ->
+      case RegisterAndAppend.TYPE -> new RegisterAndAppend(new Append(BatchCodec.readBatch(reader), reader.readList(Append::readChunk)));
+case AppendPart.TYPE ->
           new AppendPart(
               reader.readInt(),
               reader.readInt(),
@@ -84,6 +85,27 @@ public sealed interface ShardCommand {
         throw new CorruptDataException("a chunk declares " + messageCount + " messages");
       }
       return new ShardBlock.Chunk(messageCount, reader.readBytes());
+    }
+  }
+
+  /**
+   * A {@link Register} on the producer's home shard and, only if that is accepted, an {@link
+   * Append}. Its result is the registration's, or {@code INCOMPLETE} if that was accepted but the
+   * block was not saved.
+   */
+  record RegisterAndAppend(Append append) implements ShardCommand {
+    private static final int TYPE = 8;
+
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeByte(TYPE);
+      BatchCodec.writeBatch(append.batch(), writer);
+      writer.writeList(append.chunks(), Append::writeChunk);
+    }
+
+    @Override
+    public int getEncodedBytes() {
+      return append.getEncodedBytes();
     }
   }
 

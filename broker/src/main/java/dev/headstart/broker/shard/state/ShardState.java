@@ -205,6 +205,11 @@ public final class ShardState {
     SegmentLog.RollPolicy policy = createRollPolicy(settings, getRetentionMs(settings));
     if (command instanceof ShardCommand.Register register) {
       return registeredBatches.register(register.batch(), producerClockMs, settings.maxProducers());
+    } else if (command instanceof ShardCommand.RegisterAndAppend both) {
+      Registration registration = applyCommand(new ShardCommand.Register(both.append().batch()), settings);
+      return !registration.isAccepted() || applyCommand(both.append(), settings).isAccepted()
+          ? registration
+          : new Registration(Registration.Outcome.INCOMPLETE, registration.latestSequence());
     } else if (command instanceof ShardCommand.Append append) {
       return applyCommand(
           new ShardCommand.AppendPart(

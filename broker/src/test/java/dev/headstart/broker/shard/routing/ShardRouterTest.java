@@ -1,4 +1,7 @@
 package dev.headstart.broker.shard.routing;
+import dev.headstart.broker.shard.Registration;
+import dev.headstart.core.message.ShardHash;
+import java.util.stream.IntStream;
 
 import static dev.headstart.broker.http.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,7 +93,45 @@ class ShardRouterTest {
   }
 
   @Test
-  void concurrentAttemptsInDifferentPartsAppearOnceThroughRestarts() throws Exception {
+  void oneRoundSavesABlockOnceAndOnlyWithItsRegistration() throws Exception {
+    String producer =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "producer" + index)
+            .filter(name -> ShardHash.getHomeShard(name, cluster.leader.getShardCount()) == 0)
+            .findFirst()
+            .orElseThrow();
+    for (int sequence = 1; sequence < 80; sequence += 2) {
+      BatchId batch = new BatchId(producer, sequence, sequence);
+      List<ShardFixtures.Message> messages =
+          ShardFixtures.createMessages(random, 1 + random.nextInt(200), 5);
+      ShardBlock block = ShardFixtures.encodeBlock(0, messages);
+      model.append(batch, messages);
+      CompletableFuture<?> otherAttempt =
+          switch (random.nextInt(4)) {
+            case 0 -> cluster.leader.register(batch); // Its broker dies before the append.
+            case 1 -> cluster.leader.register(batch).thenCompose(unused -> cluster.leader.append(batch, block));
+            case 2 -> CompletableFuture.completedFuture(
+                cluster.leader.register(batch)
+                    .thenCompose(unused -> cluster.leader.appendPart(batch, block, 0, messages.size() / 2)).get());
+            default -> cluster.leader.registerAndAppend(batch, block);
+          };
+      CompletableFuture<Registration> attempt = cluster.remote.registerAndAppend(batch, block);
+      if (random.nextBoolean()) {
+        cluster.getGroup(0).restart();
+      }
+      assertThat(attempt.get().isAccepted()).isTrue();
+      otherAttempt.get();
+
+      // An empty batch cancels the next sequence, so only the registration knows of it.
+      cluster.remote.register(new BatchId(producer, sequence + 1, 0)).get();
+      BatchId delayed = new BatchId(producer, sequence + 1, 1);
+      assertThat(cluster.remote.registerAndAppend(delayed, block).get().outcome())
+          .isEqualTo(Registration.Outcome.CONFLICT);
+    }
+    assertOutputFollowsModel(cluster.remote);
+  }
+
+  @Test void concurrentAttemptsInDifferentPartsAppearOnceThroughRestarts() throws Exception {
     for (int sequence = 0; sequence < 12; sequence++) {
       BatchId batch = new BatchId("producer", sequence, sequence);
       List<ShardFixtures.Message> messages =
