@@ -1,4 +1,6 @@
 package dev.headstart.broker.ingress;
+import dev.headstart.core.message.MessageCursor;
+import java.util.Collections;
 
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.ShardBlock;
@@ -15,19 +17,16 @@ import java.util.Set;
 
 /** A valid batch, split into one message block per shard. */
 public final class ParsedBatch implements OfferedBatch {
-  private final byte[] body;
-  private final LimitsConfig limits;
   private final MessageBlockWriter[] blocksByShard;
+  private final int[][] lineNumbersByShard;
   private final Map<String, Integer> messageCountsByMatch;
 
   private ParsedBatch(
-      byte[] body,
-      LimitsConfig limits,
       MessageBlockWriter[] blocksByShard,
+      int[][] lineNumbersByShard,
       Map<String, Integer> messageCountsByMatch) {
-    this.body = body;
-    this.limits = limits;
     this.blocksByShard = blocksByShard;
+    this.lineNumbersByShard = lineNumbersByShard;
     this.messageCountsByMatch = messageCountsByMatch;
   }
 
@@ -35,19 +34,25 @@ public final class ParsedBatch implements OfferedBatch {
   public static ParsedBatch parseBody(byte[] body, LimitsConfig limits, int shardCount) {
     MessageBlockWriter[] blocks = new MessageBlockWriter[shardCount];
     Arrays.setAll(blocks, shard -> new MessageBlockWriter());
-    MatchCounter matches = new MatchCounter();
+    int[][] lineNumbers = new int[shardCount][16];
+MatchCounter matches = new MatchCounter();
     MessageFields fields = new MessageFields();
     try (MessageReader reader = new MessageReader(body, limits)) {
       while (reader.readMessage(fields)) {
         int shard = ShardHash.getShard(fields.match, fields.player, shardCount);
         blocks[shard].writeLanguage(fields.language);
+        int index = blocks[shard].getCount();
+        if (index == lineNumbers[shard].length) {
+          lineNumbers[shard] = Arrays.copyOf(lineNumbers[shard], 4 * index);
+        }
+        lineNumbers[shard][index] = reader.getLineNumber();
         blocks[shard].append(fields.match, fields.player, fields.id, fields.text, fields.timeMs);
         matches.countMessage(fields.match);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read a body from memory", e);
     }
-    return new ParsedBatch(body, limits, blocks, matches.getCounts());
+    return new ParsedBatch(blocks, lineNumbers, matches.getCounts());
   }
 
   @Override
@@ -79,19 +84,20 @@ public final class ParsedBatch implements OfferedBatch {
     return blocks;
   }
 
-  /** Parses the body again, and returns the numbers of the lines that have one of {@code keys}. */
+  /** Returns the ascending numbers of the lines that have one of {@code keys}. */
   List<Integer> findLineNumbers(Set<MessageKey> keys) {
     List<Integer> lineNumbers = new ArrayList<>();
-    MessageFields fields = new MessageFields();
-    try (MessageReader reader = new MessageReader(body, limits)) {
-      while (reader.readMessage(fields)) {
-        if (keys.contains(MessageKey.of(fields.match, fields.player))) {
-          lineNumbers.add(reader.getLineNumber());
+    MessageKey probe = new MessageKey();
+    for (int shard = 0; shard < blocksByShard.length; shard++) {
+      byte[] block = blocksByShard[shard].getBuffer();
+      MessageCursor cursor = new MessageCursor(block, 0, blocksByShard[shard].getSize());
+      for (int index = 0; cursor.next(); index++) {
+        if (keys.contains(probe.pointAt(block, cursor))) {
+          lineNumbers.add(lineNumbersByShard[shard][index]);
         }
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read a body from memory", e);
     }
+    Collections.sort(lineNumbers);
     return lineNumbers;
   }
 }

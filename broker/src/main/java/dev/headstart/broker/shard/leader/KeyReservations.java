@@ -56,9 +56,16 @@ final class KeyReservations {
   /** Reserves all of {@code keys}, or none and returns a limit with the keys that exceed it. */
   synchronized Optional<StateLimit> reserveKeys(
       String producer, List<MessageKey> keys, long clockMs) {
-    if (clockMs >= nextPruneMs) {
-      pruneReservations(clockMs);
+    Optional<StateLimit> limit = tryReserveKeys(producer, keys, clockMs);
+    // Obsolete reservations only make the counts too high, so they matter only at a limit.
+    if (limit.isEmpty() || clockMs < nextPruneMs) {
+      return limit;
     }
+    pruneReservations(clockMs);
+    return tryReserveKeys(producer, keys, clockMs);
+  }
+
+  private Optional<StateLimit> tryReserveKeys(String producer, List<MessageKey> keys, long clockMs) {
     List<MessageKey> addedKeys = new ArrayList<>();
     Set<MessageKey> excessKeys = new HashSet<>();
     Set<MessageKey> keysOfExcessMatches = new HashSet<>();
@@ -117,7 +124,7 @@ final class KeyReservations {
         .forEach(this::releaseKey);
     reservedMatches.removeIf(match -> table.countKeys(match) > 0);
     List.copyOf(producersByMatch.keySet()).forEach(this::releaseMatchIfUnused);
-    // A pass over a few entries is cheap enough for every call, which makes a small limit exact.
+    // A pass over a few entries is cheap enough for every refusal, which makes a small limit exact.
     nextPruneMs =
         clockMs
             + Math.min(PRUNE_INTERVAL_MS, (reservations.size() + producersByMatch.size()) / 200);
