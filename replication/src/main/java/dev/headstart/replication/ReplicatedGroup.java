@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * This broker's replica of one group. Thread-safe; only {@link #appendOnCallerThread} blocks. Futures complete on
- * replication threads, so their callbacks must not block.
+ * This broker's replica of one group. Thread-safe; only {@link #appendOnCallerThread} blocks.
+ * Futures complete on replication threads, so their callbacks must not block.
  */
 public interface ReplicatedGroup {
   /** The largest entry that {@link #append} accepts. */

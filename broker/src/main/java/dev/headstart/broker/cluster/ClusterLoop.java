@@ -67,7 +67,7 @@ final class ClusterLoop implements AutoCloseable {
         ClusterMethods.ANNOUNCE_LEADERSHIP,
         brokerId -> submitEvent(new ClusterEvent.LeadershipChanged(brokerId)));
     rpc.updateMembership(core.getView().getMembership());
-    resources.add(thread).start("cluster", ClusterCore.TICK_INTERVAL_MS / 5, this::tickIfDue);
+    resources.add(thread).start("cluster", ClusterCore.TICK_INTERVAL_MS, this::tickIfDue);
   }
 
   <T> CompletableFuture<T> submitRequest(Function<CompletableFuture<T>, ClusterEvent> request) {
@@ -102,6 +102,7 @@ final class ClusterLoop implements AutoCloseable {
       handleEvent(ClusterEvent.Tick::new);
       pendingReplies.removeIf(CompletableFuture::isDone);
     }
+    thread.setIntervalMs(nextTickMs - nowMs);
   }
 
   /** After an exception the core's state is unknown, so the broker leaves every group. */

@@ -1,5 +1,4 @@
 package dev.headstart.broker.ingress;
-import dev.headstart.core.message.ShardHash;
 
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiResponse;
@@ -10,6 +9,7 @@ import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.StateUsage;
 import dev.headstart.core.control.Refusal;
+import dev.headstart.core.message.ShardHash;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +114,9 @@ final class BatchWriter {
                     ? CompletableFuture.completedFuture(null)
                     : CompletableFuture.supplyAsync(() -> createKeyLimitError(limit.get(), batch))
                         .thenCompose(error -> refuseUnlessRegistered(id, () -> error)))
-        .thenCompose(unused -> isLarge ? registerAndAppend(id, blocks, true) : saveWithHomeBlock(id, blocks));
+        .thenCompose(
+            unused ->
+                isLarge ? registerAndAppend(id, blocks, true) : saveWithHomeBlock(id, blocks));
   }
 
   /**
@@ -158,12 +160,14 @@ final class BatchWriter {
   private CompletableFuture<Void> appendAfter(
       CompletableFuture<Registration> registration, BatchId id, List<ShardBlock> blocks) {
     CompletableFuture<Void> save =
-        registration.thenAccept(result -> requireAccepted(id, result)).thenCompose(
-unused ->
-                CompletableFuture.allOf(
-                    blocks.stream()
-                        .map(block -> shards.append(id, block))
-                        .toArray(CompletableFuture<?>[]::new)));
+        registration
+            .thenAccept(result -> requireAccepted(id, result))
+            .thenCompose(
+                unused ->
+                    CompletableFuture.allOf(
+                        blocks.stream()
+                            .map(block -> shards.append(id, block))
+                            .toArray(CompletableFuture<?>[]::new)));
     gate.observeSave(save);
     return save;
   }

@@ -1,16 +1,16 @@
 package dev.headstart.broker.ingress;
-import dev.headstart.core.message.MessageCursor;
-import java.util.Collections;
 
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.ShardHash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,7 +35,7 @@ public final class ParsedBatch implements OfferedBatch {
     MessageBlockWriter[] blocks = new MessageBlockWriter[shardCount];
     Arrays.setAll(blocks, shard -> new MessageBlockWriter());
     int[][] lineNumbers = new int[shardCount][16];
-MatchCounter matches = new MatchCounter();
+    MatchCounter matches = new MatchCounter();
     MessageFields fields = new MessageFields();
     try (MessageReader reader = new MessageReader(body, limits)) {
       while (reader.readMessage(fields)) {

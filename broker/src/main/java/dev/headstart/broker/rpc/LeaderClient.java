@@ -16,7 +16,10 @@ import java.util.function.Function;
  * therefore be idempotent, and must not undo a later call (journal/retried-commands.md).
  */
 public final class LeaderClient implements AutoCloseable {
-  private static final long CHECK_INTERVAL_MS = 10;
+  /** Applies while a call is delayed, as during an election. */
+  private static final long FAST_CHECK_INTERVAL_MS = 5;
+
+  private static final long SLOW_CHECK_INTERVAL_MS = 75;
 
   private final PeerRpc rpc;
   private final int brokerId;
@@ -30,6 +33,7 @@ public final class LeaderClient implements AutoCloseable {
     this.replication = replication;
     brokerId = rpc.getAddress().id();
     retrier = new LeaderRetrier(replication::getLeaderId, System::nanoTime, failureFactory);
+    retrier.setDelayListener(() -> thread.submit(nowMs -> {}));
   }
 
   /**
@@ -39,7 +43,7 @@ public final class LeaderClient implements AutoCloseable {
   public static LeaderClient start(
       PeerRpc rpc, Replication replication, Function<String, Exception> failureFactory) {
     LeaderClient client = new LeaderClient(rpc, replication, failureFactory);
-    client.thread.start("leader-client", CHECK_INTERVAL_MS, nowMs -> client.checkCalls());
+    client.thread.start("leader-client", SLOW_CHECK_INTERVAL_MS, nowMs -> client.checkCalls());
     return client;
   }
 
@@ -66,6 +70,6 @@ public final class LeaderClient implements AutoCloseable {
         !peerIds.isEmpty() && peerIds.stream().noneMatch(replication::isReachable);
     retrier.setRefusalReason(
         isPartitioned ? "broker " + brokerId + " reaches no other broker" : null);
-    retrier.checkCalls();
+    thread.setIntervalMs(retrier.checkCalls() ? FAST_CHECK_INTERVAL_MS : SLOW_CHECK_INTERVAL_MS);
   }
 }

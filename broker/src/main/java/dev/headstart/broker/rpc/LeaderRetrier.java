@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -22,17 +23,21 @@ import org.jspecify.annotations.Nullable;
  * <p>A call is sent again when its attempt has failed, and when the leader has changed. The second
  * rule fails over from a frozen leader as soon as its successor is known. A timeout for each
  * attempt would be slower, and would add load to a leader that is only slow. The first success of
- * any attempt wins. Thread-safe; the owner calls {@link #checkCalls} every few milliseconds.
+ * any attempt wins. Thread-safe; the owner calls {@link #checkCalls} periodically, and every few
+ * milliseconds while a call is delayed.
  */
 final class LeaderRetrier {
   private static final int MAX_PENDING_CALLS = 1 << 17;
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long DELAYED_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(60);
   private static final int NO_BROKER = -1;
 
   private final Function<GroupId, Optional<Integer>> findLeaderId;
   private final Function<String, Exception> failureFactory;
   private final LongSupplier clockNs;
   private final Set<Call<?>> calls = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean hasDelayedCall = new AtomicBoolean();
+  private volatile Runnable delayListener = () -> {};
   private volatile @Nullable String refusalReason;
 
   LeaderRetrier(
@@ -48,7 +53,7 @@ final class LeaderRetrier {
   <R> CompletableFuture<R> call(
       GroupId group, Duration timeout, IntFunction<CompletableFuture<R>> attempt) {
     long nowNs = clockNs.getAsLong();
-    Call<R> call = new Call<>(group, nowNs + timeout.toNanos(), attempt);
+    Call<R> call = new Call<>(group, nowNs, nowNs + timeout.toNanos(), attempt);
     calls.add(call);
     if (calls.size() > MAX_PENDING_CALLS) {
       call.fail(MAX_PENDING_CALLS + " operations are already pending");
@@ -63,14 +68,35 @@ final class LeaderRetrier {
     refusalReason = reason;
   }
 
-  void checkCalls() {
+  /** {@code listener} runs when a call fails or finds no leader, unless one is already delayed. */
+  void setDelayListener(Runnable listener) {
+    delayListener = listener;
+  }
+
+  /** Returns whether a call is delayed: it is slow, has failed, or has found no leader. */
+  boolean checkCalls() {
     long nowNs = clockNs.getAsLong();
+    hasDelayedCall.set(false);
+    boolean isAnyDelayed = false;
+    for (Call<?> call : calls) {
+      isAnyDelayed =
+          isAnyDelayed || call.isDelayed(nowNs) || findLeaderId.apply(call.group).isEmpty();
+    }
+    hasDelayedCall.compareAndSet(false, isAnyDelayed);
     calls.forEach(call -> call.advance(nowNs));
+    return isAnyDelayed;
+  }
+
+  private void reportDelay() {
+    if (hasDelayedCall.compareAndSet(false, true)) {
+      delayListener.run();
+    }
   }
 
   private final class Call<R> {
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final GroupId group;
+    private final long startNs;
     private final long deadlineNs;
     private final IntFunction<CompletableFuture<R>> attempt;
     private int targetId = NO_BROKER;
@@ -78,8 +104,9 @@ final class LeaderRetrier {
     private boolean hasAttemptFailed;
     private volatile String lastFailure = "no leader answered";
 
-    Call(GroupId group, long deadlineNs, IntFunction<CompletableFuture<R>> attempt) {
+    Call(GroupId group, long startNs, long deadlineNs, IntFunction<CompletableFuture<R>> attempt) {
       this.group = group;
+      this.startNs = startNs;
       this.deadlineNs = deadlineNs;
       this.attempt = attempt;
     }
@@ -92,7 +119,9 @@ final class LeaderRetrier {
         return;
       }
       int leaderId = findLeaderId.apply(group).orElse(NO_BROKER);
-      if (leaderId != NO_BROKER && claimAttempt(leaderId, nowNs)) {
+      if (leaderId == NO_BROKER) {
+        reportDelay();
+      } else if (claimAttempt(leaderId, nowNs)) {
         completedFuture(leaderId)
             .thenCompose(attempt::apply)
             .whenComplete(
@@ -105,9 +134,14 @@ final class LeaderRetrier {
                     result.completeExceptionally(failure);
                   } else {
                     recordFailure(nowNs, failure);
+                    reportDelay();
                   }
                 });
       }
+    }
+
+    synchronized boolean isDelayed(long nowNs) {
+      return targetId == NO_BROKER || hasAttemptFailed || nowNs - startNs >= DELAYED_AFTER_NS;
     }
 
     void fail(String reason) {

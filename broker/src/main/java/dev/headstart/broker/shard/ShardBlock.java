@@ -38,7 +38,8 @@ public record ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys) {
       chunkKeys.addMessage(probe.pointAt(buffer, cursor));
       int end = cursor.getMessageEnd();
       if (end - chunkStart >= CHUNK_BYTES || end == messages.getSize()) {
-        chunks.add(chunkKeys.createChunk(ZstdBlocks.compress(buffer, chunkStart, end - chunkStart)));
+        chunks.add(
+            chunkKeys.createChunk(ZstdBlocks.compress(buffer, chunkStart, end - chunkStart)));
         keys.addAll(chunkKeys.getDistinctKeys());
         chunkStart = end;
         chunkKeys = new ChunkKeys.Builder();

@@ -15,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
  * on I/O and apply threads, so their callbacks must be short and must not block.
  *
  * <p>A batch is saved in three steps: {@link #checkLimits}, {@link #register}, then {@link #append}
- * for each of its blocks, in parallel. Each step is idempotent. {@link #registerAndAppend} combines the last two for the block of the producer's home shard.
+ * for each of its blocks, in parallel. Each step is idempotent. {@link #registerAndAppend} combines
+ * the last two for the block of the producer's home shard.
  */
 public interface ShardService {
   int getShardCount();

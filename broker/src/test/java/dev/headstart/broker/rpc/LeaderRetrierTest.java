@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class LeaderRetrierTest {
@@ -67,6 +68,27 @@ class LeaderRetrierTest {
     assertThatThrownBy(() -> result.getNow(""))
         .hasCauseInstanceOf(ShardUnavailableException.class)
         .hasMessageContaining("connection refused");
+  }
+
+  @Test
+  void reportsADelayOnceForAFailureAndWhileACallIsSlow() {
+    AtomicInteger reportCount = new AtomicInteger();
+    retrier.setDelayListener(reportCount::incrementAndGet);
+    CompletableFuture<String> result = startCall();
+    assertThat(retrier.checkCalls()).isFalse();
+
+    attempts.get(0).response().completeExceptionally(new IOException("closed"));
+    assertThat(reportCount).hasValue(1);
+    leaderId = null;
+    assertThat(retrier.checkCalls()).isTrue();
+    leaderId = 1;
+    advanceClock(100);
+    assertThat(retrier.checkCalls()).as("the second attempt is unanswered").isTrue();
+    assertThat(reportCount).hasValue(1);
+
+    attempts.get(1).response().complete("saved");
+    assertThat(result).isCompleted();
+    assertThat(retrier.checkCalls()).isFalse();
   }
 
   @Test

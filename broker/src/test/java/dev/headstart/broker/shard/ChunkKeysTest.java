@@ -40,10 +40,13 @@ class ChunkKeysTest {
   private List<SegmentRecord> encodeRecords(int messageCount, int playerCount) {
     List<ShardFixtures.Message> messages =
         IntStream.range(0, messageCount)
-            .mapToObj(index -> new ShardFixtures.Message("m", "p" + index % playerCount, createText()))
+            .mapToObj(
+                index -> new ShardFixtures.Message("m", "p" + index % playerCount, createText()))
             .toList();
     return ShardFixtures.encodeBlock(0, messages).chunks().stream()
-        .map(chunk -> SegmentRecord.create(0, chunk.messageCount(), 0, 0, chunk.compressedMessages()))
+        .map(
+            chunk ->
+                SegmentRecord.create(0, chunk.messageCount(), 0, 0, chunk.compressedMessages()))
         .toList();
   }
 

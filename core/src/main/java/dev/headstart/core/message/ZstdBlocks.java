@@ -1,7 +1,4 @@
 package dev.headstart.core.message;
-import java.util.Optional;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -9,13 +6,16 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import dev.headstart.core.io.CorruptDataException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Optional;
 
 /** Compresses a chunk into one Zstandard frame; see journal/storage-format.md. Thread-safe. */
 public final class ZstdBlocks {
   private static final int LEVEL = 1;
-private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
-private static final int SKIPPABLE_HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
+  private static final int SKIPPABLE_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_CONTENT_BYTES = 16 << 20;
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL));
@@ -54,8 +54,11 @@ private static final int SKIPPABLE_HEADER_BYTES = 2 * Integer.BYTES;
   /** Returns what {@link #appendMetadata} has added to the frame that starts at {@code offset}. */
   public static Optional<ByteBuffer> findMetadata(byte[] bytes, int offset) {
     try {
-      int start = offset + (int) Zstd.findFrameCompressedSize(bytes, offset) + SKIPPABLE_HEADER_BYTES;
-      return start > bytes.length ? Optional.empty() : Optional.of(ByteBuffer.wrap(bytes).position(start));
+      int start =
+          offset + (int) Zstd.findFrameCompressedSize(bytes, offset) + SKIPPABLE_HEADER_BYTES;
+      return start > bytes.length
+          ? Optional.empty()
+          : Optional.of(ByteBuffer.wrap(bytes).position(start));
     } catch (ZstdException e) {
       throw new CorruptDataException("malformed frame of " + (bytes.length - offset) + " bytes", e);
     }

@@ -1,5 +1,4 @@
 package dev.headstart.core.record;
-import java.util.Optional;
 
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.io.CorruptDataException;
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -21,12 +21,19 @@ public final class EventThread implements AutoCloseable {
   private final BlockingQueue<LongConsumer> queue = new ArrayBlockingQueue<>(MAX_QUEUED_EVENTS);
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private volatile boolean closed;
+  private volatile long intervalMs;
 
   /** Starts the thread. Events may be submitted earlier. */
   public void start(String name, long intervalMs, LongConsumer cycleAction) {
-    Thread thread = new Thread(() -> runCycles(intervalMs, cycleAction), name);
+    this.intervalMs = intervalMs;
+    Thread thread = new Thread(() -> runCycles(cycleAction), name);
     thread.setDaemon(true);
     thread.start();
+  }
+
+  /** Changes the longest time between two cycles, from the end of the current or next one. */
+  public void setIntervalMs(long intervalMs) {
+    this.intervalMs = intervalMs;
   }
 
   /** Queues {@code event}, waiting while the queue is full. Drops it after {@link #close}. */
@@ -40,10 +47,11 @@ public final class EventThread implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    queue.offer(nowMs -> {});
     stopped.join();
   }
 
-  private void runCycles(long intervalMs, LongConsumer cycleAction) {
+  private void runCycles(LongConsumer cycleAction) {
     long startNs = System.nanoTime();
     List<LongConsumer> events = new ArrayList<>();
     try {

@@ -146,6 +146,16 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
 
   @Override
   public CompletableFuture<byte[]> append(byte[] entry, Duration timeout) {
+    return appendEntry(entry, timeout, /* usesCallerThread= */ false);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> appendOnCallerThread(byte[] entry, Duration timeout) {
+    return appendEntry(entry, timeout, /* usesCallerThread= */ true);
+  }
+
+  private CompletableFuture<byte[]> appendEntry(
+      byte[] entry, Duration timeout, boolean usesCallerThread) {
     if (entry.length == 0 || entry.length > MAX_ENTRY_BYTES) {
       return CompletableFuture.failedFuture(
           new IllegalArgumentException(
@@ -155,7 +165,7 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     var unused =
         submitExecutor
-            .submitAsync(() -> submitEntry(term, entry))
+            .startAsync(() -> submitEntry(term, entry), usesCallerThread)
             .whenComplete(
                 (reply, cause) -> {
                   if (cause == null && reply.isSuccess() && !failure.isDone()) {

@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -40,6 +41,10 @@ public final class SerialExecutor implements AutoCloseable {
 
   /** Runs {@code task} after all earlier ones. Fails if the queue is full or closed. */
   public <T> CompletableFuture<T> submit(Callable<T> task) {
+    return start(task, executor);
+  }
+
+  private static <T> CompletableFuture<T> start(Callable<T> task, Executor executor) {
     CompletableFuture<T> result = new CompletableFuture<>();
     try {
       executor.execute(
@@ -60,12 +65,18 @@ public final class SerialExecutor implements AutoCloseable {
   }
 
   /** Like {@link #submit}, but the next task does not wait for the future of this one. */
+  <T> CompletableFuture<T> submitAsync(Callable<CompletableFuture<T>> task) {
+    return startAsync(task, /* usesCallerThread= */ false);
+  }
+
+  /** With {@code usesCallerThread}, the task is not queued, but {@link #close} still fails it. */
   // The callback passes a failure on, and futures are compared by identity.
   @SuppressWarnings({"FutureReturnValueIgnored", "CollectionUndefinedEquality"})
-  <T> CompletableFuture<T> submitAsync(Callable<CompletableFuture<T>> task) {
+  <T> CompletableFuture<T> startAsync(
+      Callable<CompletableFuture<T>> task, boolean usesCallerThread) {
     CompletableFuture<T> result = new CompletableFuture<>();
     pendingResults.add(result);
-    submit(task)
+    start(task, usesCallerThread && !executor.isShutdown() ? Runnable::run : executor)
         .thenCompose(Function.identity())
         .whenComplete(
             (value, failure) -> {

@@ -57,6 +57,10 @@ final class EntryBatcher implements AutoCloseable {
   private final PendingScores scores = new PendingScores();
   private long queuedBytes;
   private int entriesInFlight;
+
+  /** False while the thread will look for work by itself when the pacer allows the next entry. */
+  private boolean isIdle;
+
   private volatile boolean isClosed;
 
   EntryBatcher(
@@ -111,7 +115,8 @@ final class EntryBatcher implements AutoCloseable {
   }
 
   private void wakeIfIdle() {
-    if (!hasWork()) {
+    if (isIdle) {
+      isIdle = false;
       LockSupport.unpark(thread);
     }
   }
@@ -136,7 +141,9 @@ final class EntryBatcher implements AutoCloseable {
     if (entriesInFlight >= MAX_ENTRIES_IN_FLIGHT) {
       return IDLE_INTERVAL_NS;
     }
-    return hasWork() ? pacer.getDelayNs(nowNs) : clock.getIdleDelayNs();
+    long delayNs = pacer.getDelayNs(nowNs);
+    isIdle = delayNs == 0 && !hasWork();
+    return isIdle ? clock.getIdleDelayNs() : delayNs;
   }
 
   private synchronized List<Submission> takeSubmissions(long nowNs) {

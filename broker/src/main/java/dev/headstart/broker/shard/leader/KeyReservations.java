@@ -65,7 +65,8 @@ final class KeyReservations {
     return tryReserveKeys(producer, keys, clockMs);
   }
 
-  private Optional<StateLimit> tryReserveKeys(String producer, List<MessageKey> keys, long clockMs) {
+  private Optional<StateLimit> tryReserveKeys(
+      String producer, List<MessageKey> keys, long clockMs) {
     List<MessageKey> addedKeys = new ArrayList<>();
     Set<MessageKey> excessKeys = new HashSet<>();
     Set<MessageKey> keysOfExcessMatches = new HashSet<>();

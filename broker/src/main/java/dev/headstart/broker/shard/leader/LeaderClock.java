@@ -20,11 +20,16 @@ final class LeaderClock {
   /** Twice the interval of an idle shard's entries. */
   private static final long MAX_COMMIT_AGE_MS = 2000;
 
+  /** The shards' statistics change no more often. */
+  private static final long SAMPLE_INTERVAL_MS = 100;
+
   private final LongSupplier logClockMs;
   private final LongSupplier oldestCommitAgeMs;
   private final LogEntry.Settings settings;
   private long producerClockMs;
   private long previousEntryMs;
+  private long nextSampleMs;
+  private boolean areAllShardsCommitting;
   private final LongSupplier clusterTimeMs;
   private long previousTimeMs;
   private long timeMs;
@@ -54,7 +59,11 @@ final class LeaderClock {
 
   synchronized LogEntry createEntry(List<ShardCommand> commands) {
     long nowMs = logClockMs.getAsLong();
-    if (Math.max(nowMs - previousEntryMs, oldestCommitAgeMs.getAsLong()) <= MAX_COMMIT_AGE_MS) {
+    if (nowMs >= nextSampleMs) {
+      nextSampleMs = nowMs + SAMPLE_INTERVAL_MS;
+      areAllShardsCommitting = oldestCommitAgeMs.getAsLong() <= MAX_COMMIT_AGE_MS;
+    }
+    if (areAllShardsCommitting && nowMs - previousEntryMs <= MAX_COMMIT_AGE_MS) {
       producerClockMs += nowMs - previousEntryMs;
     }
     previousEntryMs = nowMs;

@@ -32,7 +32,7 @@ public final class ShardLeader implements AutoCloseable {
   private final FeedWriter feedWriter;
   private final RetryCoalescer registrations;
   private final RetryCoalescer appends;
-private final RetryCoalescer registeredAppends;
+  private final RetryCoalescer registeredAppends;
 
   /**
    * Starts leading. Must be called on the apply thread.
@@ -59,7 +59,11 @@ private final RetryCoalescer registeredAppends;
     reservations = new KeyReservations(state.getKeys(), config);
     registrations = new RetryCoalescer(state.getRegisteredBatches()::isRecentBatch);
     appends = new RetryCoalescer(state.getAppendedBatches()::isRecentBatch);
-registeredAppends = new RetryCoalescer(batch -> state.getRegisteredBatches().isRecentBatch(batch) && state.getAppendedBatches().isRecentBatch(batch));
+    registeredAppends =
+        new RetryCoalescer(
+            batch ->
+                state.getRegisteredBatches().isRecentBatch(batch)
+                    && state.getAppendedBatches().isRecentBatch(batch));
     batcher =
         new EntryBatcher(
             group.getId(),
@@ -83,9 +87,9 @@ registeredAppends = new RetryCoalescer(batch -> state.getRegisteredBatches().isR
       return registrations.proposeOnce(register.batch(), () -> batcher.submit(command));
     } else if (command instanceof ShardCommand.Append append) {
       return appends.proposeOnce(append.batch(), () -> batcher.submit(command));
-} else if (command instanceof ShardCommand.RegisterAndAppend both) {
-return registeredAppends.proposeOnce(both.append().batch(), () -> batcher.submit(command));
-}
+    } else if (command instanceof ShardCommand.RegisterAndAppend both) {
+      return registeredAppends.proposeOnce(both.append().batch(), () -> batcher.submit(command));
+    }
     return batcher.submit(command);
   }
 

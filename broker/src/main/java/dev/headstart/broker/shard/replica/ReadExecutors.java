@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The threads that serve the reads of all local replicas. Readers of the tail have their own, so
- * that they never queue behind a disk read and never run on an apply thread.
+ * that they never queue behind a disk read and a crowd of them never delays an apply thread.
  */
 final class ReadExecutors implements AutoCloseable {
   private static final int DISK_THREAD_COUNT = 4;

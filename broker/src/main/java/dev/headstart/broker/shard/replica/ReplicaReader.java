@@ -22,6 +22,9 @@ import java.util.concurrent.TimeUnit;
  * same records, however far it lags. Thread-safe; no method blocks.
  */
 public final class ReplicaReader {
+  /** Serving this many readers from memory costs the apply thread less than waking another one. */
+  private static final int MAX_INLINE_WAITERS = 2;
+
   private final ShardState state;
   private final FileRepairer repairer;
   private final ReadExecutors executors;
@@ -41,10 +44,11 @@ public final class ReplicaReader {
 
   /** Signals that scores have been committed. */
   void wakeWaiters() {
-    if (!waiters.isEmpty()) {
-      executors
-          .getWakeUpExecutor()
-          .execute(() -> List.copyOf(waiters).forEach(waiter -> waiter.complete(true)));
+    Runnable wakeUp = () -> List.copyOf(waiters).forEach(waiter -> waiter.complete(true));
+    if (waiters.size() <= MAX_INLINE_WAITERS) {
+      wakeUp.run();
+    } else {
+      executors.getWakeUpExecutor().execute(wakeUp);
     }
   }
 

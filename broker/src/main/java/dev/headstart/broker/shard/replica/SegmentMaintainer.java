@@ -24,8 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentMaintainer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentMaintainer.class);
-  private static final long WRITE_INTERVAL_MS = 50;
-  private static final long VERIFY_INTERVAL_MS = 250;
+  private static final long INTERVAL_MS = 250;
 
   private final List<SegmentLog> logs;
   private final FileRepairer repairer;
@@ -40,8 +39,13 @@ final class SegmentMaintainer implements AutoCloseable {
     executor =
         Executors.newSingleThreadScheduledExecutor(
             new DefaultThreadFactory(group + "-segments", true));
-    LoopGuard.scheduleRepeating(executor, WRITE_INTERVAL_MS, this::tryWriteLogs);
-    LoopGuard.scheduleRepeating(executor, VERIFY_INTERVAL_MS, this::verifyNextPages);
+    LoopGuard.scheduleRepeating(
+        executor,
+        INTERVAL_MS,
+        () -> {
+          tryWriteLogs();
+          verifyNextPages();
+        });
   }
 
   /** Writes every record appended so far, then calls {@code supplier}, both on this thread. */

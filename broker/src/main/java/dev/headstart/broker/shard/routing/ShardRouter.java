@@ -135,7 +135,8 @@ public final class ShardRouter implements ShardService, AutoCloseable {
                     : completedFuture(result));
   }
 
-  @Override public CompletableFuture<Void> append(BatchId batch, ShardBlock block) {
+  @Override
+  public CompletableFuture<Void> append(BatchId batch, ShardBlock block) {
     return submitAppend(batch, block, new ShardCommand.Append(batch, block.chunks()))
         .thenCompose(savedCount -> appendRemainder(batch, block, savedCount));
   }

@@ -1,24 +1,26 @@
 package dev.headstart.broker.shard.state;
-import org.jspecify.annotations.Nullable;
-import dev.headstart.broker.shard.ChunkKeys;
 
+import dev.headstart.broker.shard.ChunkKeys;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.record.MessageChunks;
 import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the keys of a shard's messages in offset order. It holds one chunk, so its memory does not depend on the backlog, and decompresses only a chunk without {@link ChunkKeys}. Used by the apply thread only.
+ * Reads the keys of a shard's messages in offset order. It holds one chunk, so its memory does not
+ * depend on the backlog, and decompresses only a chunk without {@link ChunkKeys}. Used by the apply
+ * thread only.
  */
 final class MessageScanner {
   private final SegmentLog messages;
   private final FileRepairer repairer;
   private final MessageKey probe = new MessageKey();
   private long offset;
-private long chunkFirstOffset;
-private @Nullable ChunkKeys chunkKeys;
+  private long chunkFirstOffset;
+  private @Nullable ChunkKeys chunkKeys;
   private long chunkEndOffset;
   private long chunkClockMs;
   private long chunkTimeMs;

@@ -22,8 +22,10 @@ public sealed interface ShardCommand {
       case Register.TYPE -> new Register(BatchCodec.readBatch(reader));
       case Append.TYPE ->
           new Append(BatchCodec.readBatch(reader), reader.readList(Append::readChunk));
-      case RegisterAndAppend.TYPE -> new RegisterAndAppend(new Append(BatchCodec.readBatch(reader), reader.readList(Append::readChunk)));
-case AppendPart.TYPE ->
+      case RegisterAndAppend.TYPE ->
+          new RegisterAndAppend(
+              new Append(BatchCodec.readBatch(reader), reader.readList(Append::readChunk)));
+      case AppendPart.TYPE ->
           new AppendPart(
               reader.readInt(),
               reader.readInt(),

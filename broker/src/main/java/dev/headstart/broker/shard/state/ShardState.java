@@ -206,7 +206,8 @@ public final class ShardState {
     if (command instanceof ShardCommand.Register register) {
       return registeredBatches.register(register.batch(), producerClockMs, settings.maxProducers());
     } else if (command instanceof ShardCommand.RegisterAndAppend both) {
-      Registration registration = applyCommand(new ShardCommand.Register(both.append().batch()), settings);
+      Registration registration =
+          applyCommand(new ShardCommand.Register(both.append().batch()), settings);
       return !registration.isAccepted() || applyCommand(both.append(), settings).isAccepted()
           ? registration
           : new Registration(Registration.Outcome.INCOMPLETE, registration.latestSequence());

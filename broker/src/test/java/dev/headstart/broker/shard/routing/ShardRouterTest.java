@@ -1,7 +1,4 @@
 package dev.headstart.broker.shard.routing;
-import dev.headstart.broker.shard.Registration;
-import dev.headstart.core.message.ShardHash;
-import java.util.stream.IntStream;
 
 import static dev.headstart.broker.http.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +10,7 @@ import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetExpiredException;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
+import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardBlock;
@@ -22,6 +20,7 @@ import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.message.ShardHash;
 import dev.headstart.core.record.ScoredRecords;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +31,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,10 +109,20 @@ class ShardRouterTest {
       CompletableFuture<?> otherAttempt =
           switch (random.nextInt(4)) {
             case 0 -> cluster.leader.register(batch); // Its broker dies before the append.
-            case 1 -> cluster.leader.register(batch).thenCompose(unused -> cluster.leader.append(batch, block));
-            case 2 -> CompletableFuture.completedFuture(
-                cluster.leader.register(batch)
-                    .thenCompose(unused -> cluster.leader.appendPart(batch, block, 0, messages.size() / 2)).get());
+            case 1 ->
+                cluster
+                    .leader
+                    .register(batch)
+                    .thenCompose(unused -> cluster.leader.append(batch, block));
+            case 2 ->
+                CompletableFuture.completedFuture(
+                    cluster
+                        .leader
+                        .register(batch)
+                        .thenCompose(
+                            unused ->
+                                cluster.leader.appendPart(batch, block, 0, messages.size() / 2))
+                        .get());
             default -> cluster.leader.registerAndAppend(batch, block);
           };
       CompletableFuture<Registration> attempt = cluster.remote.registerAndAppend(batch, block);
@@ -131,7 +141,8 @@ class ShardRouterTest {
     assertOutputFollowsModel(cluster.remote);
   }
 
-  @Test void concurrentAttemptsInDifferentPartsAppearOnceThroughRestarts() throws Exception {
+  @Test
+  void concurrentAttemptsInDifferentPartsAppearOnceThroughRestarts() throws Exception {
     for (int sequence = 0; sequence < 12; sequence++) {
       BatchId batch = new BatchId("producer", sequence, sequence);
       List<ShardFixtures.Message> messages =
