@@ -387,13 +387,15 @@ components:
       required: [match, event]
       properties:
         match: {$ref: "#/components/schemas/Identifier"}
-        event: {enum: [kickoff, goal, red_card, penalty, var_review, goal_disallowed, half_time, second_half, full_time]}
+        event: {type: string, description: A standard or configured event name., example: goal}
         player: {$ref: "#/components/schemas/Identifier"}
-        time_ms: {type: integer}
+        id: {$ref: "#/components/schemas/Identifier"}
+        time_ms: {type: integer, description: Unix time. An event older than autoscaler.max_lead raises no alert.}
     Accepted:
       type: object
       required: [accepted]
       properties:
+        stale: {type: boolean, description: The event was too old to raise an alert.}
         accepted: {type: integer}
     ScoredMessage:
       type: object

@@ -123,9 +123,8 @@ class AlertTest {
 
   @Test
   void opensOneAlertForADuplicatedAndReversedGoal() {
-    for (MatchEventType type :
-        List.of(MatchEventType.GOAL, MatchEventType.GOAL, MatchEventType.VAR_REVIEW)) {
-      driver.sendEvent(type);
+    for (int index = 0; index < 2; index++) {
+      driver.sendEvent(MatchEventType.GOAL);
       driver.runSeconds(5);
       assertThat(driver.getState().warnings().get("m1")).hasSize(1);
     }
@@ -133,8 +132,51 @@ class AlertTest {
     assertThat(driver.runSeconds(1)).isEqualTo(Phase.QUIET);
   }
 
+  @Test
+  void extendsAnAlertForAReviewOfItsEvent() {
+    driver.sendEvent(MatchEventType.PENALTY);
+    driver.runSeconds(25);
+    driver.sendEvent(MatchEventType.VAR_REVIEW);
+    assertThat(driver.runSeconds(80)).isEqualTo(Phase.ALERT);
+  }
+
+  @Test
+  void appliesConfiguredEventNames() {
+    AutoscalerDriver configured =
+        new AutoscalerDriver(
+            HeadstartConfig.DEFAULTS.with(
+                "autoscaler.signals",
+                "{warning_events: [Try], cancel_events: {no_try: try}, ignored_events: [scrum]}"));
+    configured.sendEvent("m1", "scrum");
+    assertThat(configured.runSeconds(1)).isEqualTo(Phase.QUIET);
+    configured.sendEvent("m1", "TRY");
+    assertThat(configured.runSeconds(1)).isEqualTo(Phase.ALERT);
+    configured.sendEvent("m1", "no_try");
+    assertThat(configured.runSeconds(1)).isEqualTo(Phase.QUIET);
+  }
+
+  @Test
+  void ignoresSilentMatchesOnceTheFeedHasNamedTheLiveOne() {
+    driver.sendEvent(MatchEventType.KICKOFF);
+    driver.sendEvent("other", "goal");
+    assertThat(driver.runSeconds(1)).isEqualTo(Phase.QUIET);
+  }
+
   @ParameterizedTest
-  @CsvSource({"GOAL,ALERT", "RED_CARD,ALERT", "PENALTY,ALERT", "VAR_REVIEW,ALERT", "KICKOFF,QUIET"})
+  @CsvSource({"1,ALERT", "40,QUIET"})
+  void hedgesUnmatchedIdsUnlessTheyOutnumberTheLiveMatches(int idCount, Phase expectedPhase) {
+    for (int index = 0; index < 8; index++) {
+      driver.sendEvent("other" + index % idCount, "goal");
+      driver.runSeconds(60);
+    }
+    assertThat(driver.decision.matches())
+        .filteredOn(match -> match.match().equals("m1"))
+        .allMatch(match -> match.phase() == expectedPhase);
+    assertThat(driver.decision.phase()).isEqualTo(expectedPhase);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GOAL,ALERT", "OWN_GOAL,ALERT", "SCORE_CHANGE,ALERT", "WICKET,ALERT", "RED_CARD,ALERT", "PENALTY,ALERT", "VAR_REVIEW,ALERT", "KICKOFF,QUIET"})
   void hedgesTheWarningEventsOnly(MatchEventType type, Phase expectedPhase) {
     driver.sendEvent(type);
     assertThat(driver.runSeconds(60)).isEqualTo(expectedPhase);

@@ -53,6 +53,10 @@ final class AutoscalerDriver {
     events.add(new MatchEvent("m1", type, "p9"));
   }
 
+  void sendEvent(String match, String name) {
+    events.add(new MatchEvent(match, name, null, null));
+  }
+
   void sendWarningText(double share, int seconds) {
     warningShare = share;
     runSeconds(seconds);

@@ -61,6 +61,16 @@ public final class HeadstartClient implements AutoCloseable {
         transport, producerId, new Affinity(nextAffinity.getAndIncrement(), List.of()));
   }
 
+  /**
+   * Sends a match event with failover, and returns once it is replicated.
+   *
+   * @throws RequestRejectedException if the event is invalid, as with an unknown name
+   */
+  public void sendEvent(Event event) throws IOException {
+    requestJson(
+        Role.PRODUCE, "POST", "/v1/events", event.encodeJson(), transport.config.attemptTimeout());
+  }
+
   /** Opens a stream. When this returns, the consumer's starting offsets are fixed. */
   public ScoreConsumer openConsumer(Subscription subscription) throws IOException {
     return openConsumer(subscription, List.of());

@@ -7,6 +7,7 @@ import dev.headstart.autoscaler.signal.DigestMerger.MatchTraffic;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.SignalsConfig.EventAction;
 import dev.headstart.core.message.MatchEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,6 +29,7 @@ public final class Forecaster {
   private final AutoscalerConfig config;
   private final SignalStatistics statistics;
   private final RampEstimator ramp;
+  private final EventRouter router = new EventRouter();
   private final DigestMerger merger = new DigestMerger();
   private final Map<String, MatchForecaster> matches = new TreeMap<>();
   private final List<TrafficDigest> pendingDigests = new ArrayList<>();
@@ -45,7 +47,7 @@ public final class Forecaster {
    */
   public void addInputs(
       List<TrafficDigest> digests, List<MatchEvent> events, double ceiling, long nowMs) {
-    events.forEach(event -> getMatch(event.match(), nowMs).addEvent(event, nowMs));
+    events.forEach(event -> routeEvent(event, nowMs));
     pendingDigests.addAll(digests);
     if (nowMs < nextIntervalMs && pendingDigests.size() < MAX_PENDING_DIGEST_COUNT) {
       return;
@@ -96,6 +98,9 @@ public final class Forecaster {
       MatchForecaster match = entry.getValue();
       MatchForecast forecast = match.updateForecast(entry.getKey(), ceiling, horizonMs, nowMs);
       forecasts.add(forecast);
+      if (match.getBurst().isConfirmedAndRising()) {
+        router.recordBurst(entry.getKey());
+      }
       phase = forecast.phase().compareTo(phase) > 0 ? forecast.phase() : phase;
       load += match.getBurst().getLoad();
       lastingLoad += match.getBurst().getLastingLoad(ceiling);
@@ -148,6 +153,23 @@ public final class Forecaster {
   /** Reports another controller's burst until this instance has the rate history to see it. */
   public void restoreBurst(long nowMs) {
     restoredBurstEndMs = nowMs + RESTORED_BURST_MS;
+  }
+
+  private void routeEvent(MatchEvent event, long nowMs) {
+    MatchForecaster named = getMatch(event.match(), nowMs);
+    router.recordName(event.match(), matches.keySet());
+    named.addEvent(event, nowMs);
+    if (!named.hasHadTraffic()) {
+      double minRate = MIN_TEXT_RATE_OF_LARGEST_MATCH * getLargestBaselineRate();
+      List<String> liveMatches =
+          matches.keySet().stream()
+              .filter(match -> getMatch(match, nowMs).getBurst().getLoad() > minRate)
+              .toList();
+      boolean isWarning = config.signals().getEventAction(event.event()) == EventAction.WARN;
+      List<String> targets = router.selectTargets(event.match(), isWarning, liveMatches);
+      targets.forEach(match -> getMatch(match, nowMs).addEvent(event, nowMs));
+      named.getAlert().setMuted(targets.isEmpty() && !liveMatches.isEmpty());
+    }
   }
 
   private double getLargestBaselineRate() {

@@ -2,151 +2,153 @@ package dev.headstart.autoscaler.forecast;
 
 import dev.headstart.autoscaler.feedback.SignalStatistics;
 import dev.headstart.autoscaler.signal.SignalKind;
-import dev.headstart.autoscaler.signal.SignalReading;
 import dev.headstart.autoscaler.signal.TextFiring;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.SignalsConfig;
 import dev.headstart.core.message.MatchEvent;
-import dev.headstart.core.message.MatchEventType;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The open warnings of one match. The match is alerted while any of them is active. Not
  * thread-safe.
  *
- * <p>A warning stays open until its burst has peaked, or until a burst that began now would peak
- * later than {@code max_lead} after it.
+ * <p>A warning stays open until a burst that began now would peak later than {@code max_lead} after
+ * it. Only a large burst or an unambiguous cancellation closes it sooner.
  */
 final class MatchAlert {
   private static final int MAX_WARNING_COUNT = 16;
-  private static final long DUPLICATE_WINDOW_MS = 15_000;
-  private static final long REVIEW_WINDOW_MS = 30_000;
-  private static final long REVERSAL_WINDOW_MS = 300_000;
   private static final long SAME_INCIDENT_MS = 5000;
-  private static final long STEEP_ONSET_DETECTION_MS = 2000;
-  private static final long ONSET_DETECTION_MS = 3000;
+  private static final long ONSET_DETECTION_MS = 2000;
+  // A smaller rise may be the first reaction to an incident whose burst is yet to come.
+  private static final double FINAL_BURST_OF_CEILING = 0.5;
 
   private final SignalsConfig config;
   private final long lifetimeMs;
   private final long minLeadMs;
   private final SignalStatistics statistics;
+  private final EventHistory history = new EventHistory();
   private final List<OpenWarning> warnings = new ArrayList<>();
-  private final List<Warning> recentGoals = new ArrayList<>();
-  private final Map<SignalKind, OpenWarning> firingWarnings = new EnumMap<>(SignalKind.class);
+  private List<TextFiring> previousFirings = List.of();
   private List<Warning> activeWarnings = List.of();
+  private boolean muted;
 
   MatchAlert(AutoscalerConfig config, SignalStatistics statistics) {
     this.config = config.signals();
     this.lifetimeMs =
-        config.maxLead().minus(config.getShortestRise()).toMillis() + STEEP_ONSET_DETECTION_MS;
+        config.maxLead().minus(config.getShortestRise()).toMillis() + ONSET_DETECTION_MS;
     this.minLeadMs = config.minLead().toMillis();
     this.statistics = statistics;
   }
 
   /** Adds an event's or another controller's warning, or renews the same one if it is open. */
   void addConfirmedWarning(Warning added, long nowMs) {
-    for (OpenWarning open : warnings) {
-      Warning warning = open.getWarning();
-      if (isDuplicate(warning, added)) {
-        if (added.event() != null) {
-          open.renewAt(Math.max(warning.renewedMs(), added.renewedMs()));
-        }
-        return;
-      }
-    }
-    addWarning(new OpenWarning(added, true, config, nowMs));
+    warnings.stream()
+        .filter(open -> open.warning.isDuplicateOf(added))
+        .findFirst()
+        .ifPresentOrElse(
+            open -> {
+              open.warning = open.warning.renewAt(added.renewedMs());
+              open.confirmed = true;
+            },
+            () -> addWarning(new OpenWarning(added, true, nowMs)));
     updateActiveWarnings(nowMs);
   }
 
   void addEvent(MatchEvent event, long nowMs) {
-    recentGoals.removeIf(goal -> nowMs - goal.startMs() > REVERSAL_WINDOW_MS);
-    if (event.event() == MatchEventType.GOAL_DISALLOWED) {
-      reverseGoal(event.player());
-    } else if (event.event() == MatchEventType.GOAL) {
-      recordGoal(new Warning(SignalKind.EVENT, event, nowMs, nowMs));
-    }
-    // A review of an event that is already hedged announces no further burst.
-    boolean reviewsOpenEvent =
-        event.event() == MatchEventType.VAR_REVIEW
-            && warnings.stream()
-                .map(OpenWarning::getWarning)
-                .anyMatch(
-                    warning ->
-                        warning.event() != null && nowMs - warning.startMs() <= REVIEW_WINDOW_MS);
-    if (config.warningEvents().contains(event.event()) && !reviewsOpenEvent) {
-      addConfirmedWarning(new Warning(SignalKind.EVENT, event, nowMs, nowMs), nowMs);
+    Warning added = new Warning(SignalKind.EVENT, event, nowMs, nowMs);
+    switch (config.getEventAction(event.event())) {
+      case WARN -> {
+        history.addEvent(added);
+        addConfirmedWarning(added, nowMs);
+      }
+      case CANCEL ->
+          history
+              .findReversedEvent(
+                  added, Objects.requireNonNull(config.cancelEvents().get(event.event())))
+              .ifPresent(reversed -> closeWarnings(open -> open.warning.isDuplicateOf(reversed)));
+      case IGNORE -> {}
     }
   }
 
-  /** Opens one warning for each firing of a text signal, and keeps it up to date. */
-  void addReading(SignalReading reading, long nowMs) {
-    firingWarnings
-        .values()
-        .removeIf(open -> reading.firings().stream().noneMatch(open::isOpenedBy));
-    for (TextFiring firing : reading.firings()) {
-      OpenWarning open = firingWarnings.get(firing.signal());
-      if (open == null) {
+  /** Opens one warning for each new firing of a text signal, and updates the others. */
+  void addFirings(List<TextFiring> firings, long nowMs) {
+    for (TextFiring firing : firings) {
+      if (previousFirings.stream().noneMatch(other -> other.startMs() == firing.startMs() && other.signal() == firing.signal())) {
         Warning warning = new Warning(firing.signal(), null, firing.startMs(), firing.startMs());
-        open = new OpenWarning(warning, statistics.hasDismissedHit(), config, nowMs);
-        firingWarnings.put(firing.signal(), open);
-        addWarning(open);
+        addWarning(new OpenWarning(warning, statistics.hasDismissedHit(), nowMs));
       }
-      open.addFiring(firing, nowMs);
+      for (OpenWarning open : warnings) {
+        if (open.warning.signal() == firing.signal()
+            && open.warning.startMs() == firing.startMs()) {
+          open.warning = open.warning.renewAt(firing.renewedMs());
+          open.confirmed |= firing.confirmed();
+          open.lastFiringMs = nowMs;
+        }
+      }
     }
+    previousFirings = firings;
   }
 
   /**
-   * Closes the oldest warning of each signal, and the text warnings that the burst itself caused.
-   * An event that is younger than {@code min_lead} stays open, because its burst is yet to peak.
+   * Records a burst that has peaked. A final burst closes the warnings of the oldest incident,
+   * unless they are younger than {@code min_lead}.
+   *
+   * @param riseOfCeiling the burst's added rate, as a fraction of the ceiling
    */
-  void resolveBurst(long onsetMs, long nowMs) {
-    warnings.removeIf(
-        open ->
-            open.getWarning().signal() != SignalKind.EVENT
-                && open.getWarning().startMs() >= onsetMs - ONSET_DETECTION_MS);
-    List<OpenWarning> candidates =
-        warnings.stream()
-            .filter(open -> open.getWarning().startMs() <= onsetMs)
-            .filter(
-                open ->
-                    open.getWarning().event() == null
-                        || nowMs - open.getWarning().renewedMs() > minLeadMs)
+  void resolveBurst(long onsetMs, double riseOfCeiling, long nowMs) {
+    List<OpenWarning> earlier =
+        warnings.stream().filter(open -> !isReaction(open, onsetMs)).toList();
+    boolean hedged = earlier.stream().anyMatch(open -> open.isActive(config, onsetMs));
+    boolean isFinal = riseOfCeiling >= FINAL_BURST_OF_CEILING;
+    // Texts that began with a small, unwarned rise may be a warning that raised the rate.
+    if (hedged || isFinal) {
+      warnings.retainAll(earlier);
+    }
+    List<OpenWarning> causes =
+        earlier.stream()
+            .filter(open -> open.warning.startMs() <= onsetMs)
+            .filter(open -> open.isActive(config, onsetMs) == hedged)
             .toList();
-    boolean hedged = candidates.stream().anyMatch(open -> open.isActive(onsetMs));
-    Set<SignalKind> resolved = EnumSet.noneOf(SignalKind.class);
-    for (OpenWarning open : candidates) {
-      if (open.isActive(onsetMs) == hedged && resolved.add(open.getWarning().signal())) {
-        warnings.remove(open);
-        statistics.recordHit(
-            open.getWarning().signal(), onsetMs - open.getWarning().startMs(), hedged);
+    Set<SignalKind> signals = EnumSet.noneOf(SignalKind.class);
+    for (OpenWarning open : causes) {
+      if (!open.followedByBurst && signals.add(open.warning.signal())) {
+        open.followedByBurst = true;
+        statistics.recordHit(open.warning.signal(), onsetMs - open.warning.startMs(), hedged);
+        if (isFinal
+            && nowMs - open.warning.renewedMs() > minLeadMs
+            && open.warning.startMs() - causes.get(0).warning.startMs() <= SAME_INCIDENT_MS) {
+          warnings.remove(open);
+        }
       }
     }
   }
 
   void expireWarnings(long nowMs) {
-    closeAsFalseAlarms(
-        open -> nowMs - open.getWarning().renewedMs() > lifetimeMs && !isFiring(open));
+    closeWarnings(
+        open ->
+            nowMs - open.warning.renewedMs() > lifetimeMs
+                && (open.isEvent() || open.lastFiringMs < nowMs));
   }
 
   void updateActiveWarnings(long nowMs) {
     activeWarnings =
-        warnings.isEmpty()
+        warnings.isEmpty() || muted
             ? List.of()
             : warnings.stream()
-                .filter(open -> open.isActive(nowMs))
-                .map(OpenWarning::getWarning)
+                .filter(open -> open.isActive(config, nowMs))
+                .map(open -> open.warning)
                 .toList();
+  }
+
+  /** While {@code muted}, warnings stay open but are not hedged. */
+  void setMuted(boolean muted) {
+    this.muted = muted;
   }
 
   /** Returns the hedged warnings as of the latest update, oldest first. */
@@ -154,86 +156,17 @@ final class MatchAlert {
     return activeWarnings;
   }
 
-  private void recordGoal(Warning goal) {
-    if (recentGoals.stream().noneMatch(recent -> isDuplicate(recent, goal))) {
-      if (recentGoals.size() == MAX_WARNING_COUNT) {
-        recentGoals.remove(0);
-      }
-      recentGoals.add(goal);
-    }
+  private static boolean isReaction(OpenWarning open, long onsetMs) {
+    return !open.isEvent() && open.warning.startMs() >= onsetMs - ONSET_DETECTION_MS;
   }
 
-  /**
-   * Closes the warning of the goal that a {@code goal_disallowed} for {@code player} refers to, and
-   * the text warnings that only this goal explains. An ambiguous reversal closes nothing, because
-   * the feed may delay or repeat the reversal of an earlier goal.
-   */
-  private void reverseGoal(@Nullable String player) {
-    List<Warning> openEvents =
-        warnings.stream()
-            .map(OpenWarning::getWarning)
-            .filter(open -> open.event() != null)
-            .toList();
-    List<Warning> candidates =
-        Stream.concat(recentGoals.stream(), openEvents.stream())
-            .filter(warning -> isGoalOf(warning, player) || isUnnamedGoal(warning))
-            .toList();
-    if (candidates.isEmpty()) {
-      return;
-    }
-    Warning goal = candidates.get(0);
-    // A goal that only another controller saw may have had predecessors.
-    if (recentGoals.contains(goal)
-        && isGoalOf(goal, player)
-        && candidates.stream().allMatch(candidate -> isDuplicate(candidate, goal))) {
-      closeAsFalseAlarms(
-          open ->
-              isCausedBy(open.getWarning(), goal)
-                  && openEvents.stream()
-                      .filter(other -> !isDuplicate(other, goal))
-                      .noneMatch(other -> isCausedBy(open.getWarning(), other)));
-    }
-  }
-
-  /** Returns whether {@code warning} is a goal of {@code player}; null matches every player. */
-  private static boolean isGoalOf(Warning warning, @Nullable String player) {
-    MatchEvent event = warning.event();
-    return event != null
-        && event.event() == MatchEventType.GOAL
-        && (player == null || player.isEmpty() || player.equals(event.player()));
-  }
-
-  private static boolean isUnnamedGoal(Warning warning) {
-    MatchEvent event = warning.event();
-    return event != null
-        && event.event() == MatchEventType.GOAL
-        && (event.player() == null || event.player().isEmpty());
-  }
-
-  private static boolean isCausedBy(Warning warning, Warning event) {
-    return warning.event() == null
-        ? Math.abs(warning.renewedMs() - event.startMs()) <= SAME_INCIDENT_MS
-        : isDuplicate(warning, event);
-  }
-
-  private static boolean isDuplicate(Warning first, Warning second) {
-    return first.signal() == second.signal()
-        && Objects.equals(first.event(), second.event())
-        && Math.abs(first.startMs() - second.startMs()) <= DUPLICATE_WINDOW_MS;
-  }
-
-  private boolean isFiring(OpenWarning open) {
-    return firingWarnings.containsValue(open);
-  }
-
-  private void closeAsFalseAlarms(Predicate<OpenWarning> condition) {
-    for (Iterator<OpenWarning> iterator = warnings.iterator(); iterator.hasNext(); ) {
-      OpenWarning open = iterator.next();
-      if (condition.test(open)) {
-        iterator.remove();
-        statistics.recordFalseAlarm(open.getWarning().signal());
+  private void closeWarnings(Predicate<OpenWarning> condition) {
+    for (OpenWarning open : warnings) {
+      if (condition.test(open) && !open.followedByBurst) {
+        statistics.recordFalseAlarm(open.warning.signal());
       }
     }
+    warnings.removeIf(condition);
   }
 
   private void addWarning(OpenWarning open) {
@@ -242,6 +175,6 @@ final class MatchAlert {
       warnings.remove(MAX_WARNING_COUNT / 2);
     }
     warnings.add(open);
-    warnings.sort(Comparator.comparingLong(element -> element.getWarning().startMs()));
+    warnings.sort(Comparator.comparingLong(element -> element.warning.startMs()));
   }
 }

@@ -18,6 +18,7 @@ final class MatchForecaster {
   private final MatchAlert alert;
   private final RampEstimator ramp;
   private long lastActivityMs;
+  private boolean hasHadTraffic;
 
   MatchForecaster(
       AutoscalerConfig config, SignalStatistics statistics, RampEstimator ramp, long nowMs) {
@@ -40,10 +41,11 @@ final class MatchForecaster {
   void addTraffic(DigestMerger.MatchTraffic traffic, double ceiling, long nowMs) {
     if (traffic.rate() > 0) {
       lastActivityMs = nowMs;
+      hasHadTraffic = true;
+      alert.setMuted(false);
     }
     if (burst.addRate(traffic.rate(), isHedged(), ceiling, nowMs)) {
-      alert.resolveBurst(burst.getOnsetMs(), nowMs);
-
+      alert.resolveBurst(burst.getOnsetMs(), (burst.getLoad() - burst.getRates().getBaselineRate()) / ceiling, nowMs);
       ramp.recordRise(burst.getSteepestRise() / ceiling, BurstTracker.RISE_SECONDS * 1000L);
     }
     if (usesSignals()) {
@@ -54,11 +56,12 @@ final class MatchForecaster {
 
   MatchForecast updateForecast(String match, double ceiling, long horizonMs, long nowMs) {
     SignalReading reading = textSignals.createReading(burst.getRates());
-    alert.addReading(reading, nowMs);
+    alert.addFirings(reading.firings(), nowMs);
     if (!burst.isBeforePeak()) {
       alert.expireWarnings(nowMs);
     }
-    alert.updateActiveWarnings(nowMs);
+    // A weak signal may end at the onset of its burst.
+    alert.updateActiveWarnings(burst.isBeforePeak() ? burst.getOnsetMs() : nowMs);
     List<SignalKind> signals =
         alert.getActiveWarnings().stream().map(Warning::signal).distinct().toList();
     Phase phase =
@@ -79,6 +82,10 @@ final class MatchForecaster {
 
   MatchAlert getAlert() {
     return alert;
+  }
+
+  boolean hasHadTraffic() {
+    return hasHadTraffic;
   }
 
   long getLastActivityMs() {

@@ -1,7 +1,6 @@
 package dev.headstart.autoscaler.forecast;
 
 import dev.headstart.autoscaler.signal.SignalKind;
-import dev.headstart.autoscaler.signal.TextFiring;
 import dev.headstart.core.config.SignalsConfig;
 import java.time.Duration;
 
@@ -15,45 +14,27 @@ final class OpenWarning {
   // A resume takes this long anyway, so an earlier verdict would save nothing.
   private static final long MIN_ACTIVE_MS = 6000;
 
-  private final SignalsConfig config;
-  private Warning warning;
-  private boolean confirmed;
-  private long lastFiringMs;
+  Warning warning;
+  boolean confirmed;
+  boolean followedByBurst;
+  long lastFiringMs;
 
-  OpenWarning(Warning warning, boolean confirmed, SignalsConfig config, long nowMs) {
+  OpenWarning(Warning warning, boolean confirmed, long nowMs) {
     this.warning = warning;
     this.confirmed = confirmed;
-    this.config = config;
     this.lastFiringMs = nowMs;
   }
 
-  boolean isOpenedBy(TextFiring firing) {
-    return firing.signal() == warning.signal() && firing.startMs() == warning.startMs();
+  boolean isEvent() {
+    return warning.signal() == SignalKind.EVENT;
   }
 
-  /** Records that this warning's text signal still fires. */
-  void addFiring(TextFiring firing, long nowMs) {
-    renewAt(firing.renewedMs());
-    confirmed |= firing.confirmed();
-    lastFiringMs = nowMs;
-  }
-
-  /** Returns whether the warning is hedged. */
-  boolean isActive(long nowMs) {
-    if (warning.signal() == SignalKind.EVENT || nowMs - warning.startMs() < MIN_ACTIVE_MS) {
-      return true;
-    }
-    long silenceMs = nowMs - lastFiringMs;
-    return confirmed
-        ? silenceMs <= config.maxSilence().map(Duration::toMillis).orElse(Long.MAX_VALUE)
-        : silenceMs <= 0;
-  }
-
-  void renewAt(long nowMs) {
-    warning = warning.renewAt(nowMs);
-  }
-
-  Warning getWarning() {
-    return warning;
+  /** Returns whether the warning is hedged at {@code timeMs}. */
+  boolean isActive(SignalsConfig config, long timeMs) {
+    long maxSilenceMs =
+        confirmed ? config.maxSilence().map(Duration::toMillis).orElse(Long.MAX_VALUE) : 0;
+    return isEvent()
+        || timeMs - warning.startMs() < MIN_ACTIVE_MS
+        || timeMs - lastFiringMs <= maxSilenceMs;
   }
 }

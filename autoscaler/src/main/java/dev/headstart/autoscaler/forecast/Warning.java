@@ -2,6 +2,7 @@ package dev.headstart.autoscaler.forecast;
 
 import dev.headstart.autoscaler.signal.SignalKind;
 import dev.headstart.core.message.MatchEvent;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +13,19 @@ import org.jspecify.annotations.Nullable;
  * @param renewedMs when the signal last rose further; the warning's lifetime counts from here
  */
 public record Warning(SignalKind signal, @Nullable MatchEvent event, long startMs, long renewedMs) {
+  private static final long DUPLICATE_WINDOW_MS = 15_000;
+
+  boolean isDuplicateOf(Warning other) {
+    return signal == other.signal
+        && Objects.equals(event, other.event)
+        && Math.abs(startMs - other.startMs) <= DUPLICATE_WINDOW_MS;
+  }
+
   Warning shiftTimes(long offsetMs) {
     return new Warning(signal, event, startMs + offsetMs, renewedMs + offsetMs);
   }
 
-  Warning renewAt(long nowMs) {
-    return new Warning(signal, event, startMs, nowMs);
+  Warning renewAt(long timeMs) {
+    return new Warning(signal, event, startMs, Math.max(renewedMs, timeMs));
   }
 }

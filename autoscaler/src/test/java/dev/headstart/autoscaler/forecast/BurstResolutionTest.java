@@ -26,12 +26,12 @@ class BurstResolutionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"19000, 1", "33000, 0"})
-  void closesAnEventOnlyAfterTheMinimumLead(long peakDetectedMs, int expectedWarningCount) {
+  @CsvSource({"19000, 0.9, 1", "33000, 0.9, 0", "33000, 0.3, 1"})
+  void closesAnEventOnlyAfterTheMinimumLeadAndALargeBurst(long peakDetectedMs, double riseOfCeiling, int expectedWarningCount) {
     MatchAlert alert = new MatchAlert(AutoscalerConfig.DEFAULTS, new SignalStatistics());
     alert.addEvent(new MatchEvent("m1", MatchEventType.GOAL, "p9"), 0);
 
-    alert.resolveBurst(peakDetectedMs - 13_000, peakDetectedMs);
+    alert.resolveBurst(peakDetectedMs - 13_000, riseOfCeiling, peakDetectedMs);
     alert.updateActiveWarnings(peakDetectedMs);
 
     assertThat(alert.getActiveWarnings()).hasSize(expectedWarningCount);

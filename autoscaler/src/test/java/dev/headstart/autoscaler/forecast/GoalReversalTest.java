@@ -56,7 +56,14 @@ class GoalReversalTest {
   }
 
   @Test
-  void keepsATextWarningThatAnotherEventMayHaveCaused() {
+  void ignoresARepeatedReversal() {
+    assertThat(disallowGoal(null, 0)).isEmpty();
+    addEvent(MatchEventType.GOAL, "p9", 400_000);
+    assertThat(disallowGoal(null, 415_000)).containsExactly(400_000L);
+  }
+
+  @Test
+  void keepsTheWarningsOfOtherEventsAndOfText() {
     addEvent(MatchEventType.GOAL, "p7", 0);
     addEvent(MatchEventType.RED_CARD, "p9", 1000);
     alert.addConfirmedWarning(new Warning(SignalKind.KEYWORD, null, 2000, 2000), 2000);

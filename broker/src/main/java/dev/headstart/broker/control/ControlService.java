@@ -121,7 +121,7 @@ public final class ControlService implements AutoCloseable {
     service.registerHandlers(context.rpc());
     ControlClient client = service.client;
     StatusRoutes.registerRoutes(router, service.status, service.history, client);
-    EventRoute.registerRoute(router, client);
+    EventRoute.registerRoute(router, client, context.config().autoscaler());
     new SettingsRoutes(context.config(), client, shards, service.retention).registerRoutes(router);
     replication.register(
         GroupId.Kind.CONTROL, (group, directory, snapshot) -> service.openReplica(group, snapshot));

@@ -12,7 +12,8 @@ import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.core.Json;
 import dev.headstart.core.message.MatchEvent;
-import dev.headstart.core.message.MatchEventType;
+import dev.headstart.core.config.AutoscalerConfig;
+import java.time.Duration;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,42 +24,53 @@ import org.slf4j.LoggerFactory;
 final class EventRoute {
   private static final Logger LOG = LoggerFactory.getLogger(EventRoute.class);
   static final int MAX_IDENTIFIER_LENGTH = 256;
+  // A time_ms up to this value is a trace line's offset, and not a Unix time.
+  private static final long MAX_TRACE_OFFSET_MS = Duration.ofHours(48).toMillis();
 
   /** Event feeds and trace lines carry further fields, which are ignored. */
   @JsonIgnoreProperties(ignoreUnknown = true)
-  private record Body(@Nullable String match, @Nullable String event, @Nullable String player) {}
+  private record Body(@Nullable String match, @Nullable String event, @Nullable String player, @Nullable String id, @Nullable Long timeMs) {}
 
   private EventRoute() {}
 
-  static void registerRoute(HttpRouter router, ControlClient client) {
+  static void registerRoute(HttpRouter router, ControlClient client, AutoscalerConfig config) {
     router.addRoute(
         "POST",
         "/v1/events",
         AccessRole.PRODUCE,
         request -> {
-          MatchEvent event = parseEvent(request);
+          Body body = request.parseJsonBody(Body.class);
+          MatchEvent event = createEvent(body);
+          config.signals().checkEventName(event.event());
+          long nowMs = System.currentTimeMillis();
+          Long timeMs = body.timeMs();
+          boolean stale =
+              timeMs != null
+                  && timeMs > MAX_TRACE_OFFSET_MS
+                  && nowMs - timeMs > config.maxLead().toMillis();
           return client
               .appendRequest(
                   new ControlEntry.AddEvent(
                       ControlClient.createRequestId(),
-                      new RecordedEvent(System.currentTimeMillis(), event)))
+                      new RecordedEvent(nowMs, event, stale)))
               .thenApply(
                   committed -> {
                     LOG.info(
-                        "Recorded event {}",
+                        "Recorded {}event {}", stale ? "stale " : "",
                         new String(Json.encode(event), StandardCharsets.UTF_8));
-                    return ApiResponse.ofJson(Map.of("accepted", 1));
+                    return ApiResponse.ofJson(stale ? Map.of("accepted", 1, "stale", true) : Map.of("accepted", 1));
                   });
         });
   }
 
-  private static MatchEvent parseEvent(ApiRequest request) {
-    Body body = request.parseJsonBody(Body.class);
+  private static MatchEvent createEvent(Body body) {
     String match = requireField("match", "".equals(body.match()) ? null : body.match());
     String event = requireField("event", body.event());
     checkLength("match", match);
     checkLength("player", body.player());
-    return new MatchEvent(match, MatchEventType.parse(event), body.player());
+    checkLength("event", event);
+    checkLength("id", body.id());
+    return new MatchEvent(match, event, body.player(), body.id());
   }
 
   private static void checkLength(String field, @Nullable String value) {

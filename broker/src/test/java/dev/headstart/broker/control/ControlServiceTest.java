@@ -122,6 +122,28 @@ class ControlServiceTest {
   }
 
   @Test
+  void recordsAnEventIdOnceAndRaisesNoAlertForAStaleEvent() throws Exception {
+    String stale =
+        "{\"match\": \"old\", \"event\": \"goal\", \"time_ms\": %d}"
+            .formatted(System.currentTimeMillis() - 600_000);
+    String duplicated = "{\"match\": \"new\", \"event\": \"wicket\", \"id\": 17}";
+    String last = "{\"match\": \"last\", \"event\": \"kickoff\"}";
+    for (String body : List.of(stale, duplicated, duplicated, last)) {
+      assertThat(sendRequest("POST", "/v1/events", body).statusCode()).isEqualTo(200);
+    }
+    waitUntil(
+        () -> control.getStatus().events().stream().anyMatch(event -> event.match().equals("last")));
+
+    assertThat(control.getStatus().events())
+        .extracting(event -> event.match())
+        .containsExactlyInAnyOrder("old", "new", "last");
+    assertThat(control.getStatus().matches())
+        .filteredOn(match -> match.signals().getOrDefault("event", 0.0) > 0)
+        .extracting(match -> match.match())
+        .containsExactly("new");
+  }
+
+  @Test
   void invalidRequestsNameTheirCause() throws Exception {
     assertRejected("POST", "/v1/events", "{\"event\": \"goal\"}", "match");
     assertRejected("POST", "/v1/events", "{\"match\": \"m1\", \"event\": \"corner\"}", "red_card");

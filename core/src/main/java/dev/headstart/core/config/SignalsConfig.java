@@ -1,6 +1,14 @@
 package dev.headstart.core.config;
 
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -10,7 +18,9 @@ import java.util.Optional;
  *
  * @param sentiment whether a sentiment swing opens an alert
  * @param keywordVelocity whether a rise in the share of any tokens opens an alert
- * @param warningEvents the match events that open an alert
+ * @param warningEvents names of the match events that open an alert
+ * @param cancelEvents for each event that cancels a warning, the name of the event that it reverses
+ * @param ignoredEvents further names that are accepted and have no effect; "*" accepts every name
  * @param keywords words that are also counted together, so that a rise spread over them is detected
  *     sooner; words outside this list are detected too
  * @param minKeywordShare smallest share of a match's messages with surging tokens that fires
@@ -28,7 +38,9 @@ import java.util.Optional;
 public record SignalsConfig(
     boolean sentiment,
     boolean keywordVelocity,
-    List<MatchEventType> warningEvents,
+    List<String> warningEvents,
+    Map<String, String> cancelEvents,
+    List<String> ignoredEvents,
     List<String> keywords,
     double minKeywordShare,
     double minSentimentSwing,
@@ -40,11 +52,9 @@ public record SignalsConfig(
       new SignalsConfig(
           true,
           true,
-          List.of(
-              MatchEventType.GOAL,
-              MatchEventType.RED_CARD,
-              MatchEventType.PENALTY,
-              MatchEventType.VAR_REVIEW),
+          List.of("goal", "own_goal", "score_change", "wicket", "red_card", "penalty", "var_review"),
+          Map.of("goal_disallowed", "goal"),
+          List.of(),
           List.of("goal", "gol", "golazo", "penalty", "penal", "red", "roja", "foul", "scores"),
           0.04,
           0.1,
@@ -54,7 +64,14 @@ public record SignalsConfig(
           Optional.empty());
 
   public SignalsConfig {
-    warningEvents = List.copyOf(warningEvents);
+    warningEvents = warningEvents.stream().map(MatchEvent::normalizeName).toList();
+    ignoredEvents = ignoredEvents.stream().map(MatchEvent::normalizeName).toList();
+    Map<String, String> reversedNames = new TreeMap<>();
+    cancelEvents.forEach(
+        (name, reversedName) ->
+            reversedNames.put(
+                MatchEvent.normalizeName(name), MatchEvent.normalizeName(reversedName)));
+    cancelEvents = Collections.unmodifiableMap(reversedNames);
     keywords = List.copyOf(keywords);
     ConfigChecks.require(
         minKeywordShare > 0 && minKeywordShare <= 0.4,
@@ -67,5 +84,40 @@ public record SignalsConfig(
         warningShare > 0 && warningShare <= 0.8,
         "warning_share",
         "must be greater than 0 and at most 0.8");
+  }
+
+  /** The effect of a match event on its match's alert. */
+  public enum EventAction {
+    WARN,
+    CANCEL,
+    IGNORE
+  }
+
+  /** Returns the action of an event. A name in {@code ignored_events} is ignored in any case. */
+  public EventAction getEventAction(String name) {
+    if (ignoredEvents.contains(name)) {
+      return EventAction.IGNORE;
+    }
+    if (warningEvents.contains(name)) {
+      return EventAction.WARN;
+    }
+    return cancelEvents.containsKey(name) ? EventAction.CANCEL : EventAction.IGNORE;
+  }
+
+  /** Throws {@link InvalidInputException} unless {@code name} is standard or configured. */
+  public void checkEventName(String name) {
+    Set<String> names = new TreeSet<>(warningEvents);
+    names.addAll(cancelEvents.keySet());
+    names.addAll(ignoredEvents);
+    Stream.of(MatchEventType.values()).map(MatchEventType::getWireName).forEach(names::add);
+    if (!names.contains(name) && !ignoredEvents.contains("*")) {
+      throw new InvalidInputException(
+          "unknown event '"
+              + name
+              + "'; expected one of "
+              + names
+              + ". Add other names to warning_events, cancel_events or ignored_events in"
+              + " autoscaler.signals");
+    }
   }
 }

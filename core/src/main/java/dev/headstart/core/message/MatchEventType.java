@@ -1,13 +1,14 @@
 package dev.headstart.core.message;
 
-import dev.headstart.core.InvalidInputException;
-import java.util.Arrays;
 import java.util.Locale;
 
-/** The events of the match feed. */
+/** The event names that need no configuration. {@code autoscaler.signals} can add others. */
 public enum MatchEventType {
   KICKOFF,
   GOAL,
+  OWN_GOAL,
+  SCORE_CHANGE,
+  WICKET,
   RED_CARD,
   PENALTY,
   VAR_REVIEW,
@@ -19,19 +20,5 @@ public enum MatchEventType {
   /** Returns the name used in JSON, such as {@code red_card}. */
   public String getWireName() {
     return name().toLowerCase(Locale.ROOT);
-  }
-
-  /** Parses a wire name in any letter case, or throws {@link InvalidInputException}. */
-  public static MatchEventType parse(String name) {
-    for (MatchEventType type : values()) {
-      if (type.name().equalsIgnoreCase(name.strip())) {
-        return type;
-      }
-    }
-    throw new InvalidInputException(
-        "unknown event '"
-            + name
-            + "'; expected one of "
-            + Arrays.toString(values()).toLowerCase(Locale.ROOT));
   }
 }

@@ -95,7 +95,7 @@ final class NightScanner {
   }
 
   private void addEvent(EventLine event) {
-    FiringKey key = new FiringKey(event.match(), event.event().getWireName(), event.timeMs());
+    FiringKey key = new FiringKey(event.match(), event.event(), event.timeMs());
     double timeS = event.timeMs() / 1000.0;
     warnings.put(key, new RecordedWarning(key.match(), key.signal(), timeS, timeS, true, 0));
   }

@@ -42,7 +42,7 @@ final class SignalEvidence {
     if (config.signals().keywordVelocity()) {
       selected.add(RecordedWarning.KEYWORD);
     }
-    config.signals().warningEvents().forEach(event -> selected.add(event.getWireName()));
+    selected.addAll(config.signals().warningEvents());
     for (String signal : SIGNALS) {
       SignalWorth worth = measureWorth(signal, selected);
       if (worth.shouldEnable()) {

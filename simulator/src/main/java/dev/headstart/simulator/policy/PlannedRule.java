@@ -82,8 +82,8 @@ final class PlannedRule implements ReplicaRule {
     for (EventLine event : workload.getEvents()) {
       if (event.match().equals(match)) {
         switch (event.event()) {
-          case KICKOFF, SECOND_HALF -> periods.put(event.timeMs(), traceEndMs);
-          case HALF_TIME, FULL_TIME ->
+          case "kickoff", "second_half" -> periods.put(event.timeMs(), traceEndMs);
+          case "half_time", "full_time" ->
               periods.put(periods.isEmpty() ? 0 : periods.lastKey(), event.timeMs());
           default -> {}
         }

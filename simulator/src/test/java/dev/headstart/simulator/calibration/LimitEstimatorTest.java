@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
-import dev.headstart.core.message.MatchEventType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +24,8 @@ class LimitEstimatorTest {
     }
     addWarning("red_card", 0, 0);
     assertThat(estimateLimits().signals().warningEvents())
-        .contains(MatchEventType.GOAL, MatchEventType.RED_CARD, MatchEventType.FULL_TIME)
-        .doesNotContain(MatchEventType.VAR_REVIEW);
+        .contains("goal", "red_card", "full_time")
+        .doesNotContain("var_review");
   }
 
   @Test

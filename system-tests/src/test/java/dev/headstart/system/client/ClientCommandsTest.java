@@ -133,7 +133,7 @@ class ClientCommandsTest {
         .allMatch(row -> row.matches().get("split").offered() == 1000 && row.hot() > 0);
     TraceSummary recorded = TraceSummary.scanFile(recording);
     assertThat(recorded.messageCount()).isBetween(4000.0, 5000.0);
-    assertThat(recorded.events()).extracting(EventLine::event).contains(MatchEventType.GOAL);
+    assertThat(recorded.events()).extracting(EventLine::event).contains("goal");
   }
 
   private List<ScoredMessage> consumeMatch(String match) throws IOException {

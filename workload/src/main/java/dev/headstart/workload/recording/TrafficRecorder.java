@@ -121,7 +121,7 @@ public final class TrafficRecorder {
               startMs,
               event.match(),
               Objects.requireNonNullElse(event.player(), ""),
-              MatchEventType.parse(event.event())));
+              event.event()));
       eventCount++;
     }
     lines.sort(Comparator.comparingLong(TraceLine::timeMs));

@@ -1,7 +1,7 @@
 package dev.headstart.workload.replay;
 
 import dev.headstart.client.BatchSender;
-import dev.headstart.client.Role;
+import dev.headstart.client.Event;
 import dev.headstart.core.Json;
 import dev.headstart.core.message.ShardHash;
 import dev.headstart.workload.TaskGroup;
@@ -123,14 +123,7 @@ final class LoadGenerator {
   private void postEvents(List<EventLine> events) throws IOException, InterruptedException {
     for (EventLine event : events) {
       context.clock().sleepUntil(event.timeMs() * 1000);
-      context
-          .client()
-          .requestJson(
-              Role.PRODUCE,
-              "POST",
-              "/v1/events",
-              Json.encode(event.toMatchEvent()),
-              context.config().attemptTimeout());
+      context.client().sendEvent(Event.of(event.match(), event.event(), event.player()));
       context.recorder().addMeasurement(new Measurement.Event(event));
     }
   }

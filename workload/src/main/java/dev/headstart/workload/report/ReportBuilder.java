@@ -70,12 +70,12 @@ public final class ReportBuilder {
   }
 
   /**
-   * Marks an event on the timeline. A goal, red card or penalty is a firing of the signal "event".
+   * Marks an event on the timeline. An incident of play is a firing of the signal "event".
    */
   public synchronized void addEvent(EventLine event) {
     events.add(event);
     switch (event.event()) {
-      case GOAL, RED_CARD, PENALTY ->
+      case "goal", "own_goal", "score_change", "wicket", "red_card", "penalty" ->
           signals.recordLevel((int) (event.timeMs() / 1000), event.match(), "event", 1);
       default -> {}
     }

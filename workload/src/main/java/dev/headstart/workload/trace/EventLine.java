@@ -3,10 +3,18 @@ package dev.headstart.workload.trace;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
 
-/** A match event. */
-public record EventLine(long timeMs, String match, String player, MatchEventType event)
+/** A match event, whose name is {@code event}. */
+public record EventLine(long timeMs, String match, String player, String event)
     implements TraceLine {
+  public EventLine {
+    event = MatchEvent.normalizeName(event);
+  }
+
+  public EventLine(long timeMs, String match, String player, MatchEventType type) {
+    this(timeMs, match, player, type.getWireName());
+  }
+
   public MatchEvent toMatchEvent() {
-    return new MatchEvent(match, event, player.isEmpty() ? null : player);
+    return new MatchEvent(match, event, player, null);
   }
 }

@@ -121,7 +121,7 @@ public final class TraceReader implements LineSource {
       throw createError("match is missing or empty");
     }
     if (event != null) {
-      return new EventLine(timeMs, match, player, parseEvent(event));
+      return new EventLine(timeMs, match, player, event);
     }
     if (text == null) {
       throw createError("a line needs either text or event");
@@ -139,14 +139,6 @@ public final class TraceReader implements LineSource {
               .formatted(timeMs, previousTimeMs));
     }
     previousTimeMs = timeMs;
-  }
-
-  private MatchEventType parseEvent(String name) {
-    try {
-      return MatchEventType.parse(name);
-    } catch (InvalidInputException e) {
-      throw createError(String.valueOf(e.getMessage()));
-    }
   }
 
   private double parseNumber(String field, double maximum) throws IOException {

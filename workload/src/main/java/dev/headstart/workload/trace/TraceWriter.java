@@ -54,7 +54,7 @@ public final class TraceWriter implements AutoCloseable {
     generator.writeNumberField("time_ms", line.timeMs());
     generator.writeStringField("match", line.match());
     if (line instanceof EventLine event) {
-      generator.writeStringField("event", event.event().getWireName());
+      generator.writeStringField("event", event.event());
     }
     if (!line.player().isEmpty()) {
       generator.writeStringField("player", line.player());

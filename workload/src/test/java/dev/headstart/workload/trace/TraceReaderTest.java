@@ -64,7 +64,6 @@ class TraceReaderTest {
       {"time_ms": 6, "match": "m1"} | either text or event
       {"time_ms": 6, "match": "m1", "text": ["a"]} | text must be a string
       {"time_ms": 6, "match": "m1", "text": "", "weight": -1} | weight must be between
-      {"time_ms": 6, "match": "m1", "event": "corner"} | unknown event
       {"time_ms": 6, "match": "m1" | invalid JSON
       [1, 2] | one JSON object per line
       time_ms,match,text | invalid JSON

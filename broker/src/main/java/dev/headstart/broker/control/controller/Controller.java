@@ -224,6 +224,7 @@ public final class Controller {
     if (hasUnhandledEvents()) {
       events =
           state.events().getLastItems(state.events().totalCount() - handledEventCount).stream()
+              .filter(recorded -> !recorded.stale())
               .map(RecordedEvent::event)
               .toList();
       handledEventCount = state.events().totalCount();

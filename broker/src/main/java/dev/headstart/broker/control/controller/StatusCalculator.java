@@ -90,7 +90,7 @@ public final class StatusCalculator {
                 new ClusterStatus.Event(
                     recorded.timeMs(),
                     recorded.event().match(),
-                    recorded.event().event().getWireName(),
+                    recorded.event().event(),
                     recorded.event().player()))
         .toList();
   }

@@ -106,6 +106,11 @@ public record ControlState(
         settingVersions);
   }
 
+  private boolean hasDuplicate(RecordedEvent added) {
+    return events.items().stream()
+        .anyMatch(recorded -> !recorded.stale() && recorded.event().hasSameId(added.event()));
+  }
+
   private SettingVersion getSettingVersion(String name) {
     return settingVersions.getOrDefault(name, SettingVersion.INITIAL);
   }
@@ -133,7 +138,7 @@ public record ControlState(
                 : settings.fixtures(),
             request instanceof ControlEntry.SetPin change ? change.pin() : settings.pin());
     List<RecordedEvent> addedEvents =
-        request instanceof ControlEntry.AddEvent added ? List.of(added.event()) : List.of();
+        request instanceof ControlEntry.AddEvent added && !hasDuplicate(added.event()) ? List.of(added.event()) : List.of();
     return new ControlState(
         entryPosition,
         version,
