@@ -176,7 +176,16 @@ class AlertTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"GOAL,ALERT", "OWN_GOAL,ALERT", "SCORE_CHANGE,ALERT", "WICKET,ALERT", "RED_CARD,ALERT", "PENALTY,ALERT", "VAR_REVIEW,ALERT", "KICKOFF,QUIET"})
+  @CsvSource({
+    "GOAL,ALERT",
+    "OWN_GOAL,ALERT",
+    "SCORE_CHANGE,ALERT",
+    "WICKET,ALERT",
+    "RED_CARD,ALERT",
+    "PENALTY,ALERT",
+    "VAR_REVIEW,ALERT",
+    "KICKOFF,QUIET"
+  })
   void hedgesTheWarningEventsOnly(MatchEventType type, Phase expectedPhase) {
     driver.sendEvent(type);
     assertThat(driver.runSeconds(60)).isEqualTo(expectedPhase);

@@ -18,6 +18,7 @@ import dev.headstart.cli.simulation.CalibrateCommand;
 import dev.headstart.cli.simulation.CompareCommand;
 import dev.headstart.cli.simulation.EvaluateCommand;
 import dev.headstart.cli.simulation.GenerateCommand;
+import dev.headstart.cli.simulation.SearchCommand;
 import dev.headstart.cli.simulation.SimulateCommand;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ByteSize;
@@ -72,6 +73,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       SimulateCommand.class,
       CompareCommand.class,
       EvaluateCommand.class,
+      SearchCommand.class,
       BacktestCommand.class,
       CalibrateCommand.class,
 

@@ -2,7 +2,6 @@ package dev.headstart.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  *     autoscaler.max_lead} raises no alert
  */
 public record Event(
-    String match, String event, @Nullable String player, @Nullable String id, @Nullable Long timeMs) {
+    String match,
+    String event,
+    @Nullable String player,
+    @Nullable String id,
+    @Nullable Long timeMs) {
   public static Event of(String match, String event, @Nullable String player) {
     return new Event(match, event, player, null, null);
   }

@@ -55,7 +55,9 @@ public record Trial(
   }
 
   PolicyContext createContext(Workload workload) {
-    workload.getEvents().forEach(line -> config.autoscaler().signals().checkEventName(line.event()));
+    workload
+        .getEvents()
+        .forEach(line -> config.autoscaler().signals().checkEventName(line.event()));
     HeadstartConfig effective = warmPool ? config : config.with("autoscaler.max_warm_workers", "0");
     if (!policy.isProduction()) {
       // The baselines' systems queue instead, and so can use the whole deadline.

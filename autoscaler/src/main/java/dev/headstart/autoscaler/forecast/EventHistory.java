@@ -36,7 +36,8 @@ final class EventHistory {
     if (candidates.isEmpty()
         || repeated
         || !candidates.stream().allMatch(candidates.get(0)::isDuplicateOf)
-        || (cancel.player() != null && requireNonNull(candidates.get(0).event()).player() == null)) {
+        || (cancel.player() != null
+            && requireNonNull(candidates.get(0).event()).player() == null)) {
       return Optional.empty();
     }
     // The control group drops the repeats of a cancellation with an id.

@@ -1,7 +1,6 @@
 package dev.headstart.autoscaler.forecast;
 
 import dev.headstart.autoscaler.signal.TrafficSampler;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -79,7 +79,9 @@ final class MatchAlert {
   /** Opens one warning for each new firing of a text signal, and updates the others. */
   void addFirings(List<TextFiring> firings, long nowMs) {
     for (TextFiring firing : firings) {
-      if (previousFirings.stream().noneMatch(other -> other.startMs() == firing.startMs() && other.signal() == firing.signal())) {
+      if (previousFirings.stream()
+          .noneMatch(
+              other -> other.startMs() == firing.startMs() && other.signal() == firing.signal())) {
         Warning warning = new Warning(firing.signal(), null, firing.startMs(), firing.startMs());
         addWarning(new OpenWarning(warning, statistics.hasDismissedHit(), nowMs));
       }

@@ -45,7 +45,10 @@ final class MatchForecaster {
       alert.setMuted(false);
     }
     if (burst.addRate(traffic.rate(), isHedged(), ceiling, nowMs)) {
-      alert.resolveBurst(burst.getOnsetMs(), (burst.getLoad() - burst.getRates().getBaselineRate()) / ceiling, nowMs);
+      alert.resolveBurst(
+          burst.getOnsetMs(),
+          (burst.getLoad() - burst.getRates().getBaselineRate()) / ceiling,
+          nowMs);
       ramp.recordRise(burst.getSteepestRise() / ceiling, BurstTracker.RISE_SECONDS * 1000L);
     }
     if (usesSignals()) {

@@ -27,7 +27,8 @@ class BurstResolutionTest {
 
   @ParameterizedTest
   @CsvSource({"19000, 0.9, 1", "33000, 0.9, 0", "33000, 0.3, 1"})
-  void closesAnEventOnlyAfterTheMinimumLeadAndALargeBurst(long peakDetectedMs, double riseOfCeiling, int expectedWarningCount) {
+  void closesAnEventOnlyAfterTheMinimumLeadAndALargeBurst(
+      long peakDetectedMs, double riseOfCeiling, int expectedWarningCount) {
     MatchAlert alert = new MatchAlert(AutoscalerConfig.DEFAULTS, new SignalStatistics());
     alert.addEvent(new MatchEvent("m1", MatchEventType.GOAL, "p9"), 0);
 

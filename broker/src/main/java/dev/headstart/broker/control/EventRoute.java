@@ -7,14 +7,13 @@ import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.broker.http.AccessRole;
 import dev.headstart.broker.http.ApiException;
-import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.core.Json;
-import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.config.AutoscalerConfig;
-import java.time.Duration;
+import dev.headstart.core.message.MatchEvent;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,11 +24,16 @@ final class EventRoute {
   private static final Logger LOG = LoggerFactory.getLogger(EventRoute.class);
   static final int MAX_IDENTIFIER_LENGTH = 256;
   // A time_ms up to this value is a trace line's offset, and not a Unix time.
-  private static final long MAX_TRACE_OFFSET_MS = Duration.ofHours(48).toMillis();
+  private static final long MAX_TRACE_OFFSET_MS = Duration.ofDays(2).toMillis();
 
   /** Event feeds and trace lines carry further fields, which are ignored. */
   @JsonIgnoreProperties(ignoreUnknown = true)
-  private record Body(@Nullable String match, @Nullable String event, @Nullable String player, @Nullable String id, @Nullable Long timeMs) {}
+  private record Body(
+      @Nullable String match,
+      @Nullable String event,
+      @Nullable String player,
+      @Nullable String id,
+      @Nullable Long timeMs) {}
 
   private EventRoute() {}
 
@@ -51,14 +55,15 @@ final class EventRoute {
           return client
               .appendRequest(
                   new ControlEntry.AddEvent(
-                      ControlClient.createRequestId(),
-                      new RecordedEvent(nowMs, event, stale)))
+                      ControlClient.createRequestId(), new RecordedEvent(nowMs, event, stale)))
               .thenApply(
                   committed -> {
                     LOG.info(
-                        "Recorded {}event {}", stale ? "stale " : "",
+                        "Recorded {}event {}",
+                        stale ? "stale " : "",
                         new String(Json.encode(event), StandardCharsets.UTF_8));
-                    return ApiResponse.ofJson(stale ? Map.of("accepted", 1, "stale", true) : Map.of("accepted", 1));
+                    return ApiResponse.ofJson(
+                        stale ? Map.of("accepted", 1, "stale", true) : Map.of("accepted", 1));
                   });
         });
   }

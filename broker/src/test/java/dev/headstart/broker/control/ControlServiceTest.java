@@ -132,7 +132,8 @@ class ControlServiceTest {
       assertThat(sendRequest("POST", "/v1/events", body).statusCode()).isEqualTo(200);
     }
     waitUntil(
-        () -> control.getStatus().events().stream().anyMatch(event -> event.match().equals("last")));
+        () ->
+            control.getStatus().events().stream().anyMatch(event -> event.match().equals("last")));
 
     assertThat(control.getStatus().events())
         .extracting(event -> event.match())

@@ -3,15 +3,15 @@ package dev.headstart.core.config;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
 
 /**
  * The {@code autoscaler.signals} section.
@@ -52,7 +52,8 @@ public record SignalsConfig(
       new SignalsConfig(
           true,
           true,
-          List.of("goal", "own_goal", "score_change", "wicket", "red_card", "penalty", "var_review"),
+          List.of(
+              "goal", "own_goal", "score_change", "wicket", "red_card", "penalty", "var_review"),
           Map.of("goal_disallowed", "goal"),
           List.of(),
           List.of("goal", "gol", "golazo", "penalty", "penal", "red", "roja", "foul", "scores"),

@@ -9,6 +9,7 @@ public enum Scenario {
   REFERENCE_NIGHT(ReferenceNight.DURATION_S, "10 to 14 bursts and three decoys per burst"),
   REFERENCE_NIGHT_20S(ReferenceNight.DURATION_S, "the same night with linear 20 s ramps only"),
   INDEPENDENT_NIGHT(IndependentNight.DURATION_S, "a held-out night from a second generator"),
+  SEARCH_NIGHT(SearchNight.DURATION_S, "four bursts whose warnings and texts vary with the seed"),
   STEADY(120, "the baseline alone"),
   HOT_KEY(100, "one burst to 600,000/s with 80% on one key"),
   EVEN_KEYS(100, "the same burst spread over 22 keys"),
@@ -70,6 +71,9 @@ public enum Scenario {
             night.listPendingEvents(),
             night.getGroundTruth(),
             () -> new IndependentNight(seed));
+      }
+      case SEARCH_NIGHT -> {
+        return new SearchNight(seed, SearchOptions.NONE).createPlan();
       }
       case STEADY -> {}
       case HOT_KEY -> ScenarioScripts.addSingleBurst(plan, 0.8);

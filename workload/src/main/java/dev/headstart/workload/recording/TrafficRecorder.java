@@ -6,7 +6,6 @@ import dev.headstart.client.Subscription;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.core.control.ClusterStatus;
-import dev.headstart.core.message.MatchEventType;
 import dev.headstart.workload.TaskGroup;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.MessageLine;

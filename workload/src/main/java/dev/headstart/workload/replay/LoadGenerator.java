@@ -2,7 +2,6 @@ package dev.headstart.workload.replay;
 
 import dev.headstart.client.BatchSender;
 import dev.headstart.client.Event;
-import dev.headstart.core.Json;
 import dev.headstart.core.message.ShardHash;
 import dev.headstart.workload.TaskGroup;
 import dev.headstart.workload.audit.SendLedger;

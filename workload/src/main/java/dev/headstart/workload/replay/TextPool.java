@@ -3,13 +3,10 @@ package dev.headstart.workload.replay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import dev.headstart.core.InvalidInputException;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.MessageSpan;
-import dev.headstart.workload.trace.TraceLine;
 import dev.headstart.workload.trace.TraceReader;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * compresses far better than real traffic; drawing each text from a pool avoids that. Immutable.
  */
 final class TextPool {
-  private static final int MAX_TEXT_COUNT = 200_000;
-
   /** A string, and its UTF-8 encoding as the contents of a JSON string. */
   static final class Text {
     final String value;
@@ -45,21 +40,8 @@ final class TextPool {
 
   /** Reads the first 200,000 texts of {@code trace}; with null, each line keeps its own text. */
   static TextPool loadTexts(@Nullable Path trace, double ownTextRate) {
-    List<Text> texts = new ArrayList<>();
-    if (trace != null) {
-      try (TraceReader reader = TraceReader.open(trace)) {
-        for (TraceLine line = reader.readLine();
-            line != null && texts.size() < MAX_TEXT_COUNT;
-            line = reader.readLine()) {
-          if (line instanceof MessageLine message) {
-            texts.add(new Text(message.text()));
-          }
-        }
-      }
-      if (texts.isEmpty()) {
-        throw new InvalidInputException(trace + " has no message lines to take texts from");
-      }
-    }
+    List<Text> texts =
+        trace == null ? List.of() : TraceReader.readTexts(trace).stream().map(Text::new).toList();
     return new TextPool(texts, ownTextRate);
   }
 

@@ -69,9 +69,7 @@ public final class ReportBuilder {
     signals.recordLevel(second, match, signal, level);
   }
 
-  /**
-   * Marks an event on the timeline. An incident of play is a firing of the signal "event".
-   */
+  /** Marks an event on the timeline. An incident of play is a firing of the signal "event". */
   public synchronized void addEvent(EventLine event) {
     events.add(event);
     switch (event.event()) {

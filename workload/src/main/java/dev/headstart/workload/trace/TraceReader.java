@@ -7,13 +7,14 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.io.UserFiles;
 import dev.headstart.core.message.Identifiers;
-import dev.headstart.core.message.MatchEventType;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class TraceReader implements LineSource {
   /** The largest {@code time_ms}: 48 hours. A report has one row per second. */
   public static final long MAX_TIME_MS = 48L * 3600 * 1000;
 
+  private static final int MAX_TEXT_COUNT = 200_000;
   private static final double MAX_WEIGHT = 1e10;
   private static final int BUFFER_BYTES = 1 << 16;
   private static final JsonFactory JSON_FACTORY = new JsonFactory();
@@ -66,6 +68,24 @@ public final class TraceReader implements LineSource {
       input.close();
       throw e;
     }
+  }
+
+  /** Returns the texts of the first 200,000 message lines of {@code trace}, which must have one. */
+  public static List<String> readTexts(Path trace) {
+    List<String> texts = new ArrayList<>();
+    try (TraceReader reader = open(trace)) {
+      for (TraceLine line = reader.readLine();
+          line != null && texts.size() < MAX_TEXT_COUNT;
+          line = reader.readLine()) {
+        if (line instanceof MessageLine message) {
+          texts.add(message.text());
+        }
+      }
+    }
+    if (texts.isEmpty()) {
+      throw new InvalidInputException(trace + " has no message lines to take texts from");
+    }
+    return texts;
   }
 
   @Override

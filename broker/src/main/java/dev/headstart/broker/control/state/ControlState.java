@@ -138,7 +138,9 @@ public record ControlState(
                 : settings.fixtures(),
             request instanceof ControlEntry.SetPin change ? change.pin() : settings.pin());
     List<RecordedEvent> addedEvents =
-        request instanceof ControlEntry.AddEvent added && !hasDuplicate(added.event()) ? List.of(added.event()) : List.of();
+        request instanceof ControlEntry.AddEvent added && !hasDuplicate(added.event())
+            ? List.of(added.event())
+            : List.of();
     return new ControlState(
         entryPosition,
         version,
