@@ -57,7 +57,7 @@ public final class RecordCommand implements Callable<Integer> {
       throw new InvalidInputException("--duration must be above 0 and at most 48h");
     }
     OutputFiles.prepareOutput(file);
-    if (Files.exists(file) && Files.size(file) > 0) {
+    if (OutputFiles.hasContent(file)) {
       throw new InvalidInputException(
           "cannot write " + file + ": it exists, and may be an earlier recording");
     }

@@ -1,4 +1,5 @@
 package dev.headstart.cli.client;
+import dev.headstart.core.InvalidInputException;
 
 import dev.headstart.workload.replay.ReplayResult;
 import dev.headstart.workload.report.ReportFiles;
@@ -21,6 +22,12 @@ final class ReportOption {
   void prepareOutput(List<Path> inputs) throws IOException {
     if (file != null) {
       ReportFiles.prepareOutput(file, inputs);
+    }
+  }
+
+  void requireDistinct(Path otherOutput) {
+    if (file != null && file.toAbsolutePath().normalize().equals(otherOutput.toAbsolutePath().normalize())) {
+      throw new InvalidInputException("cannot write two outputs to " + file);
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.headstart.cli.local;
+import java.util.List;
 
 import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.cli.common.NodeLifecycle;
@@ -50,6 +51,8 @@ public final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     HeadstartConfig config = createConfig();
     Path trace = outputDirectory.resolve("trace.jsonl.gz");
+    Path report = outputDirectory.resolve("report.json");
+    ReportFiles.prepareOutput(report, List.of());
     Scenario.DEMO.createPlan(seed).writeFiles(trace);
     // The trace peaks at the default ceiling.
     double scale =
@@ -70,7 +73,7 @@ public final class DemoCommand implements Callable<Integer> {
     System.out.println(result.formatSummary());
     System.out.println(
         "Report: "
-            + ReportFiles.writeReport(result.report(), outputDirectory.resolve("report.json")));
+            + ReportFiles.writeReport(result.report(), report));
     return result.isSuccess() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 

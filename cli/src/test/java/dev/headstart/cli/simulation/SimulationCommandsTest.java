@@ -1,4 +1,5 @@
 package dev.headstart.cli.simulation;
+import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +52,16 @@ class SimulationCommandsTest {
                 "simulate ~/demo.jsonl.gz --policy hpa --report ~/again.json --param " + values))
         .isZero();
     assertThat(readJson("again.json")).isEqualTo(readJson("tuned.json"));
+  }
+
+  @Test
+  void replacesItsOwnEarlierOutput() {
+    for (int run = 0; run < 2; run++) {
+      assertThat(runCommand("generate demo --output ~/demo.jsonl.gz --seed " + run)).isZero();
+      assertThat(runCommand("generate recorded --from ~/demo.jsonl.gz --output ~/scaled%d.gz".formatted(run))).isZero();
+      assertThat(runCommand("simulate ~/demo.jsonl.gz --policy static --report ~/report.json")).isZero();
+    }
+    assertThat(runCommand("generate recorded --from ~/demo.jsonl.gz --output ~/scaled1.gz")).isZero();
   }
 
   @Test
@@ -118,6 +129,15 @@ class SimulationCommandsTest {
     "generate nothing --output ~/x.jsonl, reference-night",
     "generate recorded --output ~/x.jsonl, --from",
     "generate recorded --from ~/trace.json --output ~/trace.json, it is the input file",
+    "calibrate --output ~/trace.json ~/other.jsonl, it exists and is not",
+    "generate demo --output ~/trace.json, it exists and is not",
+    "generate recorded --from ~/other.jsonl --output ~/trace.json, it exists and is not",
+    "simulate --report ~/trace.json ~/other.jsonl, it exists and is not",
+    "simulate ~/other.jsonl --report ~/notes.json, notes.html: it exists and is not",
+    "generate demo --output ~/notes.jsonl, notes.truth.json: it exists and is not",
+    "compare --report ~/trace.json ~/other.jsonl, it exists and is not",
+    "merge-replay --report ~/trace.json ~/part.gz, it exists and is not",
+    "replay ~/other.jsonl --url http://127.0.0.1:0 --part 0/2 --start-at 1 --measurements ~/trace.json, it exists and is not",
     "simulate ~/missing.jsonl, does not exist",
     "simulate ~/trace.json --report ~/trace.json, it is the input file",
     "simulate ~/trace.json --report ~, it is a directory",
@@ -134,6 +154,9 @@ class SimulationCommandsTest {
       throws IOException {
     String content = "{\"time_ms\": 0, \"match\": \"m1\", \"text\": \"\"}";
     Path trace = Files.writeString(directory.resolve("trace.json"), content);
+    for (String name : List.of("other.jsonl", "notes.html", "notes.truth.json")) {
+      Files.writeString(directory.resolve(name), content);
+    }
     assertThat(runCommand(line)).isEqualTo(2);
     assertThat(errors.toString()).contains(expectedMessage);
     assertThat(trace).hasContent(content);

@@ -1,4 +1,5 @@
 package dev.headstart.workload.generator;
+import dev.headstart.workload.trace.OutputFiles;
 
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
@@ -32,6 +33,7 @@ public final class TracePlan {
 
   /** Writes the trace and its ground truth, and returns the trace's line count. */
   public long writeFiles(Path traceFile) throws IOException {
+    OutputFiles.prepareGeneratedTrace(traceFile);
     long lineCount = TraceWriter.writeAll(openLines(), traceFile);
     truth.writeBeside(traceFile);
     return lineCount;

@@ -17,7 +17,7 @@ public final class ReportFiles {
 
   private ReportFiles() {}
 
-  /** Checks that both files can be written, and that neither is one of {@code inputs}. */
+  /** Checks that both files can be written, and that each is new or an earlier report. */
   public static void prepareOutput(Path jsonFile, List<Path> inputs) throws IOException {
     if (jsonFile.toString().matches("(?is).*\\.html?")) {
       throw new InvalidInputException(
@@ -25,8 +25,8 @@ public final class ReportFiles {
               + jsonFile
               + "; its HTML page is written beside it");
     }
-    OutputFiles.prepareOutput(jsonFile, inputs);
-    OutputFiles.prepareOutput(resolvePageFile(jsonFile), inputs);
+    OutputFiles.prepareOutput(jsonFile, OutputFiles.Kind.REPORT, inputs);
+    OutputFiles.prepareOutput(resolvePageFile(jsonFile), OutputFiles.Kind.REPORT_PAGE, inputs);
   }
 
   /** Writes both files and returns the path of the HTML page. */
@@ -37,7 +37,7 @@ public final class ReportFiles {
   /** Writes {@code document} and a page on which {@code script} renders it with page.js. */
   public static Path writeDocument(Object document, String script, Path jsonFile)
       throws IOException {
-    OutputFiles.prepareOutput(jsonFile);
+    prepareOutput(jsonFile, List.of());
     Json.MAPPER.writeValue(jsonFile.toFile(), document);
     String page =
         readResource("page.html")

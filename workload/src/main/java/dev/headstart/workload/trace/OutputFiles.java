@@ -1,4 +1,10 @@
 package dev.headstart.workload.trace;
+import java.util.zip.ZipException;
+import java.util.zip.GZIPInputStream;
+import java.io.EOFException;
+import java.io.InputStream;
+import java.util.regex.Pattern;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.InvalidInputException;
 import java.io.IOException;
@@ -7,8 +13,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Checks output paths, so that a command can fail before it does any long work. */
+/** Checks output paths, so that a command fails before any long work, and destroys no user's file. */
 public final class OutputFiles {
+  private static final int HEADER_BYTES = 1024;
+  private static final int GZIP_HEADER_BYTES = 10;
+
+  /** A kind of output. A file is replaced only by an output of its own kind. */
+  public enum Kind {
+    CALIBRATION("a configuration that calibrate wrote", "^# Written by headstart calibrate"),
+    REPORT("a Headstart report", "^\\{\\s*\"mode\"\\s*:\\s*\"[^\"]*\",\\s*\"(policy|parameters)\""),
+    REPORT_PAGE("a Headstart report", "<title>Headstart report</title>"),
+    MEASUREMENTS("the measurements of a replay", "^\\{\"type\":\"Start\""),
+    GROUND_TRUTH("the ground truth of a trace", "\"headstart_truth_version\"");
+
+    private final String description;
+    private final Pattern header;
+
+    Kind(String description, String header) {
+      this.description = description;
+      this.header = Pattern.compile(header);
+    }
+  }
+
   private OutputFiles() {}
 
   /** Refuses an {@code output} that would overwrite {@code input}. */
@@ -18,12 +44,56 @@ public final class OutputFiles {
     }
   }
 
-  /** Prepares {@code output}, unless it would overwrite one of {@code inputs}. */
-  public static void prepareOutput(Path output, List<Path> inputs) throws IOException {
+  /** Prepares {@code output}, unless it is one of {@code inputs} or a file of another kind. */
+  public static void prepareOutput(Path output, Kind kind, List<Path> inputs) throws IOException {
     for (Path input : inputs) {
       requireDistinct(input, output);
     }
     prepareOutput(output);
+    if (hasContent(output) && !isOfKind(output, kind)) {
+      throw createOverwriteError(output, kind.description);
+    }
+  }
+
+  /** Prepares a generated trace and its ground truth, unless either would replace another file. */
+  public static void prepareGeneratedTrace(Path trace) throws IOException {
+    prepareOutput(trace);
+    prepareOutput(GroundTruth.getPathBeside(trace), Kind.GROUND_TRUTH, List.of());
+    if (hasContent(trace) && !isGeneratedTrace(trace)) {
+      throw createOverwriteError(trace, "a generated trace with its ground truth");
+    }
+  }
+
+  /** The ground truth is written last, so an older one belongs to a trace that was replaced. */
+  public static boolean isGeneratedTrace(Path trace) throws IOException {
+    Path truth = GroundTruth.getPathBeside(trace);
+    return hasContent(trace)
+        && hasContent(truth)
+        && isOfKind(truth, Kind.GROUND_TRUTH)
+        && Files.getLastModifiedTime(truth).compareTo(Files.getLastModifiedTime(trace)) >= 0;
+  }
+
+  /** Returns whether writing {@code file} would destroy data. */
+  public static boolean hasContent(Path file) throws IOException {
+    return Files.isRegularFile(file) && Files.size(file) > 0;
+  }
+
+  public static InvalidInputException createOverwriteError(Path file, String expectedContent) {
+    return new InvalidInputException(
+        "cannot write %s: it exists and is not %s; delete it or choose another name"
+            .formatted(file, expectedContent));
+  }
+
+  private static boolean isOfKind(Path file, Kind kind) throws IOException {
+    try (InputStream stored = Files.newInputStream(file);
+        InputStream input = kind == Kind.MEASUREMENTS ? new GZIPInputStream(stored) : stored) {
+      return kind.header.matcher(new String(input.readNBytes(HEADER_BYTES), UTF_8)).find();
+    } catch (ZipException e) {
+      return false;
+    } catch (EOFException e) {
+      // An interrupted replay leaves only the 10 bytes of the gzip header.
+      return Files.size(file) == GZIP_HEADER_BYTES;
+    }
   }
 
   /** Creates the parent directories of {@code file} and checks that it can be written. */
