@@ -71,3 +71,21 @@ Live, six workers, one run each of a 3 s outage (half of the calls throw; all th
 
 The price: a text that hangs at least half of the fleet looks like an outage, and holds those workers for 30 s instead of up to 5 s.
 An outage of a dependency that only some texts need still gives those texts errors, unless the scorer reports it as temporary.
+
+## Calls that hang or crash at random
+
+A model server that stalled on a quarter of its calls, whatever the text, got "GOAL!" quarantined. The six control calls before a probe
+were meant to prevent that, but they only select the probes: once they have passed, the text hangs with the same probability p as
+before. So three hangs in a row had probability 1.6%, and each hang in a reissued task began another series.
+
+| Option | Verdict |
+|---|---|
+| More control calls | Makes a verdict slower, and leaves its error at p^3. |
+| Count only calls that never return | A verdict takes 30 s, which makes the shard late, and random crashes remain. |
+| Always require 15 failures | Every fatal text would cost 16 workers on a healthy fleet. |
+| **Require as many failures as the observed rate cannot explain** | Built: the smallest k with p^k below 1e-9, from 3 to 30. A healthy fleet pays nothing. |
+
+The rate is a moving average over about 100 task results. Its failures are those that cannot be a text's fault: deferred results,
+probes that fail before they announce their message, and the failures of suspects that were then scored. It also decays over a
+minute, so a real fatal text gets its verdict when nothing else runs. The first suspect after a healthy period still needs only three
+failures if its twelve control calls all pass: at most 6e-4, at p = 0.2 (calculated).

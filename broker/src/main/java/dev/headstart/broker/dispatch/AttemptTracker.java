@@ -112,7 +112,9 @@ final class AttemptTracker {
         }
       }
     }
-    if (!attempt.overdue && TaskResult.hasDeferredText(scores)) {
+    boolean deferred = TaskResult.hasDeferredText(scores);
+    poison.recordResult(deferred);
+    if (!attempt.overdue && deferred) {
       retries.deferTask(
           attempt.task.filterIndexes(
               index -> scores[Arrays.binarySearch(indexes, index)] == TaskResult.DEFERRED));

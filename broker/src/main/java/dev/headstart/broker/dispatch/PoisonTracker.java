@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An exit or a timeout counts only on the probed message, and after the first only in a probe.
  * Many workers score copies of a popular text at any moment, so a lost machine or a hung model
- * server would otherwise be enough to quarantine it.
+ * server would otherwise be enough to quarantine it. While calls also fail at random, such a verdict
+ * needs more failures, according to the {@link BackgroundFailureRate}.
  */
 final class PoisonTracker {
   private static final int FAILURES_PER_VERDICT = 3;
@@ -57,6 +58,7 @@ final class PoisonTracker {
 
   private final Map<String, Suspect> suspects = new LinkedHashMap<>();
   private final Quarantine quarantine = new Quarantine();
+  private final BackgroundFailureRate background = new BackgroundFailureRate();
   private final QuarantineLog log = new QuarantineLog();
 
   /** Has a bit set for the checksum of each listed text, so that other texts are not decoded. */
@@ -76,6 +78,11 @@ final class PoisonTracker {
 
   void advanceTime(long nowMs) {
     this.nowMs = nowMs;
+    background.advanceTime(nowMs);
+  }
+
+  void recordResult(boolean deferred) {
+    background.recordCall(deferred);
   }
 
   int countQuarantinedTexts() {
@@ -115,7 +122,13 @@ final class PoisonTracker {
   void recordFatalFailure(TaskAttempt attempt) {
     FeedSegment segment = attempt.task.segment();
     int index = attempt.announcedIndex;
+    boolean isFirstFailure = !attempt.failed;
+    attempt.failed = true;
     if (index == TaskAttempt.NO_INDEX) {
+      if (isFirstFailure && attempt.task.kind() == TaskKind.PROBE) {
+        // A probe scores control texts before it announces its message.
+        background.recordCall(/* failed= */ true);
+      }
       return;
     }
     attempt.announcedIndex = TaskAttempt.NO_INDEX;
@@ -145,7 +158,7 @@ final class PoisonTracker {
         probe.segment().attempts.stream()
             .filter(attempt -> attempt.announcedIndex == index)
             .count();
-    if (suspect.failedWorkerIds.size() + runningCount >= suspect.requiredFailureCount) {
+    if (runningCount >= Math.min(FAILURES_PER_VERDICT, countMissingFailures(suspect))) {
       return null;
     }
     return workers.findAvailable(
@@ -181,6 +194,13 @@ final class PoisonTracker {
     retries.addTask(new Task(segment, new int[] {index}, TaskKind.PROBE));
   }
 
+  /** A failed trial needs no allowance for random failures, because it includes control texts. */
+  private int countMissingFailures(Suspect suspect) {
+    int extraCount =
+        suspect.fatal ? Math.max(0, background.getSignificantFailureCount() - FAILURES_PER_VERDICT) : 0;
+    return suspect.requiredFailureCount + extraCount - suspect.failedWorkerIds.size();
+  }
+
   private void quarantineText(String text, boolean fatal) {
     log.logQuarantine(text, fatal, quarantine.addText(text, fatal, nowMs), nowMs);
     addToFilter(text);
@@ -190,6 +210,9 @@ final class PoisonTracker {
     boolean cleared = suspect.segment.isResolved(suspect.index);
     if (cleared) {
       if (!Float.isNaN(suspect.segment.scores[suspect.index])) {
+        if (suspect.fatal) {
+          suspect.failedWorkerIds.forEach(unused -> background.recordCall(/* failed= */ true));
+        }
         suspect.failedWorkerIds.stream()
             .map(workers::findById)
             .filter(Objects::nonNull)
@@ -199,7 +222,7 @@ final class PoisonTracker {
         }
       }
     } else if (!quarantine.isActive(text, nowMs)) {
-      if (suspect.failedWorkerIds.size() < suspect.requiredFailureCount) {
+      if (countMissingFailures(suspect) > 0) {
         return false;
       }
       quarantineText(text, suspect.fatal);

@@ -16,6 +16,9 @@ final class TaskAttempt {
   /** Whether the task has been reissued. A late result is still accepted. */
   boolean overdue;
 
+  /** Whether the worker has timed out or exited during this attempt. */
+  boolean failed;
+
   TaskAttempt(long id, Task task, WorkerSession worker, int textBytes, long sentMs) {
     this.id = id;
     this.task = task;

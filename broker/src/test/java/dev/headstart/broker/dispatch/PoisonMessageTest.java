@@ -1,4 +1,5 @@
 package dev.headstart.broker.dispatch;
+import java.util.Random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -110,6 +111,24 @@ class PoisonMessageTest {
     fleet.finishAllMessages();
 
     assertThat(fleet.broadcastTexts).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.25})
+  void blamesNoTextForCallsThatEndWorkersAtRandom(double crashShare) {
+    Random random = new Random(1);
+    SimulatedFleet fleet = new SimulatedFleet(0, 1000);
+    for (int step = 0; step < 3000; step++) {
+      fleet.workers.removeIf(worker -> !worker.connected);
+      while (fleet.workers.size() < 12) {
+        fleet.connectWorker("w" + random.nextLong(), 1000).crashesAtRandom =
+            () -> random.nextDouble() < crashShare;
+      }
+      fleet.offerTexts(List.of("text " + step));
+      fleet.runLoad(0, 50);
+    }
+
+    assertThat(fleet.scheduler.getStatistics().failedMessages()).isZero();
   }
 
   @Test

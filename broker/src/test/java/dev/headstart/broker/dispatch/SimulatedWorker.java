@@ -1,4 +1,6 @@
 package dev.headstart.broker.dispatch;
+import java.util.stream.IntStream;
+import java.util.function.BooleanSupplier;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +30,10 @@ final class SimulatedWorker implements WorkerLink {
   boolean failsEveryText;
   boolean serverHangs;
   boolean serverFails;
+
+  /** Decides for each call whether it ends the process, whatever the text. */
+  BooleanSupplier crashesAtRandom = () -> false;
+
   boolean connected = true;
   int receivedMessages;
 
@@ -100,7 +106,7 @@ final class SimulatedWorker implements WorkerLink {
   }
 
   private void startNextText(TaskRequest task, long nowMs) {
-    if (textIndex >= 0 && task.texts().getText(textIndex).startsWith("exit")) {
+    if (hasRandomCrash(task) || (textIndex >= 0 && task.texts().getText(textIndex).startsWith("exit"))) {
       kill();
     } else if (++textIndex == task.texts().getCount()) {
       float[] scores = new float[textIndex];
@@ -117,6 +123,13 @@ final class SimulatedWorker implements WorkerLink {
       }
       textEndMs = Math.max(textEndMs, nowMs - 1.0) + 1000 / ratePerSecond;
     }
+  }
+
+  /** A probe begins with six control calls. */
+  private boolean hasRandomCrash(TaskRequest task) {
+    int controlCallCount = task.kind() == TaskKind.PROBE ? 6 : 0;
+    return IntStream.range(0, textIndex < 0 ? controlCallCount : 1)
+        .anyMatch(call -> crashesAtRandom.getAsBoolean());
   }
 
   private void finishTask(float[] scores, long nowMs) {
