@@ -19,19 +19,20 @@ import java.util.Set;
  * Enforces the limits on keys and matches before a batch is saved.
  *
  * <p>The last fifth of each limit is kept for sources that have used little of it: matches with few
- * keys, and producers that have introduced few matches. So free text in {@code player} stops only
+ * keys, and producers that have introduced few matches and hold few keys of that fifth. So free text in {@code player} stops only
  * new players of that match, and a room id in {@code match} only new matches of that producer.
  *
  * <p>A key enters the key table only when its first message is scored. Until then a reservation
  * counts it, so concurrent batches cannot pass a limit together. Nothing here is replicated: a
  * leader change can overshoot a limit by the keys then in flight, and forgets who introduced each
- * match. Thread-safe.
+ * match and key. Thread-safe.
  */
 final class KeyReservations {
   static final long LIFETIME_MS = 30_000;
   static final int GUARANTEED_KEYS_PER_MATCH = 256;
   static final int GUARANTEED_MATCHES_PER_PRODUCER = 32;
   private static final int RESERVE_DIVISOR = 5;
+  private static final int PRODUCER_SHARE_DIVISOR = 8;
   private static final long PRUNE_INTERVAL_MS = 100;
 
   private record Reservation(String match, long expiryMs) {}
@@ -46,6 +47,11 @@ final class KeyReservations {
 
   private final Map<String, String> producersByMatch = new HashMap<>();
   private final Map<String, Integer> matchCountsByProducer = new HashMap<>();
+
+  /** The keys that were admitted from the last fifth of the limit. */
+  private final Map<MessageKey, String> producersByReserveKey = new HashMap<>();
+
+  private final Map<String, Integer> reserveKeyCountsByProducer = new HashMap<>();
   private long nextPruneMs;
 
   KeyReservations(KeyTable table, StorageConfig config) {
@@ -79,10 +85,11 @@ final class KeyReservations {
         continue;
       }
       int matchKeyCount = countKeys(reservation.match());
+      int keyCount = table.getKeyCount() + reservations.size();
       if (isFull(
-          table.getKeyCount() + reservations.size(),
+          keyCount,
           config.maxKeysPerShard(),
-          matchKeyCount < GUARANTEED_KEYS_PER_MATCH)) {
+          matchKeyCount < GUARANTEED_KEYS_PER_MATCH && hasReserveQuota(producer))) {
         excessKeys.add(key);
       } else if (matchKeyCount == 0 && !tryReserveMatch(reservation.match(), producer)) {
         keysOfExcessMatches.add(key);
@@ -90,6 +97,10 @@ final class KeyReservations {
         reservations.put(key, reservation);
         addToCount(reservationCountsByMatch, reservation.match(), 1);
         addedKeys.add(key);
+        if (isFull(keyCount, config.maxKeysPerShard(), /* mayUseReserve= */ false)
+            && producersByReserveKey.putIfAbsent(key, producer) == null) {
+          addToCount(reserveKeyCountsByProducer, producer, 1);
+        }
       }
     }
     if (excessKeys.isEmpty() && keysOfExcessMatches.isEmpty()) {
@@ -101,6 +112,11 @@ final class KeyReservations {
             ? new StateLimit(
                 StateUsage.MATCH_LIMIT, config.maxMatchesPerShard(), keysOfExcessMatches)
             : new StateLimit(StateUsage.KEY_LIMIT, config.maxKeysPerShard(), excessKeys));
+  }
+
+  private boolean hasReserveQuota(String producer) {
+    return reserveKeyCountsByProducer.getOrDefault(producer, 0)
+        < Math.max(1, config.maxKeysPerShard() / RESERVE_DIVISOR / PRODUCER_SHARE_DIVISOR);
   }
 
   private boolean tryReserveMatch(String match, String producer) {
@@ -125,16 +141,24 @@ final class KeyReservations {
         .forEach(this::releaseKey);
     reservedMatches.removeIf(match -> table.countKeys(match) > 0);
     List.copyOf(producersByMatch.keySet()).forEach(this::releaseMatchIfUnused);
+    List.copyOf(producersByReserveKey.keySet()).forEach(this::releaseReserveKeyIfUnused);
     // A pass over a few entries is cheap enough for every refusal, which makes a small limit exact.
     nextPruneMs =
         clockMs
-            + Math.min(PRUNE_INTERVAL_MS, (reservations.size() + producersByMatch.size()) / 200);
+            + Math.min(PRUNE_INTERVAL_MS, (reservations.size() + producersByMatch.size() + producersByReserveKey.size()) / 200);
   }
 
   private void releaseKey(MessageKey key) {
     String match = requireNonNull(reservations.remove(key)).match();
     addToCount(reservationCountsByMatch, match, -1);
     releaseMatchIfUnused(match);
+    releaseReserveKeyIfUnused(key);
+  }
+
+  private void releaseReserveKeyIfUnused(MessageKey key) {
+    if (producersByReserveKey.containsKey(key) && !reservations.containsKey(key) && !table.hasKey(key)) {
+      addToCount(reserveKeyCountsByProducer, requireNonNull(producersByReserveKey.remove(key)), -1);
+    }
   }
 
   private void releaseMatchIfUnused(String match) {

@@ -54,6 +54,15 @@ class KeyReservationsTest {
     assertThat(reserveKeys(0, "final", "p9")).isEmpty();
   }
 
+  @Test
+  void roomsWithManyPlayersLeaveKeysForOtherProducers() {
+    reservations = new KeyReservations(new KeyTable(), StorageConfig.DEFAULTS);
+    assertThat(countAccepted(130_000, index -> reserveKeys(0, "room " + index / 22, "p" + index % 22)))
+        .isEqualTo(103_125);
+    producer = "gateway";
+    assertThat(countAccepted(22, index -> reserveKeys(0, "final", "p" + index))).isEqualTo(22);
+  }
+
   private static long countAccepted(int attemptCount, IntFunction<Optional<StateLimit>> attempt) {
     return IntStream.range(0, attemptCount).mapToObj(attempt).filter(Optional::isEmpty).count();
   }
