@@ -1,4 +1,5 @@
 package dev.headstart.client;
+import dev.headstart.core.message.ZstdBlocks;
 
 import static java.util.Objects.requireNonNull;
 
@@ -69,11 +70,13 @@ final class Attempt implements Closeable {
 
   /** Asks for a Zstandard response. Must precede {@link #sendRequest}. */
   void requestCompression() {
+    ZstdBlocks.loadLibrary();
     httpRequest.setHeader("Accept-Encoding", "zstd");
   }
 
   /** Prefers stored blocks to JSON Lines. Must precede {@link #sendRequest}. */
   void requestBlocks() {
+    ZstdBlocks.loadLibrary();
     httpRequest.setHeader("Accept", BlockFrameEncoder.MEDIA_TYPE + ", application/x-ndjson;q=0.5");
   }
 

@@ -1,4 +1,8 @@
 package dev.headstart.core.message;
+import dev.headstart.core.InvalidInputException;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Deque;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -17,16 +21,25 @@ public final class ZstdBlocks {
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
   private static final int SKIPPABLE_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_CONTENT_BYTES = 16 << 20;
-  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
-      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL));
-  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
-      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  // Idle contexts. Each holds native memory until it is closed, so one per thread would leak.
+  private static final Deque<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedDeque<>();
+  private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
   private ZstdBlocks() {}
 
-  /** Unpacks the native library now, so that a full temporary directory cannot fail it later. */
+  /** Unpacks the native library now, so that the temporary directory cannot fail it later. */
   public static void loadLibrary() {
-    Native.load();
+    try {
+      Native.load();
+    } catch (LinkageError e) {
+      throw new InvalidInputException(
+          "cannot load the Zstandard library from java.io.tmpdir=%s, which must be writable and not mounted noexec; add -Djava.io.tmpdir=DIRECTORY to HEADSTART_JAVA_OPTS or the JVM's options (%s)"
+              .formatted(
+                  System.getProperty("java.io.tmpdir"),
+                  String.valueOf(e.getMessage()).lines().findFirst().orElse("")),
+          e);
+    }
   }
 
   public static byte[] compress(byte[] bytes) {
@@ -35,9 +48,14 @@ public final class ZstdBlocks {
 
   public static byte[] compress(byte[] bytes, int offset, int length) {
     byte[] output = new byte[(int) Zstd.compressBound(length)];
-    return Arrays.copyOf(
-        output,
-        COMPRESSOR.get().compressByteArray(output, 0, output.length, bytes, offset, length));
+    ZstdCompressCtx compressor =
+        requireNonNullElseGet(COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(LEVEL));
+    try {
+      return Arrays.copyOf(
+          output, compressor.compressByteArray(output, 0, output.length, bytes, offset, length));
+    } finally {
+      COMPRESSORS.push(compressor);
+    }
   }
 
   /** Adds a skippable frame to the result of {@link #compress}. Every decoder ignores it. */
@@ -76,11 +94,14 @@ public final class ZstdBlocks {
           "a frame of " + length + " bytes declares length " + contentBytes);
     }
     byte[] output = new byte[(int) contentBytes];
+    ZstdDecompressCtx decompressor = requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
     try {
-      DECOMPRESSOR.get().decompressByteArray(output, 0, output.length, bytes, offset, length);
+      decompressor.decompressByteArray(output, 0, output.length, bytes, offset, length);
       return output;
     } catch (ZstdException e) {
       throw new CorruptDataException("malformed frame of " + length + " bytes", e);
+    } finally {
+      DECOMPRESSORS.push(decompressor);
     }
   }
 }
