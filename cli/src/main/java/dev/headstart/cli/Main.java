@@ -110,8 +110,22 @@ public final class Main {
         .registerConverter(URI.class, Main::parseUrl)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(Main::executeCommand)
         .setParameterExceptionHandler(Main::reportUsageError)
         .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  /** The JVM replaces the bytes of an argument that it cannot decode with U+FFFD. */
+  private static int executeCommand(ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      if (argument.indexOf('\uFFFD') >= 0) {
+        throw new ParameterException(
+            parsed.commandSpec().commandLine(),
+            "the argument '%s' is not valid %s; use a UTF-8 locale, such as LC_ALL=C.UTF-8"
+                .formatted(argument, System.getProperty("sun.jnu.encoding")));
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   private static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {

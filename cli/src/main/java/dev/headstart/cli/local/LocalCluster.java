@@ -34,7 +34,7 @@ public final class LocalCluster implements AutoCloseable {
     this(config, /* hasResidentHeaps= */ false);
   }
 
-  /** With {@code hasResidentHeaps}, brokers get all JVM options of {@code headstart broker}. */
+  /** With {@code hasResidentHeaps}, brokers get the JVM options of {@code headstart broker} on Linux. */
   public LocalCluster(HeadstartConfig config, boolean hasResidentHeaps) throws IOException {
     this.config = config;
     Path directory = config.node().dataDirectory().toAbsolutePath();
@@ -48,7 +48,7 @@ public final class LocalCluster implements AutoCloseable {
               "broker-" + broker.id(),
               directory,
               List.of("broker", configOption, "--id=" + broker.id()),
-              hasResidentHeaps ? List.of("broker", "resident-heap") : List.of("broker")));
+              hasResidentHeaps ? List.of("broker", "resident-heap", "linux") : List.of("broker")));
     }
     List<String> agentArguments = new ArrayList<>(List.of("agent", configOption));
     config
