@@ -15,7 +15,7 @@ final class AgentNodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeLifecycle.runUntilStopped(Agent.start(nodeOptions.loadConfig()));
+    NodeLifecycle.runUntilStopped(Agent.start(nodeOptions.prepareNode()));
     return ExitCode.OK;
   }
 }

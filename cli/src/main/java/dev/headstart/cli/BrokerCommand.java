@@ -25,7 +25,7 @@ final class BrokerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    HeadstartConfig config = nodeOptions.loadConfig();
+    HeadstartConfig config = nodeOptions.prepareNode();
     Broker broker = Broker.start(config, brokerId);
     LoggerFactory.getLogger(Broker.class)
         .info(

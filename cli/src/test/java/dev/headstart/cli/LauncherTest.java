@@ -27,7 +27,9 @@ class LauncherTest {
 
   @BeforeEach
   void createArchiveLayout() throws IOException {
-    Files.copy(Path.of("../bin/headstart"), Files.createDirectory(root.resolve("bin")).resolve("headstart"));
+    Files.copy(
+        Path.of("../bin/headstart"),
+        Files.createDirectory(root.resolve("bin")).resolve("headstart"));
     Files.createSymbolicLink(
         Files.createDirectory(root.resolve("conf")).resolve("jvm"),
         Path.of("src/main/resources/jvm").toAbsolutePath());
@@ -58,7 +60,9 @@ class LauncherTest {
 
   @Test
   void brokerRejectsAMistypedJvmOption() throws Exception {
-    assertThat(runShell("HEADSTART_JAVA_OPTS='-Xmx64m -XX:MaxHeapSise=1g' bash bin/headstart broker --help"))
+    assertThat(
+            runShell(
+                "HEADSTART_JAVA_OPTS='-Xmx64m -XX:MaxHeapSise=1g' bash bin/headstart broker --help"))
         .contains("Unrecognized VM option");
   }
 
@@ -75,7 +79,9 @@ class LauncherTest {
   /** Returns the output of a command that must fail. */
   private String runShell(String command) throws IOException, InterruptedException {
     ProcessBuilder builder =
-        new ProcessBuilder("bash", "-c", command).directory(root.toFile()).redirectErrorStream(true);
+        new ProcessBuilder("bash", "-c", command)
+            .directory(root.toFile())
+            .redirectErrorStream(true);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);

@@ -1,9 +1,9 @@
 package dev.headstart.client;
-import dev.headstart.core.message.ZstdBlocks;
 
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdInputStream;
+import dev.headstart.core.message.ZstdBlocks;
 import dev.headstart.core.record.BlockFrameEncoder;
 import java.io.Closeable;
 import java.io.IOException;

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An exit or a timeout counts only on the probed message, and after the first only in a probe.
  * Many workers score copies of a popular text at any moment, so a lost machine or a hung model
- * server would otherwise be enough to quarantine it. While calls also fail at random, such a verdict
- * needs more failures, according to the {@link BackgroundFailureRate}.
+ * server would otherwise be enough to quarantine it. While calls also fail at random, such a
+ * verdict needs more failures, according to the {@link BackgroundFailureRate}.
  */
 final class PoisonTracker {
   private static final int FAILURES_PER_VERDICT = 3;
@@ -197,7 +197,9 @@ final class PoisonTracker {
   /** A failed trial needs no allowance for random failures, because it includes control texts. */
   private int countMissingFailures(Suspect suspect) {
     int extraCount =
-        suspect.fatal ? Math.max(0, background.getSignificantFailureCount() - FAILURES_PER_VERDICT) : 0;
+        suspect.fatal
+            ? Math.max(0, background.getSignificantFailureCount() - FAILURES_PER_VERDICT)
+            : 0;
     return suspect.requiredFailureCount + extraCount - suspect.failedWorkerIds.size();
   }
 

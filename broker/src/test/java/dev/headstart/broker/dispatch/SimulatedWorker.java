@@ -1,6 +1,4 @@
 package dev.headstart.broker.dispatch;
-import java.util.stream.IntStream;
-import java.util.function.BooleanSupplier;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +14,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** A worker in virtual time, connected to one scheduler. */
 final class SimulatedWorker implements WorkerLink {
@@ -106,7 +106,8 @@ final class SimulatedWorker implements WorkerLink {
   }
 
   private void startNextText(TaskRequest task, long nowMs) {
-    if (hasRandomCrash(task) || (textIndex >= 0 && task.texts().getText(textIndex).startsWith("exit"))) {
+    if (hasRandomCrash(task)
+        || (textIndex >= 0 && task.texts().getText(textIndex).startsWith("exit"))) {
       kill();
     } else if (++textIndex == task.texts().getCount()) {
       float[] scores = new float[textIndex];

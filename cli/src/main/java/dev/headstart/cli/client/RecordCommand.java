@@ -11,7 +11,6 @@ import dev.headstart.workload.trace.OutputFiles;
 import dev.headstart.workload.trace.TraceReader;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;

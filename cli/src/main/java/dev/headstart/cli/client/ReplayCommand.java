@@ -141,7 +141,8 @@ public final class ReplayCommand implements Callable<Integer> {
             trace, GroundTruth.getPathBeside(trace), Objects.requireNonNullElse(textsFile, trace));
     report.prepareOutput(inputs);
     if (partOptions != null) {
-      OutputFiles.prepareOutput(partOptions.measurementsFile, OutputFiles.Kind.MEASUREMENTS, inputs);
+      OutputFiles.prepareOutput(
+          partOptions.measurementsFile, OutputFiles.Kind.MEASUREMENTS, inputs);
       report.requireDistinct(partOptions.measurementsFile);
     }
     PrintWriter output = requireNonNull(spec).commandLine().getOut();

@@ -1,6 +1,6 @@
 package dev.headstart.cli.client;
-import dev.headstart.core.InvalidInputException;
 
+import dev.headstart.core.InvalidInputException;
 import dev.headstart.workload.replay.ReplayResult;
 import dev.headstart.workload.report.ReportFiles;
 import java.io.IOException;
@@ -26,7 +26,8 @@ final class ReportOption {
   }
 
   void requireDistinct(Path otherOutput) {
-    if (file != null && file.toAbsolutePath().normalize().equals(otherOutput.toAbsolutePath().normalize())) {
+    if (file != null
+        && file.toAbsolutePath().normalize().equals(otherOutput.toAbsolutePath().normalize())) {
       throw new InvalidInputException("cannot write two outputs to " + file);
     }
   }

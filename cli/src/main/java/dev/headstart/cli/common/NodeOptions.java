@@ -23,4 +23,12 @@ public final class NodeOptions {
         ? config
         : config.with("node.data_directory", dataDirectory.toString());
   }
+
+  /** Loads the configuration, and sets up the logging that every long-running node needs. */
+  public HeadstartConfig prepareNode() {
+    HeadstartConfig config = loadConfig();
+    NonBlockingErrorStream.install();
+    config.security().getCredentials().ifPresent(CertificateMonitor::start);
+    return config;
+  }
 }

@@ -1,5 +1,4 @@
 package dev.headstart.cli.local;
-import java.util.List;
 
 import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.cli.common.NodeLifecycle;
@@ -15,6 +14,7 @@ import dev.headstart.workload.report.ReportFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,9 +71,7 @@ public final class DemoCommand implements Callable<Integer> {
               System.out::println);
     }
     System.out.println(result.formatSummary());
-    System.out.println(
-        "Report: "
-            + ReportFiles.writeReport(result.report(), report));
+    System.out.println("Report: " + ReportFiles.writeReport(result.report(), report));
     return result.isSuccess() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 

@@ -34,7 +34,10 @@ public final class LocalCluster implements AutoCloseable {
     this(config, /* hasResidentHeaps= */ false);
   }
 
-  /** With {@code hasResidentHeaps}, brokers get the JVM options of {@code headstart broker} on Linux. */
+  /**
+   * With {@code hasResidentHeaps}, brokers get the JVM options of {@code headstart broker} on
+   * Linux.
+   */
   public LocalCluster(HeadstartConfig config, boolean hasResidentHeaps) throws IOException {
     this.config = config;
     Path directory = config.node().dataDirectory().toAbsolutePath();

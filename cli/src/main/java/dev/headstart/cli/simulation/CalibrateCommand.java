@@ -62,7 +62,9 @@ public final class CalibrateCommand implements Callable<Integer> {
           "calibrate accepts at most %d traces, found %d".formatted(MAX_NIGHT_COUNT, files.size()));
     }
     OutputFiles.prepareOutput(
-        outputFile, OutputFiles.Kind.CALIBRATION, Stream.concat(files.stream(), configOptions.getFile().stream()).toList());
+        outputFile,
+        OutputFiles.Kind.CALIBRATION,
+        Stream.concat(files.stream(), configOptions.getFile().stream()).toList());
     List<Workload> nights = new ArrayList<>();
     ParallelRuns.runInOrder(files, threadCount, file -> Workload.fromFile(file, 1), nights::add);
     System.err.println("Calibrating; this takes about a minute of CPU time per recorded hour.");

@@ -129,7 +129,7 @@ public final class GenerateCommand implements Callable<Integer> {
     try (LineSource lines =
         new SmoothedTrace(input, (int) smoothingWindow.toSeconds(), baseline.perSecond())) {
       OutputFiles.requireDistinct(input, output);
-if (OutputFiles.hasContent(output) && !OutputFiles.isGeneratedTrace(output)) {
+      if (OutputFiles.hasContent(output) && !OutputFiles.isGeneratedTrace(output)) {
         requireUnchanged(lines);
         System.out.println(output + " is up to date");
         return;

@@ -1,5 +1,4 @@
 package dev.headstart.cli.simulation;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,10 +58,15 @@ class SimulationCommandsTest {
   void replacesItsOwnEarlierOutput() {
     for (int run = 0; run < 2; run++) {
       assertThat(runCommand("generate demo --output ~/demo.jsonl.gz --seed " + run)).isZero();
-      assertThat(runCommand("generate recorded --from ~/demo.jsonl.gz --output ~/scaled%d.gz".formatted(run))).isZero();
-      assertThat(runCommand("simulate ~/demo.jsonl.gz --policy static --report ~/report.json")).isZero();
+      assertThat(
+              runCommand(
+                  "generate recorded --from ~/demo.jsonl.gz --output ~/scaled%d.gz".formatted(run)))
+          .isZero();
+      assertThat(runCommand("simulate ~/demo.jsonl.gz --policy static --report ~/report.json"))
+          .isZero();
     }
-    assertThat(runCommand("generate recorded --from ~/demo.jsonl.gz --output ~/scaled1.gz")).isZero();
+    assertThat(runCommand("generate recorded --from ~/demo.jsonl.gz --output ~/scaled1.gz"))
+        .isZero();
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.headstart.core.message;
-import dev.headstart.core.InvalidInputException;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.Deque;
+
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.github.luben.zstd.Zstd;
@@ -9,11 +7,14 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
+import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.io.CorruptDataException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Compresses a chunk into one Zstandard frame; see journal/storage-format.md. Thread-safe. */
 public final class ZstdBlocks {
@@ -94,7 +95,8 @@ public final class ZstdBlocks {
           "a frame of " + length + " bytes declares length " + contentBytes);
     }
     byte[] output = new byte[(int) contentBytes];
-    ZstdDecompressCtx decompressor = requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
+    ZstdDecompressCtx decompressor =
+        requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
     try {
       decompressor.decompressByteArray(output, 0, output.length, bytes, offset, length);
       return output;

@@ -4,8 +4,10 @@ import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.io.WriterThread;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.UUID;
 
 /** Keeps the agent's generated id and its fence in one checksummed file. Not thread-safe. */
@@ -15,8 +17,11 @@ final class AgentStateFile implements FenceStore {
 
   private static final int FORMAT_VERSION = 2;
 
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
+
   record State(String generatedId, Fence fence) {}
 
+  private final WriterThread writer = new WriterThread("fence", WRITE_TIMEOUT, 1);
   private final Path file;
   private State state;
 
@@ -36,7 +41,7 @@ final class AgentStateFile implements FenceStore {
               + "; delete it to start as a new agent, with another agent.id if one is set",
           e);
     }
-    saveFence(state.fence());
+    writeState(state);
   }
 
   String getGeneratedId() {
@@ -51,7 +56,14 @@ final class AgentStateFile implements FenceStore {
   @Override
   public void saveFence(Fence fence) throws IOException {
     State next = new State(state.generatedId(), fence);
-    DurableFiles.write(file, FORMAT_VERSION, Json.encode(next));
+    // A write that completes after its timeout only raises the stored fence.
+    if (writer.submitWrite(() -> writeState(next)) != WriterThread.Outcome.COMPLETED) {
+      throw new IOException("writes to " + file + " are blocked");
+    }
     state = next;
+  }
+
+  private void writeState(State content) throws IOException {
+    DurableFiles.write(file, FORMAT_VERSION, Json.encode(content));
   }
 }

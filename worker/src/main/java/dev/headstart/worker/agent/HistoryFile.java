@@ -3,12 +3,14 @@ package dev.headstart.worker.agent;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.FileTrees;
+import dev.headstart.core.io.WriterThread;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -19,17 +21,21 @@ import org.slf4j.LoggerFactory;
 /**
  * Appends {@link AgentEvent}s as JSON Lines, adding the time and the worker's pid. A full file
  * replaces the previous generation, so at most two exist. Lines survive the agent's death once
- * flushed, but not a power loss. A write failure loses lines and never stops the agent. Not
- * thread-safe.
+ * flushed, but not a power loss. A failed or blocked write loses lines and never stops the agent.
+ * Not thread-safe.
  */
 final class HistoryFile {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFile.class);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_QUEUED_WRITES = 1024;
 
   private final Path file;
   private final long maxFileBytes;
   private final StringBuilder pendingLines = new StringBuilder();
   private final Map<String, Long> pidsByWorkerId = new HashMap<>();
   private final long startNs = System.nanoTime();
+  private final WriterThread writer = new WriterThread("history", WRITE_TIMEOUT, MAX_QUEUED_WRITES);
+  private boolean dropping;
   private boolean tailVerified;
   private boolean failing;
 
@@ -62,11 +68,27 @@ final class HistoryFile {
     if (pendingLines.isEmpty()) {
       return;
     }
+    String lines = pendingLines.toString();
+    pendingLines.setLength(0);
+    try {
+      boolean isDropped =
+          writer.submitWrite(() -> writeLines(lines)) == WriterThread.Outcome.DROPPED;
+      if (isDropped && !dropping) {
+        LOG.warn("Dropping events, because writes to {} are blocked", file);
+      }
+      dropping = isDropped;
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}", file, e);
+    }
+  }
+
+  /** Runs on the thread of {@link #writer}. */
+  private void writeLines(String lines) {
     try {
       if (!tailVerified && FileTrees.exists(file)) {
         truncatePartialLine();
       }
-      Files.writeString(file, pendingLines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+      Files.writeString(file, lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
       if (Files.size(file) >= maxFileBytes) {
         Files.move(file, file.resolveSibling("history.1.jsonl"), StandardCopyOption.ATOMIC_MOVE);
       }
@@ -78,7 +100,6 @@ final class HistoryFile {
       failing = true;
     }
     tailVerified = !failing;
-    pendingLines.setLength(0);
   }
 
   private void truncatePartialLine() throws IOException {

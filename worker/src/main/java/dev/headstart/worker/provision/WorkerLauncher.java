@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Starts worker JVMs with the agent's own Java runtime and class path. Thread-safe. */
 final class WorkerLauncher {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerLauncher.class);
+  private static final String SETTINGS_FILE = "settings.properties";
   private static final String PREFLIGHT_ID = "preflight";
 
   /** One core's worth of threads and a small heap; journal/worker-footprint.md has the gains. */
@@ -68,14 +69,18 @@ final class WorkerLauncher {
     runPreflight(startTimeout);
   }
 
+  /** Must precede {@link #startProcess}. It depends on no earlier file, which may be deleted. */
+  void writeTemporaryFiles(String workerId) throws IOException {
+    settings.writeFile(Files.createDirectories(directory.resolve(workerId)).resolve(SETTINGS_FILE));
+  }
+
   /**
    * Starts a worker whose standard error is merged into its standard output. The worker is killed
-   * when the calling thread ends. It depends on no earlier file, which may have been deleted.
+   * when the calling thread ends.
    */
   Process startProcess(String workerId) throws IOException {
-    Path workerDirectory = Files.createDirectories(directory.resolve(workerId));
-    Path settingsFile = workerDirectory.resolve("settings.properties");
-    settings.writeFile(settingsFile);
+    Path workerDirectory = directory.resolve(workerId);
+    Path settingsFile = workerDirectory.resolve(SETTINGS_FILE);
     List<String> command = new ArrayList<>(commandPrefix);
     command.add(1, "-Djava.io.tmpdir=" + workerDirectory);
     command.addAll(List.of(WorkerMain.class.getName(), settingsFile.toString(), workerId));
@@ -96,6 +101,7 @@ final class WorkerLauncher {
 
   /** Turns a wrong scorer setting into one error at start instead of endless failed launches. */
   private void runPreflight(Duration timeout) throws IOException {
+    writeTemporaryFiles(PREFLIGHT_ID);
     Process process = startProcess(PREFLIGHT_ID);
     CompletableFuture<?> exit =
         process

@@ -33,9 +33,19 @@ final class WorkerProcess {
   }
 
   /** Starts the process, unless the worker was killed while its launch was queued. */
-  synchronized void start(WorkerLauncher launcher, SignalSender signals) throws IOException {
-    if (ended.isDone()) {
+  void start(WorkerLauncher launcher, SignalSender signals) throws IOException {
+    // Outside the monitor, or a hung disk would block the agent's thread in kill.
+    launcher.writeTemporaryFiles(workerId);
+    if (!tryStartProcess(launcher, signals)) {
+      launcher.deleteTemporaryFiles(workerId);
       throw new IOException("worker " + workerId + " was terminated before its launch");
+    }
+  }
+
+  private synchronized boolean tryStartProcess(WorkerLauncher launcher, SignalSender signals)
+      throws IOException {
+    if (ended.isDone()) {
+      return false;
     }
     Process started = launcher.startProcess(workerId);
     process = started;
@@ -59,6 +69,7 @@ final class WorkerProcess {
                   loaded.complete(null);
                   ended.complete(null);
                 });
+    return true;
   }
 
   CompletableFuture<Void> sendSignal(SignalSender signals, SignalSender.Signal signal) {

@@ -1,9 +1,9 @@
 package dev.headstart.workload.generator;
-import dev.headstart.workload.trace.OutputFiles;
 
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
 import dev.headstart.workload.trace.LineSource;
+import dev.headstart.workload.trace.OutputFiles;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,19 +1,22 @@
 package dev.headstart.workload.trace;
-import java.util.zip.ZipException;
-import java.util.zip.GZIPInputStream;
-import java.io.EOFException;
-import java.io.InputStream;
-import java.util.regex.Pattern;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.InvalidInputException;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 
-/** Checks output paths, so that a command fails before any long work, and destroys no user's file. */
+/**
+ * Checks output paths, so that a command fails before any long work, and destroys no user's file.
+ */
 public final class OutputFiles {
   private static final int HEADER_BYTES = 1024;
   private static final int GZIP_HEADER_BYTES = 10;

@@ -19,8 +19,9 @@ import java.util.Set;
  * Enforces the limits on keys and matches before a batch is saved.
  *
  * <p>The last fifth of each limit is kept for sources that have used little of it: matches with few
- * keys, and producers that have introduced few matches and hold few keys of that fifth. So free text in {@code player} stops only
- * new players of that match, and a room id in {@code match} only new matches of that producer.
+ * keys, and producers that have introduced few matches and hold few keys of that fifth. So free
+ * text in {@code player} stops only new players of that match, and a room id in {@code match} only
+ * new matches of that producer.
  *
  * <p>A key enters the key table only when its first message is scored. Until then a reservation
  * counts it, so concurrent batches cannot pass a limit together. Nothing here is replicated: a
@@ -145,7 +146,10 @@ final class KeyReservations {
     // A pass over a few entries is cheap enough for every refusal, which makes a small limit exact.
     nextPruneMs =
         clockMs
-            + Math.min(PRUNE_INTERVAL_MS, (reservations.size() + producersByMatch.size() + producersByReserveKey.size()) / 200);
+            + Math.min(
+                PRUNE_INTERVAL_MS,
+                (reservations.size() + producersByMatch.size() + producersByReserveKey.size())
+                    / 200);
   }
 
   private void releaseKey(MessageKey key) {
@@ -156,7 +160,9 @@ final class KeyReservations {
   }
 
   private void releaseReserveKeyIfUnused(MessageKey key) {
-    if (producersByReserveKey.containsKey(key) && !reservations.containsKey(key) && !table.hasKey(key)) {
+    if (producersByReserveKey.containsKey(key)
+        && !reservations.containsKey(key)
+        && !table.hasKey(key)) {
       addToCount(reserveKeyCountsByProducer, requireNonNull(producersByReserveKey.remove(key)), -1);
     }
   }

@@ -57,7 +57,8 @@ class KeyReservationsTest {
   @Test
   void roomsWithManyPlayersLeaveKeysForOtherProducers() {
     reservations = new KeyReservations(new KeyTable(), StorageConfig.DEFAULTS);
-    assertThat(countAccepted(130_000, index -> reserveKeys(0, "room " + index / 22, "p" + index % 22)))
+    assertThat(
+            countAccepted(130_000, index -> reserveKeys(0, "room " + index / 22, "p" + index % 22)))
         .isEqualTo(103_125);
     producer = "gateway";
     assertThat(countAccepted(22, index -> reserveKeys(0, "final", "p" + index))).isEqualTo(22);
