@@ -57,9 +57,10 @@ paths:
       parameters:
         - name: from
           in: query
-          description: "earliest, latest, or the next offset of each requested shard, such as 0:18,1:43."
+          description: "earliest, latest, a time in ISO 8601 or Unix milliseconds, or the next offset of each requested shard, such as 0:18,1:43."
           schema: {type: string, default: earliest}
         - {name: match, in: query, schema: {type: string}, example: m1}
+        - {name: player, in: query, schema: {type: string}, example: p9}
         - {name: shard, in: query, description: Comma-separated shard numbers., schema: {type: string}, example: "0,1,2"}
         - name: stripe
           in: query
@@ -82,9 +83,46 @@ paths:
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/ScoredMessage"}}
             text/event-stream: {schema: {type: string}}
-            application/vnd.headstart.blocks.v1: {schema: {type: string, format: binary}}
+            application/vnd.headstart.blocks.v2: {schema: {type: string, format: binary}}
         "400": {$ref: "#/components/responses/Problem", description: "A parameter is invalid, or from omits a requested shard."}
         "410": {$ref: "#/components/responses/Problem", description: Retention has removed a requested offset.}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/matches:
+    get:
+      operationId: getMatches
+      summary: List the matches
+      security: [{consume: []}]
+      parameters:
+        - {name: after, in: query, description: The previous page's next., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}, example: 10}
+      responses:
+        "200":
+          description: Sorted by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MatchList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/matches/{match}/series:
+    get:
+      operationId: getSeries
+      summary: Stream a match's sentiment over time
+      security: [{series: []}, {consume: []}, {url: []}]
+      parameters:
+        - {name: match, in: path, required: true, schema: {type: string}, example: m1}
+        - {name: interval, in: query, schema: {type: string, default: 1s}, example: 1s}
+        - {name: player, in: query, schema: {type: string}, example: p9}
+        - {name: by, in: query, schema: {enum: [player]}, example: player}
+        - {name: from_ms, in: query, schema: {type: integer, minimum: 0}, example: 0}
+        - {name: to_ms, in: query, schema: {type: integer, minimum: 0}}
+        - {name: follow, in: query, schema: {type: boolean, default: true}, example: false}
+        - {name: Last-Event-ID, in: header, description: Replaces from_ms., schema: {type: string}}
+      responses:
+        "200":
+          description: One final row per line or per event. Empty lines are keep-alives.
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/SeriesRow"}}
+            text/event-stream: {schema: {type: string}}
         "503": {$ref: "#/components/responses/RetryLater"}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -95,6 +133,8 @@ paths:
       security: [{consume: []}]
       parameters:
         - {name: match, in: path, required: true, schema: {type: string}, example: m1}
+        - {name: after, in: query, description: The previous page's next., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}, example: 10}
       responses:
         "200":
           description: The keys of the match, sorted by player.
@@ -317,7 +357,7 @@ paths:
     get:
       operationId: getMetrics
       summary: Get this broker's metrics
-      security: [{consume: []}]
+      security: [{metrics: []}, {consume: []}]
       responses:
         "200":
           description: The Prometheus text format.
@@ -347,7 +387,10 @@ components:
   securitySchemes:
     produce: {type: http, scheme: bearer}
     consume: {type: http, scheme: bearer}
+    series: {type: http, scheme: bearer}
+    metrics: {type: http, scheme: bearer}
     admin: {type: http, scheme: bearer}
+    url: {type: apiKey, in: query, name: access_token, description: "A series, metrics or consume token, on any route that it permits."}
 
   responses:
     Accepted:
@@ -381,6 +424,7 @@ components:
         text: {type: string}
         player: {$ref: "#/components/schemas/Identifier"}
         id: {$ref: "#/components/schemas/Identifier"}
+        lang: {$ref: "#/components/schemas/Identifier"}
         time_ms: {type: integer}
     Event:
       type: object
@@ -410,13 +454,33 @@ components:
         text: {type: string}
         score: {type: number, minimum: -1, maximum: 1}
         error: {type: string}
+        received_ms: {type: integer}
+        model: {type: string}
+        lang: {type: string}
         key_sequence: {type: integer}
         key_score: {type: number, minimum: -1, maximum: 1}
       oneOf: [{required: [score]}, {required: [error]}]
+    SeriesRow:
+      type: object
+      required: [start_ms, count, mean_score, positive_count, negative_count]
+      properties:
+        start_ms: {type: integer}
+        player: {type: string}
+        count: {type: integer}
+        mean_score: {type: number, minimum: -1, maximum: 1}
+        positive_count: {type: integer}
+        negative_count: {type: integer}
+    MatchList:
+      type: object
+      required: [matches]
+      properties:
+        matches: {type: array, items: {type: object, required: [match], properties: {match: {type: string}}}}
+        next: {type: string}
     MatchSummary:
       type: object
       required: [match, players]
       properties:
+        next: {type: string}
         match: {type: string}
         players:
           type: array

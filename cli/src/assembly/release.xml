@@ -33,5 +33,12 @@
       <directory>src/main/resources/jvm</directory>
       <outputDirectory>conf/jvm</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../client/target</directory>
+      <outputDirectory>sources</outputDirectory>
+      <includes>
+        <include>headstart-client-${project.version}-sources.jar</include>
+      </includes>
+    </fileSet>
   </fileSets>
 </assembly>

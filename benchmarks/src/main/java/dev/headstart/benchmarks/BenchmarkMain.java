@@ -2,6 +2,7 @@ package dev.headstart.benchmarks;
 
 import dev.headstart.benchmarks.cluster.BurstCommand;
 import dev.headstart.benchmarks.cluster.ClientCommand;
+import dev.headstart.benchmarks.cluster.FollowersCommand;
 import dev.headstart.benchmarks.cluster.LimitCommand;
 import dev.headstart.benchmarks.cluster.ReadersCommand;
 import dev.headstart.benchmarks.cluster.RetentionCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
       LimitCommand.class,
       ClientCommand.class,
       ReadersCommand.class,
+      FollowersCommand.class,
       KafkaCommand.class,
       FailoverCommand.class,
       RetentionCommand.class,

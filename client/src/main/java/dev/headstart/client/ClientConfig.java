@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
@@ -78,14 +80,19 @@ public record ClientConfig(
         urls, discovery, tokens, sslContext, attemptTimeout, retryTimeout, enabled);
   }
 
-  /** Returns a context that trusts only the certificate authority in {@code pem}. */
+  /** Returns a context that trusts only the certificate authorities in {@code pem}. */
   public static SSLContext createSslContext(byte[] pem)
       throws GeneralSecurityException, IOException {
     KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
     store.load(null, null);
-    store.setCertificateEntry(
-        "authority",
-        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(pem)));
+    for (Certificate authority :
+        CertificateFactory.getInstance("X.509")
+            .generateCertificates(new ByteArrayInputStream(pem))) {
+      store.setCertificateEntry("authority-" + store.size(), authority);
+    }
+    if (store.size() == 0) {
+      throw new CertificateException("pem has no certificate");
+    }
     TrustManagerFactory trust =
         TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trust.init(store);

@@ -7,9 +7,11 @@ import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import org.apache.hc.core5.http.NoHttpResponseException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +58,37 @@ final class Failover {
       }
       recordFailure(endpoint, failure);
     }
+  }
+
+  /**
+   * Makes one attempt to open a streamed response, and returns it, or null after a failure.
+   *
+   * @param preparer may add headers to the request
+   * @throws RequestRejectedException if the broker's answer is final
+   */
+  @Nullable Attempt tryOpenStream(
+      Request request, Duration attemptTimeout, Consumer<Attempt> preparer) throws IOException {
+    Endpoint endpoint = selectEndpoint();
+    Attempt attempt = transport.createAttempt(endpoint, request, scaleTimeout(attemptTimeout));
+    preparer.accept(attempt);
+    Response error;
+    try {
+      if (transport.startAttempt(attempt) == 200) {
+        attempt.suspendTimeout();
+        return attempt;
+      }
+      error = attempt.readResponse();
+    } catch (IOException e) {
+      attempt.close();
+      recordFailure(endpoint, e);
+      return null;
+    }
+    attempt.close();
+    if (!error.isUnavailable()) {
+      throw error.toException();
+    }
+    recordFailure(endpoint, error.toException());
+    return null;
   }
 
   Endpoint selectEndpoint() throws IOException {

@@ -86,6 +86,12 @@ public final class HeadstartClient implements AutoCloseable {
         new Affinity(nextAffinity.getAndIncrement(), preferredUrls));
   }
 
+  /** Returns a consumer of a match's series, which connects in its first poll. */
+  public SeriesConsumer openSeries(SeriesSubscription subscription) {
+    return new SeriesConsumer(
+        transport, subscription, new Affinity(nextAffinity.getAndIncrement(), List.of()));
+  }
+
   /** Returns the offset that each shard's next scored message will have. */
   public Map<Integer, Long> fetchEndOffsets() throws IOException {
     try (ScoreConsumer consumer = openConsumer(Subscription.startFrom("latest"))) {

@@ -136,7 +136,7 @@ public final class ScoreConsumer implements AutoCloseable {
     for (ScoredMessage message : messages) {
       Long previous = nextOffsets.put(message.shard(), message.offset() + 1);
       long expected = subscription.stripe().findNextOffset(previous == null ? 0 : previous);
-      if (subscription.match() == null
+      if (!subscription.hasKeyFilter()
           ? message.offset() != expected
           : message.offset() < expected) {
         close();
@@ -154,40 +154,34 @@ public final class ScoreConsumer implements AutoCloseable {
     Duration timeout = transport.config.attemptTimeout();
     String target =
         subscription.formatTarget(nextOffsets.isEmpty() ? subscription.from() : formatPosition());
-    Endpoint endpoint = failover.selectEndpoint();
     Attempt attempt =
-        transport.createAttempt(
-            endpoint, Request.ofGet(Role.CONSUME, target), failover.scaleTimeout(timeout));
-    attempt.requestBlocks();
-    if (compressed) {
-      attempt.requestCompression();
-    }
-    Response error;
-    try {
-      if (transport.startAttempt(attempt) == 200) {
-        attempt.suspendTimeout();
-        if (nextOffsets.isEmpty()) {
-          if (!subscription.follow()) {
-            endOffsets.putAll(attempt.parseOffsets("Headstart-End-Offsets"));
-          }
-          nextOffsets.putAll(attempt.parseOffsets("Headstart-Offsets"));
-        }
-        lagDetector.resetWindows();
-        compressed |= attempt.hasBlockResponse();
-        stream = new OpenStream(attempt, createDecoder(attempt, timeout));
-        return;
-      }
-      error = attempt.readResponse();
-    } catch (IOException e) {
-      attempt.close();
-      failover.recordFailure(endpoint, e);
+        failover.tryOpenStream(
+            Request.ofGet(Role.CONSUME, target),
+            timeout,
+            request -> {
+              request.requestBlocks();
+              if (compressed) {
+                request.requestCompression();
+              }
+            });
+    if (attempt == null) {
       return;
     }
-    attempt.close();
-    if (!error.isUnavailable()) {
-      throw error.toException();
+    try {
+      if (nextOffsets.isEmpty()) {
+        if (!subscription.follow()) {
+          endOffsets.putAll(attempt.parseOffsets("Headstart-End-Offsets"));
+        }
+        nextOffsets.putAll(attempt.parseOffsets("Headstart-Offsets"));
+      }
+    } catch (IOException e) {
+      attempt.close();
+      failover.recordFailure(attempt.getEndpoint(), e);
+      return;
     }
-    failover.recordFailure(endpoint, error.toException());
+    lagDetector.resetWindows();
+    compressed |= attempt.hasBlockResponse();
+    stream = new OpenStream(attempt, createDecoder(attempt, timeout));
   }
 
   private StreamDecoder createDecoder(Attempt attempt, Duration timeout) {

@@ -7,13 +7,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * The parameters of {@code GET /v1/scores}.
  *
- * @param from {@code earliest}, {@code latest}, or next offsets such as {@code 0:18,1:43}
+ * @param from {@code earliest}, {@code latest}, a time in ISO 8601 or Unix milliseconds, or next
+ *     offsets such as {@code 0:18,1:43}
  * @param shards the shards to read; empty for all
  * @param match the only match to read; null for all
  * @param follow false to end after everything that was scored when the consumer opened
+ * @param player the only player to read; null for all
  */
 public record Subscription(
-    String from, List<Integer> shards, @Nullable String match, boolean follow, Stripe stripe) {
+    String from,
+    List<Integer> shards,
+    @Nullable String match,
+    boolean follow,
+    Stripe stripe,
+    @Nullable String player) {
+  public Subscription(
+      String from, List<Integer> shards, @Nullable String match, boolean follow, Stripe stripe) {
+    this(from, shards, match, follow, stripe, null);
+  }
+
   /** Follows every shard and match. */
   public static Subscription startFrom(String from) {
     return new Subscription(from, List.of(), null, true, Stripe.WHOLE_SHARD);
@@ -25,19 +37,27 @@ public record Subscription(
   }
 
   public Subscription withShards(List<Integer> newShards) {
-    return new Subscription(from, List.copyOf(newShards), match, follow, stripe);
+    return new Subscription(from, List.copyOf(newShards), match, follow, stripe, player);
   }
 
   public Subscription withMatch(@Nullable String newMatch) {
-    return new Subscription(from, shards, newMatch, follow, stripe);
+    return new Subscription(from, shards, newMatch, follow, stripe, player);
   }
 
   public Subscription withFollow(boolean newFollow) {
-    return new Subscription(from, shards, match, newFollow, stripe);
+    return new Subscription(from, shards, match, newFollow, stripe, player);
   }
 
   public Subscription withStripe(Stripe newStripe) {
-    return new Subscription(from, shards, match, follow, newStripe);
+    return new Subscription(from, shards, match, follow, newStripe, player);
+  }
+
+  public Subscription withPlayer(@Nullable String newPlayer) {
+    return new Subscription(from, shards, match, follow, stripe, newPlayer);
+  }
+
+  boolean hasKeyFilter() {
+    return match != null || player != null;
   }
 
   String formatTarget(String position) {
@@ -51,10 +71,13 @@ public record Subscription(
     if (match != null) {
       target.append("&match=").append(Request.encodeComponent(match));
     }
+    if (player != null) {
+      target.append("&player=").append(Request.encodeComponent(player));
+    }
     if (stripe.count() > 1) {
       target.append("&stripe=").append(stripe.index()).append('/').append(stripe.count());
     }
-    if (match != null || stripe.count() > 1) {
+    if (hasKeyFilter() || stripe.count() > 1) {
       target.append("&positions=true");
     }
     return follow ? target.toString() : target + "&follow=false";

@@ -14,6 +14,7 @@ import dev.headstart.core.io.ResourceStack;
 import dev.headstart.workload.replay.ReplayResult;
 import dev.headstart.workload.replay.ReplaySettings;
 import dev.headstart.workload.replay.Replayer;
+import dev.headstart.workload.report.Report;
 import dev.headstart.workload.report.ReportFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +31,21 @@ public final class BenchmarkCluster implements AutoCloseable {
   /** One replay; cores are those of all brokers together, and memory is the largest broker's. */
   public record Measurement(
       ReplayResult result, double peakCores, double meanCores, double peakMemoryGib) {
+    /** Prints whether the contract held, with {@code figures}, and returns the exit code. */
+    int printVerdict(String figures) {
+      Report.Totals totals = result.report().totals();
+      boolean held = result.isSuccess() && totals.late() <= totals.offered() / 100;
+      System.out.printf(
+          Locale.ROOT,
+          "contract=%s late=%d %s %s p99_ms=%d%n",
+          held ? "held" : "missed",
+          totals.late(),
+          figures,
+          formatUsage(),
+          totals.p99Ms());
+      return held ? 0 : 1;
+    }
+
     String formatUsage() {
       return String.format(
           Locale.ROOT,

@@ -5,12 +5,10 @@ import dev.headstart.cli.local.NodeProcess;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.Rate;
-import dev.headstart.workload.report.Report;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,18 +57,7 @@ public final class ReadersCommand implements Callable<Integer> {
       PlateauTrace.writeTrace(cluster.getTraceFile(), rate.perSecond(), options.seed);
       pinProcesses(cluster.getNodes().getBrokers());
       readers.startReaders(fullReaderCount, filteredReaderCount);
-      BenchmarkCluster.Measurement measurement = cluster.replayTrace(1);
-      Report.Totals totals = measurement.result().report().totals();
-      boolean held = measurement.result().isSuccess() && totals.late() <= totals.offered() / 100;
-      System.out.printf(
-          Locale.ROOT,
-          "contract=%s late=%d %s %s p99_ms=%d%n",
-          held ? "held" : "missed",
-          totals.late(),
-          readers.formatFigures(),
-          measurement.formatUsage(),
-          totals.p99Ms());
-      return held ? 0 : 1;
+      return cluster.replayTrace(1).printVerdict(readers.formatFigures());
     }
   }
 

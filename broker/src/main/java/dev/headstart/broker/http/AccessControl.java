@@ -1,64 +1,82 @@
 package dev.headstart.broker.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.headstart.core.config.SecurityConfig;
-import java.security.MessageDigest;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Checks bearer tokens in constant time. Without credentials, every request is allowed. */
+/**
+ * Checks bearer tokens against the current files. Without credentials, every request is allowed.
+ */
 final class AccessControl {
+  /** Carries the token of a browser's {@code EventSource}, which cannot send a header. */
+  static final String QUERY_PARAMETER = "access_token";
+
   private static final String SCHEME_PREFIX = "Bearer ";
 
-  private final Map<AccessRole, byte[]> tokensByRole = new EnumMap<>(AccessRole.class);
+  private final Optional<Supplier<AccessTokens>> tokens;
 
   AccessControl(SecurityConfig security) {
-    for (AccessRole role : List.of(AccessRole.PRODUCE, AccessRole.CONSUME, AccessRole.ADMIN)) {
-      security
-          .getCredentials()
-          .map(credentials -> credentials.readToken(getRoleName(role)))
-          .ifPresent(token -> tokensByRole.put(role, token.getBytes(UTF_8)));
-    }
+    security.getCredentials().ifPresent(AccessTokens::validateFiles);
+    tokens =
+        security
+            .getCredentials()
+            .map(credentials -> credentials.watchFiles("tokens", AccessTokens::readValidFiles));
   }
 
-  /** Throws 401 for a missing or unknown token, and 403 for the token of another role. */
-  void checkAccess(AccessRole requiredRole, @Nullable String authorization) {
-    if (requiredRole == AccessRole.PUBLIC || tokensByRole.isEmpty()) {
-      return;
+  /**
+   * Throws 401 for a missing or unknown token, and 403 for one that does not permit the route.
+   *
+   * @param match the route's path parameter of that name
+   * @param urlToken counts only without {@code authorization}, and only if it can change nothing
+   * @return whether the token still permits the route, for a response that outlasts its revocation
+   */
+  BooleanSupplier checkAccess(
+      AccessRole requiredRole,
+      @Nullable String match,
+      @Nullable String authorization,
+      @Nullable String urlToken) {
+    if (requiredRole == AccessRole.PUBLIC || tokens.isEmpty()) {
+      return () -> true;
     }
-    byte[] presented = extractToken(authorization);
-    boolean known = false;
-    for (Map.Entry<AccessRole, byte[]> entry : tokensByRole.entrySet()) {
-      if (MessageDigest.isEqual(presented, entry.getValue())) {
-        if (entry.getKey() == requiredRole || entry.getKey() == AccessRole.ADMIN) {
-          return;
-        }
-        known = true;
-      }
+    boolean isInUrl = authorization == null && urlToken != null;
+    String token =
+        authorization == null
+            ? Objects.requireNonNullElse(urlToken, "")
+            : extractToken(authorization);
+    Supplier<List<AccessTokens.Grant>> grants = () -> tokens.get().get().findGrants(token);
+    if (isInUrl
+        && grants.get().stream().anyMatch(grant -> grant.role().includes(AccessRole.PRODUCE))) {
+      throw createError(
+          403, "URLs end up in logs, so " + QUERY_PARAMETER + " takes no produce or admin token");
     }
-    String detail =
-        "this route requires the "
-            + getRoleName(requiredRole)
-            + " token in the header \"Authorization: Bearer TOKEN\"";
-    throw new ApiException(
+    BooleanSupplier isPermitted =
+        () -> grants.get().stream().anyMatch(grant -> grant.permits(requiredRole, match));
+    if (!isPermitted.getAsBoolean()) {
+      throw createError(
+          grants.get().isEmpty() ? 401 : 403,
+          "this route requires the "
+              + requiredRole.getName()
+              + " token"
+              + (requiredRole == AccessRole.SERIES ? " of this match" : "")
+              + " in the header \"Authorization: Bearer TOKEN\"");
+    }
+    return isPermitted;
+  }
+
+  private static ApiException createError(int status, String detail) {
+    return new ApiException(
         detail,
-        ApiResponse.ofProblem(known ? 403 : 401, detail)
+        ApiResponse.ofProblem(status, detail)
             .withHeader("WWW-Authenticate", "Bearer realm=\"headstart\""));
   }
 
-  private static String getRoleName(AccessRole role) {
-    return role.name().toLowerCase(Locale.ROOT);
-  }
-
-  private static byte[] extractToken(@Nullable String authorization) {
-    if (authorization == null
-        || !authorization.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length())) {
-      return new byte[0];
-    }
-    return authorization.substring(SCHEME_PREFIX.length()).strip().getBytes(UTF_8);
+  private static String extractToken(String authorization) {
+    return authorization.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length())
+        ? authorization.substring(SCHEME_PREFIX.length()).strip()
+        : "";
   }
 }

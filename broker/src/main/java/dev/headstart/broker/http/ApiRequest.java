@@ -1,7 +1,9 @@
 package dev.headstart.broker.http;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An authorized request whose body has been received and decompressed. */
 public final class ApiRequest {
+  private static final Pattern ZERO_QUALITY = Pattern.compile("\\s*[qQ]=0(\\.0*)?\\s*");
   private static final Pattern DIGITS = Pattern.compile("[0-9]{1,19}");
 
   private final Map<String, String> pathParameters;
@@ -63,14 +66,33 @@ public final class ApiRequest {
     return values.stream().findFirst();
   }
 
-  /** Answers 400 if the query has a parameter that is not in {@code knownNames}. */
-  public void rejectUnknownQueryParameters(List<String> knownNames) {
-    for (String name : queryParameters.keySet()) {
-      if (!knownNames.contains(name)) {
-        throw new ApiException(
-            400, "unknown query parameter \"" + name + "\"; expected one of " + knownNames);
-      }
-    }
+  /** Returns the query parameter as a number from 0 to 2^63 - 1; anything else gets 400. */
+  public long getWholeNumber(String name, long defaultValue) {
+    return getQueryParameter(name).map(text -> parseWholeNumber(name, text)).orElse(defaultValue);
+  }
+
+  public boolean getFlag(String name, boolean defaultValue) {
+    String text = getQueryParameter(name).orElse(String.valueOf(defaultValue));
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true" -> true;
+      case "false" -> false;
+      default ->
+          throw new ApiException(400, name + " must be true or false, found \"" + text + "\"");
+    };
+  }
+
+  /** Returns whether a header such as {@code Accept} lists {@code value} with a quality above 0. */
+  public boolean isAccepted(String header, String value) {
+    return isAccepted(headers, header, value);
+  }
+
+  static boolean isAccepted(HttpHeaders headers, String header, String value) {
+    return Arrays.stream(headers.get(header, "").split(",", -1))
+        .map(entry -> entry.split(";", 2))
+        .anyMatch(
+            parts ->
+                parts[0].strip().equalsIgnoreCase(value)
+                    && (parts.length == 1 || !ZERO_QUALITY.matcher(parts[1]).matches()));
   }
 
   public Optional<String> getHeader(String name) {

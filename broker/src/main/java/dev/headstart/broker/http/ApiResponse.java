@@ -1,5 +1,7 @@
 package dev.headstart.broker.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.headstart.core.Json;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
@@ -10,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable HTTP response with a complete or a streamed body. */
 public final class ApiResponse {
+  public static final String EVENT_STREAM = "text/event-stream";
+
+  /** The field of an event stream that makes a browser reconnect after 250 ms. */
+  public static final String EVENT_RETRY = "retry: 250\n";
+
   private static final String CONTENT_TYPE = "Content-Type";
 
   private final int status;
@@ -72,6 +79,17 @@ public final class ApiResponse {
   /** Adds {@code Retry-After}: {@code delay} rounded up to whole seconds, and at least 1. */
   public ApiResponse withRetryAfter(Duration delay) {
     return withHeader("Retry-After", Long.toString(Math.max(1, (delay.toMillis() + 999) / 1000)));
+  }
+
+  /**
+   * Returns this 503 as an event stream that ends at once, with the problem as a comment. An {@code
+   * EventSource} reconnects after that, whereas any status but 200 ends it for good.
+   */
+  ApiResponse toEndedEventStream() {
+    return ofBytes(
+        200,
+        EVENT_STREAM + "; charset=utf-8",
+        ("retry: 1000\n: " + new String(body, UTF_8) + "\n").getBytes(UTF_8));
   }
 
   public int getStatus() {

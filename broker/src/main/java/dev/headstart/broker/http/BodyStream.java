@@ -5,6 +5,11 @@ package dev.headstart.broker.http;
  * BodySink#getExecutor}.
  */
 public interface BodyStream {
+  /** False for a stream that computes little, which then runs on its connection's event loop. */
+  default boolean needsThread() {
+    return true;
+  }
+
   /** Called once, after the response headers were written. */
   void onOpen(BodySink sink);
 

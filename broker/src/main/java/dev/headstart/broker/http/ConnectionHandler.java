@@ -22,6 +22,8 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -176,6 +178,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
               .thenAcceptAsync(
                   response -> {
                     current.body().releaseBudget();
+                    if (response.getStream() != null && channel.isActive()) {
+                      closeOnRevocation(current.isPermitted());
+                    }
                     sendResponse(response);
                   },
                   channel.eventLoop());
@@ -282,6 +287,24 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                 () -> abortRequest(408, "the body did not arrive within limits.request_timeout"),
                 delay.toMillis(),
                 MILLISECONDS);
+  }
+
+  /** Checks the token of a streamed response every second, until the next timeout replaces this. */
+  private void closeOnRevocation(BooleanSupplier isPermitted) {
+    cancelTimeout();
+    timeout =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> {
+                  if (isPermitted.getAsBoolean()) {
+                    closeOnRevocation(isPermitted);
+                  } else {
+                    closeChannel();
+                  }
+                },
+                1,
+                TimeUnit.SECONDS);
   }
 
   private void cancelTimeout() {

@@ -5,19 +5,26 @@ import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.security.Credentials;
+import dev.headstart.core.security.KeyPairFiles;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.cors.CorsConfig;
+import io.netty.handler.codec.http.cors.CorsConfigBuilder;
+import io.netty.handler.codec.http.cors.CorsHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 
 /**
@@ -31,7 +38,8 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
 
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final int maxConnections;
-  private final Optional<SslContext> tls;
+  private final Optional<Supplier<SslContext>> tls;
+  private final Optional<CorsConfig> cors;
   private final Settings normalSettings;
   private final Settings excessSettings;
 
@@ -52,7 +60,17 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
                 .counter("headstart.http.responses", "status", Integer.toString(status))
                 .increment();
     maxConnections = limits.maxConnections();
-    tls = config.security().getCredentials().map(ConnectionInitializer::createTlsContext);
+    tls =
+        config
+            .security()
+            .getCredentials()
+            .map(
+                files ->
+                    files.watchFiles("HTTPS certificate", ConnectionInitializer::createTlsContext));
+    cors =
+        Optional.of(config.security().allowedOrigins())
+            .filter(origins -> !origins.isEmpty())
+            .map(ConnectionInitializer::createCorsConfig);
     normalSettings =
         new Settings(
             exchanges::createExchange,
@@ -85,18 +103,32 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
       channel.close().addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
       return;
     }
-    tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+    tls.ifPresent(context -> channel.pipeline().addLast(context.get().newHandler(channel.alloc())));
     channel
         .pipeline()
         .addLast(
-            new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CONTENT_CHUNK_BYTES)),
-            new ConnectionHandler(channel, excessCount > 0 ? excessSettings : normalSettings));
+            new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CONTENT_CHUNK_BYTES)));
+    cors.ifPresent(config -> channel.pipeline().addLast(new CorsHandler(config)));
+    channel
+        .pipeline()
+        .addLast(new ConnectionHandler(channel, excessCount > 0 ? excessSettings : normalSettings));
+  }
+
+  private static CorsConfig createCorsConfig(List<String> origins) {
+    return (origins.contains("*")
+            ? CorsConfigBuilder.forAnyOrigin()
+            : CorsConfigBuilder.forOrigins(origins.toArray(String[]::new)))
+        .allowedRequestMethods(HttpMethod.GET)
+        .allowedRequestHeaders("Authorization", "Last-Event-ID")
+        .exposeHeaders("Headstart-Offsets", "Headstart-End-Offsets", "Retry-After")
+        .maxAge(Duration.ofMinutes(10).toSeconds())
+        .build();
   }
 
   private static SslContext createTlsContext(Credentials credentials) {
+    KeyPairFiles pair = credentials.readHttpsKeyPair();
     try {
-      return SslContextBuilder.forServer(
-              credentials.getBrokerCertificate().toFile(), credentials.getBrokerKey().toFile())
+      return SslContextBuilder.forServer(pair.key(), pair.chain())
           .protocols("TLSv1.3", "TLSv1.2")
           .build();
     } catch (SSLException | IllegalArgumentException e) {

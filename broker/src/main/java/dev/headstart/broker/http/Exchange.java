@@ -5,13 +5,15 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** A routed and authorized request whose body is being received or handled. */
 record Exchange(
     RouteMatch match,
     Map<String, List<String>> queryParameters,
     HttpHeaders headers,
-    RequestBody body) {
+    RequestBody body,
+    BooleanSupplier isPermitted) {
 
   CompletableFuture<ApiResponse> callHandler() {
     ApiRequest request =

@@ -10,7 +10,9 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Makes every check that needs only the headers, so that a refused body is never buffered. */
@@ -34,14 +36,21 @@ record ExchangeFactory(
     if (!method.equals("GET") && isCrossOrigin(request)) {
       throw new ApiException(403, "a browser page of another origin may not send " + method);
     }
-    accessControl.checkAccess(
-        match.route().role(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    List<String> urlTokens = queryParameters.getOrDefault(AccessControl.QUERY_PARAMETER, List.of());
+    BooleanSupplier isPermitted =
+        accessControl.checkAccess(
+            match.route().role(),
+            match.pathParameters().get("match"),
+            request.headers().get(HttpHeaderNames.AUTHORIZATION),
+            urlTokens.isEmpty() ? null : urlTokens.get(0));
+    rejectUnknownParameters(queryParameters.keySet(), match.route().queryParameterNames());
     return new Exchange(
         match,
         queryParameters,
         request.headers(),
         new RequestBody(
-            request, budget, maxBodyBytes, createRefusalHandler(match, queryParameters, request)));
+            request, budget, maxBodyBytes, createRefusalHandler(match, queryParameters, request)),
+        isPermitted);
   }
 
   private static Function<ApiResponse, CompletableFuture<ApiResponse>> createRefusalHandler(
@@ -54,6 +63,19 @@ record ExchangeFactory(
                 new ApiRequest(
                     match.pathParameters(), queryParameters, request.headers(), new byte[0]),
                 refusal);
+  }
+
+  private static void rejectUnknownParameters(Set<String> names, List<String> knownNames) {
+    for (String name : names) {
+      if (!knownNames.contains(name) && !name.equals(AccessControl.QUERY_PARAMETER)) {
+        throw new ApiException(
+            400,
+            "unknown query parameter \""
+                + name
+                + "\"; "
+                + (knownNames.isEmpty() ? "this route has none" : "expected one of " + knownNames));
+      }
+    }
   }
 
   /** Without tokens, this is all that keeps a web page from writing to a loopback listener. */

@@ -19,27 +19,31 @@ public final class HttpRouter {
 
   private final List<CompiledRoute> routes = new CopyOnWriteArrayList<>();
 
-  /** Registers an asynchronous handler, such as {@code ("GET", "/v1/matches/{match}", ...)}. */
+  /**
+   * Registers an asynchronous handler.
+   *
+   * @param template a path and its query parameters, such as <code>
+   *     /v1/matches/{match}?after&amp;limit</code>
+   */
   public synchronized void addRoute(
-      String method, String pathTemplate, AccessRole role, RouteHandler handler) {
+      String method, String template, AccessRole role, RouteHandler handler) {
+    List<String> parts = List.of(template.split("[?&]", -1));
+    String pathTemplate = parts.get(0);
     for (Route route : getRoutes()) {
       if (route.method().equals(method) && route.pathTemplate().equals(pathTemplate)) {
         throw new IllegalStateException("duplicate route " + method + " " + pathTemplate);
       }
     }
-    Route route = new Route(method, pathTemplate, role, handler);
+    Route route = new Route(method, pathTemplate, parts.subList(1, parts.size()), role, handler);
     routes.add(new CompiledRoute(route, splitPath(pathTemplate)));
   }
 
   /** Registers a handler that answers from memory. It must not block. */
   public void addSyncRoute(
-      String method,
-      String pathTemplate,
-      AccessRole role,
-      Function<ApiRequest, ApiResponse> handler) {
+      String method, String template, AccessRole role, Function<ApiRequest, ApiResponse> handler) {
     addRoute(
         method,
-        pathTemplate,
+        template,
         role,
         request -> CompletableFuture.completedFuture(handler.apply(request)));
   }

@@ -26,8 +26,7 @@ public final class HttpServer implements AutoCloseable {
    * A stream can hand over only this much per turn of the event loop, which bounds its rate when
    * turns are slow. A stalled consumer holds as much direct memory.
    */
-  private static final WriteBufferWaterMark WATER_MARK =
-      new WriteBufferWaterMark(512 << 10, 1 << 20);
+  static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
   private final EventLoopGroup eventLoops;
   private final int port;

@@ -34,6 +34,12 @@ final class ResponseWriter {
   }
 
   void writeResponse(ApiResponse response) {
+    if (response.getStatus() == 503
+        && request.method().equals(HttpMethod.GET)
+        && ApiRequest.isAccepted(request.headers(), "Accept", ApiResponse.EVENT_STREAM)) {
+      writeResponse(response.toEndedEventStream());
+      return;
+    }
     HttpResponseStatus status = HttpResponseStatus.valueOf(response.getStatus());
     BodyStream stream = response.getStream();
     if (stream == null) {

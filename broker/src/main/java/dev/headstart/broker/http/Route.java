@@ -1,8 +1,16 @@
 package dev.headstart.broker.http;
 
+import java.util.List;
+
 /**
  * One registered operation.
  *
  * @param pathTemplate a path in which a whole segment may be a {@code {parameter}}
+ * @param queryParameterNames any other parameter gets 400
  */
-public record Route(String method, String pathTemplate, AccessRole role, RouteHandler handler) {}
+public record Route(
+    String method,
+    String pathTemplate,
+    List<String> queryParameterNames,
+    AccessRole role,
+    RouteHandler handler) {}

@@ -2,14 +2,16 @@ package dev.headstart.broker.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import java.io.OutputStream;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 
 /**
- * Runs one {@link BodyStream} on a thread of its own. Encoding can take most of a core, so on an
- * event loop it would delay that loop's requests, and two streams on one loop would both fall
- * behind (journal/output-encoding.md).
+ * Runs one {@link BodyStream}, on a thread of its own if it needs one. Encoding can take most of a
+ * core, so on an event loop it would delay that loop's requests, and two streams on one loop would
+ * both fall behind (journal/output-encoding.md).
  *
  * <p>{@code limits.max_consumers} bounds the threads. The task queue is bounded because each task
  * answers one of the stream's own reads or writes.
@@ -19,7 +21,12 @@ final class StreamedBody implements BodySink {
   private static final TimeSliceScheduler SCHEDULER =
       new TimeSliceScheduler(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
 
-  private final StreamExecutor executor = new StreamExecutor(SCHEDULER);
+  /** There can be thousands of streams without a thread, so each may buffer only a little. */
+  private static final WriteBufferWaterMark SMALL_WATER_MARK =
+      new WriteBufferWaterMark(8 << 10, 16 << 10);
+
+  private final Optional<StreamExecutor> thread;
+  private final Executor executor;
   private final Channel channel;
   private final BodyStream stream;
   private final Runnable lastChunkWriter;
@@ -28,6 +35,11 @@ final class StreamedBody implements BodySink {
   StreamedBody(Channel channel, BodyStream stream, Runnable lastChunkWriter) {
     this.channel = channel;
     this.stream = stream;
+    thread = stream.needsThread() ? Optional.of(new StreamExecutor(SCHEDULER)) : Optional.empty();
+    executor = thread.isPresent() ? thread.get() : channel.eventLoop();
+    channel
+        .config()
+        .setWriteBufferWaterMark(thread.isPresent() ? HttpServer.WATER_MARK : SMALL_WATER_MARK);
     this.lastChunkWriter = lastChunkWriter;
   }
 
@@ -50,7 +62,7 @@ final class StreamedBody implements BodySink {
 
   @Override
   public void awaitTimeSlice(long backlogMs) {
-    executor.awaitTimeSlice(backlogMs);
+    thread.orElseThrow().awaitTimeSlice(backlogMs);
   }
 
   @Override
@@ -74,7 +86,7 @@ final class StreamedBody implements BodySink {
                   new DefaultHttpContent(
                       channel.alloc().ioBuffer(length).writeBytes(bytes, offset, length)))
               .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-          executor.renewTimeSlice();
+          thread.ifPresent(StreamExecutor::renewTimeSlice);
         }
       }
     };
@@ -95,7 +107,7 @@ final class StreamedBody implements BodySink {
   private void closeStream() {
     if (!closed) {
       closed = true;
-      executor.shutdown();
+      thread.ifPresent(StreamExecutor::shutdown);
       stream.onClose();
     }
   }

@@ -50,7 +50,7 @@ public final class MetricsRoute implements AutoCloseable {
   public static MetricsRoute start(
       HttpRouter router, PrometheusMeterRegistry registry, Supplier<ClusterStatus> status) {
     MetricsRoute route = new MetricsRoute(registry, status);
-    router.addRoute("GET", "/metrics", AccessRole.CONSUME, request -> route.requestScrape());
+    router.addRoute("GET", "/metrics", AccessRole.METRICS, request -> route.requestScrape());
     return route;
   }
 

@@ -25,7 +25,7 @@ public final class OffsetList {
         throw new ApiException(
             400,
             source
-                + " must be earliest, latest or shard:offset pairs such as 0:18,1:43, found \""
+                + " must be earliest, latest, a time or shard:offset pairs such as 0:18,1:43, found \""
                 + text
                 + "\"");
       }

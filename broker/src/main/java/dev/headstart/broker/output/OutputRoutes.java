@@ -6,19 +6,17 @@ import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.shard.OffsetRange;
-import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.LimitsConfig;
-import dev.headstart.core.message.Identifiers;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
-/** {@code GET /v1/scores} and {@code GET /v1/matches/{match}}. */
+/** {@code GET /v1/scores}. */
 public final class OutputRoutes {
-  private record MatchSummary(String match, List<PlayerSummary> players) {}
 
   private final ShardService shards;
   private final int maxConsumers;
@@ -35,8 +33,11 @@ public final class OutputRoutes {
   public static void registerRoutes(
       HttpRouter router, LimitsConfig limits, ShardService shards, MeterRegistry meters) {
     OutputRoutes routes = new OutputRoutes(shards, limits.maxConsumers());
-    router.addRoute("GET", "/v1/scores", AccessRole.CONSUME, routes::getScores);
-    router.addRoute("GET", "/v1/matches/{match}", AccessRole.CONSUME, routes::getMatch);
+    router.addRoute(
+        "GET",
+        "/v1/scores?from&match&player&shard&stripe&follow&positions",
+        AccessRole.CONSUME,
+        routes::getScores);
     Gauge.builder("headstart.output.consumers", routes::countConsumers).register(meters);
   }
 
@@ -44,11 +45,26 @@ public final class OutputRoutes {
     ScoresQuery query = ScoresQuery.parse(request, shards.getShardCount());
     StreamFormat format = StreamFormat.negotiateFormat(request, query.filter());
     List<CompletableFuture<OffsetRange>> ranges =
-        query.shards().stream().map(shards::getOffsets).toList();
+        query.shards().stream().map(shard -> fetchOffsets(shard, query.fromMs())).toList();
     return CompletableFuture.allOf(ranges.toArray(CompletableFuture<?>[]::new))
         .thenApply(
             unused ->
                 openStream(query, format, ranges.stream().map(CompletableFuture::join).toList()));
+  }
+
+  /** With {@code fromMs}, the range starts at the first record that was received then or later. */
+  private CompletableFuture<OffsetRange> fetchOffsets(int shard, OptionalLong fromMs) {
+    return fromMs.isEmpty()
+        ? shards.getOffsets(shard)
+        : shards
+            .findOffset(shard, fromMs.getAsLong())
+            .thenCompose(
+                offset ->
+                    shards
+                        .getOffsets(shard)
+                        .thenApply(
+                            range ->
+                                new OffsetRange(Math.max(offset, range.earliest()), range.end())));
   }
 
   private ApiResponse openStream(ScoresQuery query, StreamFormat format, List<OffsetRange> ranges) {
@@ -76,17 +92,6 @@ public final class OutputRoutes {
     return format.coding() == ContentCoding.IDENTITY
         ? response
         : response.withHeader("Content-Encoding", format.coding().getHeaderValue());
-  }
-
-  private CompletableFuture<ApiResponse> getMatch(ApiRequest request) {
-    String match = Identifiers.normalize(request.getPathParameter("match"));
-    return shards
-        .getMatchSummary(match)
-        .thenApply(
-            players ->
-                players.isEmpty()
-                    ? ApiResponse.ofProblem(404, "match \"" + match + "\" has no scored message")
-                    : ApiResponse.ofJson(new MatchSummary(match, players)));
   }
 
   private int countConsumers() {

@@ -10,12 +10,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The {@code match} and {@code stripe} parameters. Stripes divide a shard's offsets into runs, so
- * that several connections can share a shard whose output is more than one can carry.
+ * The {@code match}, {@code player} and {@code stripe} parameters. Stripes divide a shard's offsets
+ * into runs, so that several connections can share a shard whose output is more than one can carry.
  *
  * @param match in NFC; absent to select every match
+ * @param player likewise
  */
-record RecordFilter(Utf8Slice match, int stripeIndex, int stripeCount) {
+record RecordFilter(Utf8Slice match, Utf8Slice player, int stripeIndex, int stripeCount) {
   private static final int STRIPE_LENGTH = 1024;
   private static final int MAX_STRIPE_COUNT = 16;
   private static final Pattern STRIPE = Pattern.compile("([0-9]{1,2})/([0-9]{1,2})");
@@ -30,6 +31,8 @@ record RecordFilter(Utf8Slice match, int stripeIndex, int stripeCount) {
         return new RecordFilter(
             Utf8Slice.of(
                 request.getQueryParameter("match").map(Identifiers::normalize).orElse(null)),
+            Utf8Slice.of(
+                request.getQueryParameter("player").map(Identifiers::normalize).orElse(null)),
             index,
             count);
       }
@@ -45,17 +48,20 @@ record RecordFilter(Utf8Slice match, int stripeIndex, int stripeCount) {
 
   /** If true, streams do not call {@link #acceptsRecord}. */
   boolean acceptsAll() {
-    return stripeCount == 1 && !match.isPresent();
+    return stripeCount == 1 && !match.isPresent() && !player.isPresent();
   }
 
   boolean acceptsRecord(ScoredCursor record) {
     return (stripeCount == 1 || record.getOffset() / STRIPE_LENGTH % stripeCount == stripeIndex)
-        && (!match.isPresent() || isRequestedMatch(record.getMessage().getMatch()));
+        && (!match.isPresent() || isRequested(match, record.getMessage().getMatch()))
+        && (!player.isPresent() || isRequested(player, record.getMessage().getPlayer()));
   }
 
-  /** Release 0.1 stored matches without normalizing them. */
-  private boolean isRequestedMatch(Utf8Slice stored) {
-    return hasEqualBytes(match, stored) || hasEqualBytes(match, Identifiers.toNormalized(stored));
+  /** Release 0.1 stored keys without normalizing them. */
+  private static boolean isRequested(Utf8Slice requested, Utf8Slice stored) {
+    return stored.isPresent()
+        && (hasEqualBytes(requested, stored)
+            || hasEqualBytes(requested, Identifiers.toNormalized(stored)));
   }
 
   private static boolean hasEqualBytes(Utf8Slice match, Utf8Slice other) {

@@ -2,6 +2,7 @@ package dev.headstart.broker.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.core.record.BlockFrameEncoder;
 import dev.headstart.core.record.ScoredCursor;
 import dev.headstart.core.record.ScoredRecords;
@@ -13,7 +14,7 @@ import java.io.OutputStream;
 public final class ScoreWriter implements Closeable {
   private static final int CHUNK_BYTES = 60 << 10;
   private static final int MIN_UNBUFFERED_LINES = 64;
-  private static final byte[] EVENT_RETRY = "retry: 250\n".getBytes(UTF_8);
+  private static final byte[] EVENT_RETRY = ApiResponse.EVENT_RETRY.getBytes(UTF_8);
   private static final byte[] EVENT_ID = "id: ".getBytes(UTF_8);
   private static final byte[] EVENT_DATA = "\ndata: ".getBytes(UTF_8);
   private static final byte[] EVENT_END = "\n\n".getBytes(UTF_8);

@@ -4,23 +4,27 @@ import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.shard.OffsetRange;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
  * The validated parameters of {@code GET /v1/scores}.
  *
  * @param shards the requested shards, ascending
+ * @param fromMs the time in {@code from}; {@code start} then takes the earliest offset at that time
  * @param positions whether a JSON Lines response also says how far it has read past filtered
  *     records
  */
 record ScoresQuery(
     List<Integer> shards,
     StartSelector start,
+    OptionalLong fromMs,
     RecordFilter filter,
     boolean follow,
     boolean positions) {
@@ -34,18 +38,22 @@ record ScoresQuery(
   }
 
   static ScoresQuery parse(ApiRequest request, int shardCount) {
-    request.rejectUnknownQueryParameters(
-        List.of("from", "match", "shard", "stripe", "follow", "positions"));
     List<Integer> shards = parseShards(request.getQueryParameter("shard"), shardCount);
     // EventSource reconnects to the original URL, so its header takes precedence over from.
     Optional<String> lastEventId = request.getHeader(LAST_EVENT_ID).filter(id -> !id.isEmpty());
     String from = lastEventId.or(() -> request.getQueryParameter("from")).orElse("earliest");
+    OptionalLong fromMs = parseTime(from);
     return new ScoresQuery(
         shards,
-        parseStart(lastEventId.isPresent() ? LAST_EVENT_ID : "from", from, shards, shardCount),
+        parseStart(
+            lastEventId.isPresent() ? LAST_EVENT_ID : "from",
+            fromMs.isPresent() ? "earliest" : from,
+            shards,
+            shardCount),
+        fromMs,
         RecordFilter.parse(request),
-        parseFlag(request, "follow", true),
-        parseFlag(request, "positions", false));
+        request.getFlag("follow", true),
+        request.getFlag("positions", false));
   }
 
   private static List<Integer> parseShards(Optional<String> parameter, int shardCount) {
@@ -93,13 +101,20 @@ record ScoresQuery(
     return offset;
   }
 
-  private static boolean parseFlag(ApiRequest request, String name, boolean defaultValue) {
-    String text = request.getQueryParameter(name).orElse(String.valueOf(defaultValue));
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "true" -> true;
-      case "false" -> false;
-      default ->
-          throw new ApiException(400, name + " must be true or false, found \"" + text + "\"");
-    };
+  /** Parses Unix milliseconds or ISO 8601, and returns nothing for the other forms of from. */
+  private static OptionalLong parseTime(String from) {
+    if (from.matches("[0-9]{10,}")) {
+      return OptionalLong.of(ApiRequest.parseWholeNumber("from", from));
+    }
+    try {
+      // An unescaped + in a query arrives as a space.
+      return from.matches("[0-9]{4}-.*")
+          ? OptionalLong.of(OffsetDateTime.parse(from.replace(' ', '+')).toInstant().toEpochMilli())
+          : OptionalLong.empty();
+    } catch (DateTimeParseException e) {
+      throw new ApiException(
+          400,
+          "a time in from must have a zone, such as 2027-05-29T20:00Z, found \"" + from + "\"");
+    }
   }
 }

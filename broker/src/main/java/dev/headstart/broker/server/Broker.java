@@ -15,6 +15,7 @@ import dev.headstart.broker.ingress.IngressRoutes;
 import dev.headstart.broker.metrics.MetricsRoute;
 import dev.headstart.broker.output.OutputRoutes;
 import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.series.MatchRoutes;
 import dev.headstart.broker.shard.routing.ShardRouter;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
@@ -93,6 +94,8 @@ public final class Broker implements AutoCloseable {
     resources.add(replication); // State machines close before the services that they call.
     IngressRoutes.registerRoutes(router, config.limits(), shards, control.getIngressGate(), meters);
     OutputRoutes.registerRoutes(router, config.limits(), shards, meters);
+    MatchRoutes.registerRoutes(
+        router, config.limits().maxConnections(), shards, shards.getSeries(), meters);
     ClusterRoutes.registerRoutes(router, replication.getAdmin());
     resources.add(MetricsRoute.start(router, meters, control::getStatus));
     readinessChecks.put("replicas", replication::isReady);

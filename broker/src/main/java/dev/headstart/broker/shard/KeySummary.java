@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,16 @@ public record KeySummary(PlayerSummary state, boolean normalized) {
         .map(KeySummary::state)
         .forEach(state -> players.merge(state.player(), state, KeySummary::mergeStates));
     return List.copyOf(players.values());
+  }
+
+  /** Returns every key of the players on {@code page}. */
+  public static List<KeySummary> selectPage(List<KeySummary> keys, NamePage page) {
+    Map<String, List<KeySummary>> keysByCursor =
+        keys.stream()
+            .collect(Collectors.groupingBy(key -> PlayerSummary.toCursor(key.state().player())));
+    return page.selectElements(keysByCursor.entrySet().stream(), Map.Entry::getKey).stream()
+        .flatMap(entry -> entry.getValue().stream())
+        .toList();
   }
 
   private static PlayerSummary mergeStates(PlayerSummary older, PlayerSummary newer) {

@@ -81,8 +81,13 @@ public interface ShardService {
    */
   CompletableFuture<List<OffsetGap>> findMatchGaps(int shard, String match);
 
-  /** Returns the keys of {@code match} on all shards, sorted by player; empty if it is unknown. */
-  CompletableFuture<List<PlayerSummary>> getMatchSummary(String match);
+  /** Returns a page of the keys of {@code match}, by {@link PlayerSummary#toCursor}. */
+  CompletableFuture<List<PlayerSummary>> getMatchSummary(String match, NamePage page);
+
+  /**
+   * Returns the offset of the first record received at {@code timeMs} or later, or else the end.
+   */
+  CompletableFuture<Long> findOffset(int shard, long timeMs);
 
   /** Returns whether a reachable broker has less free space than {@code storage.min_free_disk}. */
   boolean isDiskFull();

@@ -1,6 +1,7 @@
 package dev.headstart.broker.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.core.config.SecurityConfig;
 import java.io.IOException;
@@ -8,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,22 +30,62 @@ class AccessControlTest {
     "PRODUCE, Bearer admin-0123456789, 200",
     "CONSUME, Bearer produce-0123456789, 403",
     "CONSUME, Bearer consume-0123456789, 200",
+    "SERIES, Bearer consume-0123456789, 200",
+    "SERIES, Bearer series-a-0123456789, 200",
+    "SERIES, Bearer series-b-0123456789, 403",
+    "SERIES, Bearer metrics-0123456789, 403",
+    "CONSUME, Bearer series-a-0123456789, 403",
+    "CONSUME, Bearer metrics-0123456789, 403",
+    "METRICS, Bearer metrics-0123456789, 200",
+    "METRICS, Bearer consume-0123456789, 200",
+    "METRICS, Bearer series-a-0123456789, 403",
     "ADMIN, Bearer produce-0123456789, 403",
     "ADMIN, Bearer consume-0123456789, 403",
     "ADMIN, Bearer admin-0123456789, 200"
   })
   void separatesRoles(AccessRole role, String authorization, int expectedStatus)
       throws IOException {
-    for (String name : List.of("produce", "consume", "admin")) {
-      Files.writeString(directory.resolve(name + ".token"), name + "-0123456789\r\n");
-    }
-    AccessControl control = new AccessControl(new SecurityConfig(Optional.of(directory), false));
+    AccessControl control = createControl();
     int status = 200;
     try {
-      control.checkAccess(role, authorization);
+      control.checkAccess(role, "München", authorization, null);
     } catch (ApiException e) {
       status = e.getResponse().getStatus();
     }
     assertThat(status).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void acceptsOnlyReadingTokensInTheUrl() throws IOException {
+    AccessControl control = createControl();
+    assertThat(
+            control
+                .checkAccess(AccessRole.SERIES, "m1", null, "series-a-0123456789")
+                .getAsBoolean())
+        .isTrue();
+    assertThatThrownBy(() -> control.checkAccess(AccessRole.SERIES, "m1", null, "admin-0123456789"))
+        .hasMessageContaining("URLs end up in logs");
+  }
+
+  @Test
+  void revokesATokenAlthoughAnotherFileIsInvalid() throws Exception {
+    BooleanSupplier isPermitted =
+        createControl().checkAccess(AccessRole.SERIES, "m1", null, "series-a-0123456789");
+    Files.writeString(directory.resolve("series-c.token"), "series-c-0123456789");
+    Files.delete(directory.resolve("series-a.token"));
+    TestServer.waitUntil(() -> !isPermitted.getAsBoolean());
+    assertThatThrownBy(this::createControl)
+        .hasMessageContaining("series-c.token must list a match");
+  }
+
+  private AccessControl createControl() throws IOException {
+    for (String name : List.of("produce", "consume", "admin", "metrics")) {
+      Files.writeString(directory.resolve(name + ".token"), name + "-0123456789\r\n");
+    }
+    Files.writeString(
+        directory.resolve("series-a.token"),
+        "\uFEFFseries-a-0123456789\r\n\r\nm1 \r\nMu\u0308nchen\r\n");
+    Files.writeString(directory.resolve("series-b.token"), "series-b-0123456789\nm2");
+    return new AccessControl(new SecurityConfig(Optional.of(directory), false));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
@@ -131,7 +132,12 @@ public final class InMemoryShards implements ShardService {
   }
 
   @Override
-  public CompletableFuture<List<PlayerSummary>> getMatchSummary(String match) {
+  public CompletableFuture<Long> findOffset(int shard, long timeMs) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<List<PlayerSummary>> getMatchSummary(String match, NamePage page) {
     return completedFuture(
         match.equals("m1") ? List.of(new PlayerSummary("p9", 2, 0.5)) : List.of());
   }

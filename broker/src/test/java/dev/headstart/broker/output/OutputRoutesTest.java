@@ -359,14 +359,6 @@ class OutputRoutesTest {
   }
 
   @Test
-  void summarizesAMatch() throws Exception {
-    assertThat(server.sendGet("/v1/matches/m1").body())
-        .isEqualTo(
-            "{\"match\":\"m1\",\"players\":[{\"player\":\"p9\",\"count\":2,\"key_score\":0.5}]}\n");
-    assertThat(server.sendGet("/v1/matches/other").statusCode()).isEqualTo(404);
-  }
-
-  @Test
   void reportsThePositionAfterFilteredRecords() throws Exception {
     assertThat(server.sendGet("/v1/scores?follow=false&match=m1&positions=true").body())
         .isEqualTo(SCORED + "\n{\"position\":\"0:4,1:2\"}\n");

@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "credentials",
+    subcommands = AddTokenCommand.class,
     description = {
       "Generates the certificates and tokens of a secured cluster.",
       "With an existing --output, it only reissues the broker certificate."

@@ -1,6 +1,7 @@
 package dev.headstart.cli.credentials;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.io.UserFiles;
 import dev.headstart.core.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * Writes one credentials directory for each role: authority, broker, agent, produce, consume and
@@ -52,6 +54,36 @@ public final class CredentialsGenerator {
     writePrivateFile(getCredentials("broker").getBrokerCertificate(), broker.encodeCertificate());
   }
 
+  /**
+   * Adds the token {@code role-name} to the broker directory, and writes a client directory of that
+   * name.
+   *
+   * @param matches those that a series token may read
+   */
+  public Path addToken(String role, String name, List<String> matches) throws IOException {
+    Credentials broker = getCredentials("broker");
+    String authority = UserFiles.readText(broker.getAuthorityCertificate());
+    Path brokerFile = broker.getTokenFile(role + "-" + name);
+    if (!Files.notExists(brokerFile)) {
+      throw new InvalidInputException(
+          brokerFile + " exists; choose another --name, or delete the file to revoke that token");
+    }
+    String token = generateToken();
+    Credentials client = getCredentials(role + "-" + name);
+    writePrivateFile(client.getAuthorityCertificate(), authority);
+    writePrivateFile(client.getTokenFile(role), token);
+    writePrivateFile(
+        brokerFile,
+        token + matches.stream().map(match -> match + "\n").collect(Collectors.joining()));
+    return brokerFile;
+  }
+
+  private static String generateToken() {
+    byte[] secret = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(secret);
+    return HexFormat.of().formatHex(secret) + "\n";
+  }
+
   private void generateAuthorityAndTokens() throws GeneralSecurityException, IOException {
     Credentials broker = getCredentials("broker");
     List<String> roles = List.of("authority", "broker", "agent", "produce", "consume", "admin");
@@ -74,9 +106,7 @@ public final class CredentialsGenerator {
     writePrivateFile(getCredentials("agent").getAgentCertificate(), agent.encodeCertificate());
     writePrivateFile(getCredentials("agent").getAgentKey(), agent.encodeKey());
     for (String role : CLIENT_ROLES) {
-      byte[] secret = new byte[TOKEN_BYTES];
-      new SecureRandom().nextBytes(secret);
-      String token = HexFormat.of().formatHex(secret) + "\n";
+      String token = generateToken();
       writePrivateFile(broker.getTokenFile(role), token);
       writePrivateFile(getCredentials(role).getTokenFile(role), token);
     }

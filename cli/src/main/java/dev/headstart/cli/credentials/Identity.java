@@ -20,9 +20,11 @@ import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
@@ -39,6 +41,10 @@ import org.bouncycastle.util.io.pem.PemWriter;
 /** An X.509 certificate and its P-256 private key. */
 record Identity(X509CertificateHolder certificate, PrivateKey key) {
   private static final Duration VALIDITY = Duration.ofDays(5 * 365);
+
+  /** Apple's clients reject a server certificate that is valid for more than 825 days. */
+  private static final Duration SERVER_VALIDITY = Duration.ofDays(2 * 365);
+
   private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
 
   /** Creates a self-signed identity, which may sign others only if {@code authority} is set. */
@@ -47,7 +53,8 @@ record Identity(X509CertificateHolder certificate, PrivateKey key) {
     KeyPair keys = generateKeys();
     return new Identity(
         signCertificate(
-            createBuilder(new X500Name(subject), subject, keys, authority), keys.getPrivate()),
+            createBuilder(new X500Name(subject), subject, keys, authority, VALIDITY),
+            keys.getPrivate()),
         keys.getPrivate());
   }
 
@@ -70,7 +77,14 @@ record Identity(X509CertificateHolder certificate, PrivateKey key) {
                         host))
             .toArray(GeneralName[]::new);
     X509v3CertificateBuilder builder =
-        createBuilder(certificate.getSubject(), subject, keys, false)
+        createBuilder(certificate.getSubject(), subject, keys, false, SERVER_VALIDITY)
+            .addExtension(
+                Extension.extendedKeyUsage,
+                false,
+                new ExtendedKeyUsage(
+                    new KeyPurposeId[] {
+                      KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth
+                    }))
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
             .addExtension(
                 Extension.authorityKeyIdentifier,
@@ -89,14 +103,14 @@ record Identity(X509CertificateHolder certificate, PrivateKey key) {
   }
 
   private static X509v3CertificateBuilder createBuilder(
-      X500Name issuer, String subject, KeyPair keys, boolean authority)
+      X500Name issuer, String subject, KeyPair keys, boolean authority, Duration validity)
       throws GeneralSecurityException, IOException {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(127, new SecureRandom()),
             Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
-            Date.from(now.plus(VALIDITY)),
+            Date.from(now.plus(validity)),
             new X500Name(subject),
             keys.getPublic())
         .addExtension(Extension.basicConstraints, true, new BasicConstraints(authority))

@@ -33,7 +33,7 @@ public record LimitsConfig(
           new ByteSize(64 << 10),
           new ByteSize(256),
           new ByteSize(128 << 20),
-          4096,
+          8192,
           256,
           Duration.ofSeconds(30),
           Duration.ofMinutes(2));

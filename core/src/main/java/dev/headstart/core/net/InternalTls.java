@@ -1,8 +1,10 @@
 package dev.headstart.core.net;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.SecurityConfig;
 import dev.headstart.core.io.UserFiles;
 import dev.headstart.core.security.Credentials;
+import dev.headstart.core.security.KeyPairFiles;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -14,6 +16,8 @@ import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -22,13 +26,21 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class InternalTls {
   private InternalTls() {}
 
+  /** Returns the current result of {@code factory}, if {@code security} has credentials. */
+  static Optional<Supplier<SslContext>> watchContext(
+      SecurityConfig security, Function<Credentials, SslContext> factory) {
+    return security
+        .getCredentials()
+        .map(files -> files.watchFiles("certificates of the internal protocol", factory));
+  }
+
   static SslContext createServerContext(Credentials credentials) {
+    KeyPairFiles pair =
+        KeyPairFiles.read(credentials.getBrokerCertificate(), credentials.getBrokerKey());
     return buildContext(
         credentials,
         () ->
-            SslContextBuilder.forServer(
-                    openFile(credentials.getBrokerCertificate()),
-                    openFile(credentials.getBrokerKey()))
+            SslContextBuilder.forServer(pair.key(), pair.chain())
                 .trustManager(
                     new SequenceInputStream(
                         openFile(credentials.getAuthorityCertificate()),
@@ -48,11 +60,12 @@ final class InternalTls {
 
   private static SslContext createClientContext(
       Credentials credentials, Path certificate, Path key) {
+    KeyPairFiles pair = KeyPairFiles.read(certificate, key);
     return buildContext(
         credentials,
         () ->
             SslContextBuilder.forClient()
-                .keyManager(openFile(certificate), openFile(key))
+                .keyManager(pair.key(), pair.chain())
                 .trustManager(openFile(credentials.getAuthorityCertificate()))
                 .endpointIdentificationAlgorithm("HTTPS"));
   }

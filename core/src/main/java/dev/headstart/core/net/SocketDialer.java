@@ -2,6 +2,7 @@ package dev.headstart.core.net;
 
 import dev.headstart.core.config.SecurityConfig;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -30,14 +32,10 @@ public final class SocketDialer implements Dialer {
   private final ExecutorService readers =
       Executors.newCachedThreadPool(task -> new Thread(task, "socket-reader"));
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
-  private final Optional<SSLSocketFactory> tls;
+  private final Optional<Supplier<SslContext>> tls;
 
   public SocketDialer(SecurityConfig security) {
-    tls =
-        security
-            .getCredentials()
-            .map(InternalTls::createAgentContext)
-            .map(context -> ((JdkSslContext) context).context().getSocketFactory());
+    tls = InternalTls.watchContext(security, InternalTls::createAgentContext);
   }
 
   @Override
@@ -87,7 +85,8 @@ public final class SocketDialer implements Dialer {
     if (tls.isEmpty()) {
       return socket;
     }
-    SSLSocket secured = (SSLSocket) tls.get().createSocket(socket, host, port, true);
+    SSLSocketFactory factory = ((JdkSslContext) tls.get().get()).context().getSocketFactory();
+    SSLSocket secured = (SSLSocket) factory.createSocket(socket, host, port, true);
     SSLParameters parameters = secured.getSSLParameters();
     parameters.setProtocols(new String[] {"TLSv1.3"});
     parameters.setEndpointIdentificationAlgorithm("HTTPS");

@@ -30,6 +30,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
 
 /**
@@ -51,14 +52,14 @@ public final class Transport implements Dialer {
       Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
   private final EventLoopGroup eventLoops;
-  private final Optional<SslContext> clientTls;
+  private final Optional<Supplier<SslContext>> clientTls;
   private final SecurityConfig security;
 
   private Transport(
       int threadCount,
       SelectStrategyFactory strategy,
       SecurityConfig security,
-      Optional<SslContext> clientTls) {
+      Optional<Supplier<SslContext>> clientTls) {
     this.eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
@@ -81,7 +82,7 @@ public final class Transport implements Dialer {
         threadCount,
         coalescesWakeUps ? CoalescingSelectStrategy::new : DefaultSelectStrategyFactory.INSTANCE,
         security,
-        security.getCredentials().map(InternalTls::createBrokerContext));
+        InternalTls.watchContext(security, InternalTls::createBrokerContext));
   }
 
   /** Creates the one-thread transport of an agent or a worker. */
@@ -90,7 +91,7 @@ public final class Transport implements Dialer {
         1,
         DefaultSelectStrategyFactory.INSTANCE,
         security,
-        security.getCredentials().map(InternalTls::createAgentContext));
+        InternalTls.watchContext(security, InternalTls::createAgentContext));
   }
 
   /** Returns the I/O threads, which also run short timers. */
@@ -116,15 +117,15 @@ public final class Transport implements Dialer {
                             tls ->
                                 channel
                                     .pipeline()
-                                    .addLast(tls.newHandler(channel.alloc(), host, port)))));
+                                    .addLast(tls.get().newHandler(channel.alloc(), host, port)))));
     return CompletableFuture.supplyAsync(() -> new InetSocketAddress(host, port), RESOLVER)
         .thenComposeAsync(address -> awaitConnection(bootstrap.connect(address)), eventLoop);
   }
 
   /** Listens on {@code host}; port 0 picks a free port. */
   public Listener listen(String host, int port, MessageHandlers handlers) {
-    Optional<SslContext> serverTls =
-        security.getCredentials().map(InternalTls::createServerContext);
+    Optional<Supplier<SslContext>> serverTls =
+        InternalTls.watchContext(security, InternalTls::createServerContext);
     ChannelGroup channels = new DefaultChannelGroup(eventLoops.next(), true);
     ChannelFuture bound =
         new ServerBootstrap()
@@ -137,7 +138,7 @@ public final class Transport implements Dialer {
                     channel -> {
                       channels.add(channel);
                       serverTls.ifPresent(
-                          tls -> channel.pipeline().addLast(tls.newHandler(channel.alloc())));
+                          tls -> channel.pipeline().addLast(tls.get().newHandler(channel.alloc())));
                     }))
             .bind(host, port)
             .awaitUninterruptibly();

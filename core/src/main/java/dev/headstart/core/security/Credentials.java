@@ -2,7 +2,10 @@ package dev.headstart.core.security;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.io.UserFiles;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The files of a credentials directory: PEM certificates, PKCS#8 keys and bearer tokens.
@@ -37,16 +40,36 @@ public record Credentials(Path directory) {
     return directory.resolve("agent.key");
   }
 
-  /** Returns the token file of {@code role}: produce, consume or admin. */
-  public Path getTokenFile(String role) {
-    return directory.resolve(role + ".token");
+  /** Reads the operator's own pair for HTTPS, if there is one, and otherwise the broker's. */
+  public KeyPairFiles readHttpsKeyPair() {
+    return Files.notExists(getHttpsCertificate())
+        ? KeyPairFiles.read(getBrokerCertificate(), getBrokerKey())
+        : KeyPairFiles.read(getHttpsCertificate(), directory.resolve("https.key"));
+  }
+
+  public Path getHttpsCertificate() {
+    return directory.resolve("https.pem");
+  }
+
+  /** Returns the result of {@code loader}, which is called again after a file has changed. */
+  public <T> Supplier<T> watchFiles(String name, Function<Credentials, T> loader) {
+    return ReloadingValue.load(name, directory, () -> loader.apply(this));
+  }
+
+  /** Returns the file of a token, whose name is a role with an optional suffix such as "-bbc". */
+  public Path getTokenFile(String name) {
+    return directory.resolve(name + ".token");
   }
 
   public String readToken(String role) {
-    String token = UserFiles.readText(getTokenFile(role)).strip();
+    return parseToken(role, UserFiles.readText(getTokenFile(role)).strip());
+  }
+
+  /** Returns {@code token}, the text of the file of the token {@code name}, if it is valid. */
+  public String parseToken(String name, String token) {
     if (!token.matches("[\\w.~+/=-]{16,}")) {
       throw new InvalidInputException(
-          getTokenFile(role) + " must hold one token of at least 16 letters and digits");
+          getTokenFile(name) + " must hold one token of at least 16 letters and digits");
     }
     return token;
   }

@@ -39,6 +39,10 @@ class OpenApiTest {
     CredentialsGenerator generator = new CredentialsGenerator(directory.resolve("credentials"));
     generator.generateCredentials(List.of("127.0.0.1"));
     credentials = generator.getCredentials("broker");
+    Files.move(
+        generator.addToken("series", "test", List.of("m1")), credentials.getTokenFile("series"));
+    Files.move(
+        generator.addToken("metrics", "test", List.of()), credentials.getTokenFile("metrics"));
     client =
         HttpClient.newBuilder()
             .sslContext(
@@ -124,10 +128,16 @@ class OpenApiTest {
         HttpResponse<String> anonymous = sendRequest(operation, target, "", "public");
         assertThat(anonymous.statusCode()).as(target).isEqualTo(401);
         document.checkResponse(operation, anonymous);
-        String otherRole = operation.role().equals("consume") ? "produce" : "consume";
-        assertThat(sendRequest(operation, target, "", otherRole).statusCode())
-            .as(target)
-            .isEqualTo(403);
+        for (String otherRole : List.of("produce", "consume", "series", "metrics")) {
+          boolean isPermitted =
+              otherRole.equals(operation.role())
+                  || (otherRole.equals("consume") && operation.role().matches("series|metrics"));
+          if (!isPermitted) {
+            assertThat(sendRequest(operation, target, "", otherRole).statusCode())
+                .as("%s as %s", target, otherRole)
+                .isEqualTo(403);
+          }
+        }
       }
     }
   }
@@ -161,7 +171,8 @@ class OpenApiTest {
             .timeout(TestCluster.TIMEOUT)
             .method(operation.method(), HttpRequest.BodyPublishers.ofString(body));
     if (!role.equals("public")) {
-      request.header("Authorization", "Bearer " + credentials.readToken(role));
+      request.header(
+          "Authorization", "Bearer " + Files.readAllLines(credentials.getTokenFile(role)).get(0));
     }
     return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }

@@ -19,6 +19,7 @@ final class ReadExecutors implements AutoCloseable {
       createExecutor("shard-disk-read", DISK_THREAD_COUNT);
   private final ThreadPoolExecutor catchUpExecutor =
       createExecutor("shard-catch-up-read", CATCH_UP_THREAD_COUNT);
+  private final ThreadPoolExecutor seriesExecutor = createExecutor("shard-series-read", 1);
   private final ThreadPoolExecutor wakeUpExecutor = createExecutor("shard-tail-read", 1);
 
   ReadExecutors() {
@@ -36,6 +37,11 @@ final class ReadExecutors implements AutoCloseable {
     return diskExecutor;
   }
 
+  /** For the newest rows of the series, which are in memory. */
+  Executor getSeriesExecutor() {
+    return seriesExecutor;
+  }
+
   Executor getWakeUpExecutor() {
     return wakeUpExecutor;
   }
@@ -44,6 +50,7 @@ final class ReadExecutors implements AutoCloseable {
   public void close() {
     diskExecutor.shutdown();
     catchUpExecutor.shutdown();
+    seriesExecutor.shutdown();
     wakeUpExecutor.shutdown();
   }
 

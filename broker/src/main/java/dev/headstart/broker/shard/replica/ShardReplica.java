@@ -40,6 +40,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
   private final ShardState state;
   private final SegmentMaintainer maintainer;
   private final ReplicaReader reader;
+  private final SeriesReader seriesReader;
   private long lastApplyNs = System.nanoTime();
   private volatile @Nullable ShardLeader leader;
   private volatile boolean isClosed;
@@ -69,6 +70,8 @@ public final class ShardReplica implements ReplicatedStateMachine {
     state = new ShardState(directory, dependencies.cacheBytes(), repairer, snapshot);
     maintainer = new SegmentMaintainer(group.getId(), state.getLogs(), repairer);
     reader = new ReplicaReader(state, repairer, dependencies.executors());
+    seriesReader =
+        new SeriesReader(state, repairer, dependencies.executors(), this::getCommittedOffsets);
   }
 
   @Override
@@ -79,6 +82,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
     long previousScoredCount = state.getScoredCount();
     List<Registration> results = state.apply(LogEntry.decode(entry));
     findLeader().ifPresent(ShardLeader::onEntryApplied);
+    seriesReader.onEntryApplied();
     if (state.getScoredCount() > previousScoredCount) {
       reader.wakeWaiters();
     }
@@ -128,6 +132,10 @@ public final class ShardReplica implements ReplicatedStateMachine {
 
   public ShardState getState() {
     return state;
+  }
+
+  public SeriesReader getSeriesReader() {
+    return seriesReader;
   }
 
   public ReplicaReader getReader() {

@@ -9,9 +9,12 @@ import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.KeySummary;
 import dev.headstart.broker.shard.MessageKey;
+import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.SeriesPage;
+import dev.headstart.broker.shard.SeriesQuery;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.leader.ShardLeader;
 import dev.headstart.broker.shard.replica.LocalReplicas;
@@ -91,16 +94,44 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           (replica, leader, match) ->
               CompletableFuture.completedFuture(replica.getState().findMatchGaps(match)));
 
-  static final LeaderOperation<String, List<KeySummary>> SUMMARIZE_MATCH =
+  static final LeaderOperation<SummaryRequest, List<KeySummary>> SUMMARIZE_MATCH =
       declareQuery(
           205,
           "shard-summarize-match",
-          String.class,
+          SummaryRequest.class,
           new Codec<>(Json::encode, json -> List.of(Json.decode(json, KeySummary[].class))),
-          (replica, leader, match) ->
+          (replica, leader, request) ->
               replica
                   .getCommittedOffsets()
-                  .thenApplyAsync(ignored -> replica.getState().getKeys().summarizeMatch(match)));
+                  .thenApplyAsync(
+                      ignored ->
+                          KeySummary.selectPage(
+                              replica.getState().getKeys().summarizeMatch(request.match()),
+                              request.page())));
+
+  static final LeaderOperation<SeriesQuery, SeriesPage> READ_SERIES =
+      declareQuery(
+          230,
+          "shard-read-series",
+          SeriesQuery.class,
+          createCodec(SeriesPage::writeTo, SeriesPage::readFrom),
+          (replica, leader, query) -> replica.getSeriesReader().readPage(query));
+
+  static final LeaderOperation<NamePage, List<String>> LIST_MATCHES =
+      declareQuery(
+          231,
+          "shard-list-matches",
+          NamePage.class,
+          new Codec<>(Json::encode, json -> List.of(Json.decode(json, String[].class))),
+          (replica, leader, page) -> replica.getSeriesReader().listMatches(page));
+
+  static final LeaderOperation<Long, Long> FIND_OFFSET =
+      declareQuery(
+          232,
+          "shard-find-offset",
+          Long.class,
+          Codec.ofJson(Long.class),
+          (replica, leader, timeMs) -> replica.getSeriesReader().findOffset(timeMs));
 
   static final List<LeaderOperation<?, ?>> ALL =
       List.of(
@@ -110,9 +141,14 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           RESERVE_KEYS,
           GET_OFFSETS,
           FIND_MATCH_GAPS,
-          SUMMARIZE_MATCH);
+          SUMMARIZE_MATCH,
+          READ_SERIES,
+          LIST_MATCHES,
+          FIND_OFFSET);
 
   private static final int INITIAL_BUFFER_BYTES = 128;
+
+  record SummaryRequest(String match, NamePage page) {}
 
   record KeyRequest(String producer, List<MessageKey> keys) {}
 

@@ -6,7 +6,9 @@ import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Runs {@link LeaderOperation}s within {@code storage.operation_timeout}. Thread-safe. */
 final class ShardClient implements AutoCloseable {
@@ -30,6 +32,15 @@ final class ShardClient implements AutoCloseable {
         operation.method(),
         new LeaderOperation.ShardRequest<>(shard, argument),
         operationTimeout.plusMillis(waitMs));
+  }
+
+  /** Calls each of {@code shards}, and returns their results in the same order. */
+  <Q, R> CompletableFuture<List<R>> callShards(
+      LeaderOperation<Q, R> operation, IntStream shards, Q argument, long waitMs) {
+    List<CompletableFuture<R>> calls =
+        shards.mapToObj(shard -> call(operation, shard, argument, waitMs)).toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(ignored -> calls.stream().map(CompletableFuture::join).toList());
   }
 
   @Override

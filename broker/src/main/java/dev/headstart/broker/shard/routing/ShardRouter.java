@@ -7,11 +7,13 @@ import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.KeySummary;
+import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.RetentionOverride;
+import dev.headstart.broker.shard.SeriesService;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.ShardService;
@@ -40,7 +42,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
   private final ReservedKeyCache reservedKeys = new ReservedKeyCache(System::nanoTime);
   private final int shardCount;
-  private final ClusterClock clock;
+  private final SeriesService series;
   private final LocalReplicas replicas;
   private final ShardClient leaders;
   private final ShardReports reports;
@@ -50,11 +52,13 @@ public final class ShardRouter implements ShardService, AutoCloseable {
       BrokerContext context, Replication replication, ShardReports reports, Dispatcher dispatcher) {
     HeadstartConfig config = context.config();
     shardCount = config.cluster().shards();
-    clock = resources.add(ClusterClock.start(context.rpc(), System::currentTimeMillis));
+    ClusterClock clock =
+        resources.add(ClusterClock.start(context.rpc(), System::currentTimeMillis));
     replicas =
         resources.add(
             new LocalReplicas(context, dispatcher, this::getOldestCommitAgeMs, clock::getTimeMs));
     leaders = resources.add(new ShardClient(context, replication));
+    series = new SeriesRouter(leaders, clock, shardCount);
     this.reports = reports;
     reads = new ReadRouter(replicas, leaders, reports);
   }
@@ -77,6 +81,10 @@ public final class ShardRouter implements ShardService, AutoCloseable {
         .flatMap(Optional::stream)
         .map(leader -> leader.getStatistics(brokerId))
         .toList();
+  }
+
+  public SeriesService getSeries() {
+    return series;
   }
 
   @Override
@@ -192,11 +200,19 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<List<PlayerSummary>> getMatchSummary(String match) {
-    return callAllShards(LeaderOperation.SUMMARIZE_MATCH, match)
-        .thenApply(
+  public CompletableFuture<List<PlayerSummary>> getMatchSummary(String match, NamePage page) {
+    return callAllShards(
+            LeaderOperation.SUMMARIZE_MATCH, new LeaderOperation.SummaryRequest(match, page))
+        .thenApplyAsync(
             summaries ->
-                KeySummary.mergeByPlayer(summaries.stream().flatMap(List::stream).toList()));
+                KeySummary.mergeByPlayer(summaries.stream().flatMap(List::stream).toList()).stream()
+                    .limit(page.limit())
+                    .toList());
+  }
+
+  @Override
+  public CompletableFuture<Long> findOffset(int shard, long timeMs) {
+    return leaders.call(LeaderOperation.FIND_OFFSET, shard, timeMs);
   }
 
   @Override
@@ -236,11 +252,6 @@ public final class ShardRouter implements ShardService, AutoCloseable {
 
   private <Q, R> CompletableFuture<List<R>> callAllShards(
       LeaderOperation<Q, R> operation, Q request) {
-    List<CompletableFuture<R>> calls =
-        IntStream.range(0, shardCount)
-            .mapToObj(shard -> leaders.call(operation, shard, request))
-            .toList();
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .thenApply(ignored -> calls.stream().map(CompletableFuture::join).toList());
+    return leaders.callShards(operation, IntStream.range(0, shardCount), request, 0);
   }
 }

@@ -63,6 +63,10 @@ public final class KeyTable {
     return rows.size();
   }
 
+  public synchronized List<String> listMatches() {
+    return List.copyOf(keysByMatch.keySet());
+  }
+
   public synchronized int getMatchCount() {
     return keysByMatch.size();
   }

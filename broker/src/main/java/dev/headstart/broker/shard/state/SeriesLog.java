@@ -26,7 +26,10 @@ import java.util.Objects;
  */
 public final class SeriesLog {
   private static final int MAX_INDEXED_MATCHES = 100_000;
-  private static final int MAX_PAGE_ROWS = 4096;
+
+  /** Bounds the memory of each of thousands of responses whose clients do not read. */
+  private static final int MAX_PAGE_ROWS = 128;
+
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
   private final SegmentLog log;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.headstart.broker.replication.InMemoryGroup;
 import dev.headstart.broker.rpc.RpcFixtures;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetExpiredException;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PlayerSummary;
@@ -297,12 +298,12 @@ class ShardRouterTest {
       cluster.remote.read(shard, 0, 1, Duration.ofSeconds(30)).get();
     }
     double score = TextHashDispatcher.computeScore("goal");
-    assertThat(cluster.remote.getMatchSummary("m1").get())
+    assertThat(cluster.remote.getMatchSummary("m1", new NamePage("", 10)).get())
         .containsExactly(
             new PlayerSummary(null, 1, score),
             new PlayerSummary("a", 1, score),
             new PlayerSummary("b", 1, score));
-    assertThat(cluster.remote.getMatchSummary("m2").get()).isEmpty();
+    assertThat(cluster.remote.getMatchSummary("m2", new NamePage("", 10)).get()).isEmpty();
   }
 
   private void saveMessages(int sequence, int count) throws Exception {

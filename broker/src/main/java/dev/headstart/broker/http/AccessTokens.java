@@ -1,0 +1,138 @@
+package dev.headstart.broker.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.io.UserFiles;
+import dev.headstart.core.message.Identifiers;
+import dev.headstart.core.security.Credentials;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tokens of a credentials directory: one file each, named {@code ROLE.token} or {@code
+ * ROLE-NAME.token}. The lines after a series token are its matches, or {@code *} for all.
+ * Immutable.
+ */
+final class AccessTokens {
+  private static final Logger LOG = LoggerFactory.getLogger(AccessTokens.class);
+  private static final Pattern FILE_NAME =
+      Pattern.compile("((produce|consume|series|metrics|admin)(-.+)?)\\.token");
+
+  /** What one file permits. Only a series token has {@code matches}. */
+  record Grant(AccessRole role, Set<String> matches) {
+    boolean permits(AccessRole requiredRole, @Nullable String match) {
+      return role.includes(requiredRole)
+          && (role != AccessRole.SERIES
+              || matches.contains("*")
+              || (match != null && matches.contains(Identifiers.normalize(match))));
+    }
+  }
+
+  /** By SHA-256, so the time of a lookup reveals nothing about a token. */
+  private final Map<String, List<Grant>> grantsByDigest = new HashMap<>();
+
+  private AccessTokens() {}
+
+  /** Throws if any file is invalid. */
+  static void validateFiles(Credentials credentials) {
+    AccessTokens table =
+        readFiles(
+            credentials,
+            failure -> {
+              throw failure;
+            });
+    if (table.grantsByDigest.isEmpty()) {
+      throw new InvalidInputException(
+          credentials.directory() + " has no token file, such as admin.token");
+    }
+  }
+
+  /** Skips an invalid file, so that it cannot block the revocation of another token. */
+  static AccessTokens readValidFiles(Credentials credentials) {
+    return readFiles(
+        credentials, failure -> LOG.error("Ignoring a token: {}", failure.getMessage()));
+  }
+
+  List<Grant> findGrants(String token) {
+    return grantsByDigest.getOrDefault(computeDigest(token), List.of());
+  }
+
+  private static AccessTokens readFiles(
+      Credentials credentials, Consumer<InvalidInputException> failureHandler) {
+    AccessTokens table = new AccessTokens();
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(credentials.directory(), "[!.]*.token")) {
+      for (Path file : files) {
+        try {
+          table.addFile(credentials, file);
+        } catch (InvalidInputException e) {
+          if (e.getCause() instanceof FileSystemException) {
+            throw e; // A read that fails says nothing about the token.
+          }
+          failureHandler.accept(e);
+        }
+      }
+    } catch (IOException e) {
+      throw UserFiles.createReadError(credentials.directory(), e);
+    }
+    return table;
+  }
+
+  private void addFile(Credentials credentials, Path file) {
+    Matcher name = FILE_NAME.matcher(String.valueOf(file.getFileName()));
+    if (!name.matches()) {
+      throw new InvalidInputException(
+          file
+              + " must be named ROLE.token or ROLE-NAME.token, where ROLE is produce, consume, series, metrics or admin");
+    }
+    AccessRole role = AccessRole.valueOf(name.group(2).toUpperCase(Locale.ROOT));
+    String[] parts =
+        UserFiles.readText(file).strip().split("\\R", role == AccessRole.SERIES ? -1 : 1);
+    Set<String> matches =
+        Arrays.stream(parts)
+            .skip(1)
+            .map(String::strip)
+            .filter(match -> !match.isEmpty())
+            .map(Identifiers::normalize)
+            .collect(Collectors.toSet());
+    if (role == AccessRole.SERIES && matches.isEmpty()) {
+      throw new InvalidInputException(
+          file + " must list a match on each line after the token, or * for all");
+    }
+    grantsByDigest
+        .computeIfAbsent(
+            computeDigest(credentials.parseToken(name.group(1), parts[0].strip())),
+            digest -> new ArrayList<>())
+        .add(new Grant(role, matches));
+  }
+
+  private static String computeDigest(String token) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JVM has SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.headstart.broker.series;
+
+import dev.headstart.broker.http.AccessRole;
+import dev.headstart.broker.http.ApiException;
+import dev.headstart.broker.http.ApiRequest;
+import dev.headstart.broker.http.ApiResponse;
+import dev.headstart.broker.http.HttpRouter;
+import dev.headstart.broker.shard.NamePage;
+import dev.headstart.broker.shard.PlayerSummary;
+import dev.headstart.broker.shard.SeriesService;
+import dev.headstart.broker.shard.ShardService;
+import dev.headstart.core.message.Identifiers;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** {@code GET /v1/matches}, a match's summary and its series. */
+public final class MatchRoutes {
+  private static final int DEFAULT_PAGE_SIZE = 1000;
+  private static final int MAX_PAGE_SIZE = 10_000;
+
+  private record ListedMatch(String match) {}
+
+  /** {@code next} is the value of {@code after} for the next page, if there is one. */
+  private record MatchList(List<ListedMatch> matches, @Nullable String next) {}
+
+  private record MatchSummary(String match, List<PlayerSummary> players, @Nullable String next) {}
+
+  private final ShardService shards;
+  private final SeriesService series;
+  private final int maxFollowers;
+  private final Semaphore followerPermits;
+
+  private MatchRoutes(ShardService shards, SeriesService series, int maxFollowers) {
+    this.shards = shards;
+    this.series = series;
+    this.maxFollowers = maxFollowers;
+    followerPermits = new Semaphore(maxFollowers);
+  }
+
+  /**
+   * Series responses may take three quarters of {@code maxConnections}, which leaves producers the
+   * rest.
+   */
+  public static void registerRoutes(
+      HttpRouter router,
+      int maxConnections,
+      ShardService shards,
+      SeriesService series,
+      MeterRegistry meters) {
+    MatchRoutes routes = new MatchRoutes(shards, series, maxConnections - maxConnections / 4);
+    router.addRoute("GET", "/v1/matches?after&limit", AccessRole.CONSUME, routes::listMatches);
+    router.addRoute("GET", "/v1/matches/{match}?after&limit", AccessRole.CONSUME, routes::getMatch);
+    router.addSyncRoute(
+        "GET",
+        "/v1/matches/{match}/series?interval&player&by&from_ms&to_ms&follow",
+        AccessRole.SERIES,
+        routes::getSeries);
+    Gauge.builder(
+            "headstart.output.series.streams",
+            () -> routes.maxFollowers - routes.followerPermits.availablePermits())
+        .register(meters);
+  }
+
+  private CompletableFuture<ApiResponse> listMatches(ApiRequest request) {
+    NamePage page = parsePage(request);
+    return series
+        .listMatches(page)
+        .thenApply(
+            matches ->
+                ApiResponse.ofJson(
+                    new MatchList(
+                        matches.stream().limit(page.limit() - 1L).map(ListedMatch::new).toList(),
+                        findNext(page, matches, match -> match))));
+  }
+
+  private CompletableFuture<ApiResponse> getMatch(ApiRequest request) {
+    String match = Identifiers.normalize(request.getPathParameter("match"));
+    NamePage page = parsePage(request);
+    return shards
+        .getMatchSummary(match, page)
+        .thenApply(
+            players ->
+                players.isEmpty() && page.after().isEmpty()
+                    ? ApiResponse.ofProblem(404, "match \"" + match + "\" has no scored message")
+                    : ApiResponse.ofJson(
+                        new MatchSummary(
+                            match,
+                            players.stream().limit(page.limit() - 1L).toList(),
+                            findNext(
+                                page,
+                                players,
+                                player -> PlayerSummary.toCursor(player.player())))));
+  }
+
+  private ApiResponse getSeries(ApiRequest request) {
+    SeriesRequest parsed = SeriesRequest.parse(request, series.getTimeMs());
+    if (!followerPermits.tryAcquire()) {
+      throw ApiException.ofUnavailable(
+          "this broker has "
+              + maxFollowers
+              + " series responses, three quarters of limits.max_connections");
+    }
+    return ApiResponse.ofStream(
+            (parsed.isEventStream() ? ApiResponse.EVENT_STREAM : "application/x-ndjson")
+                + "; charset=utf-8",
+            new SeriesStream(series, parsed, followerPermits::release))
+        .withHeader("X-Accel-Buffering", "no");
+  }
+
+  /** Asks for one more element than the response holds, to learn whether there is another page. */
+  private static NamePage parsePage(ApiRequest request) {
+    long limit = request.getWholeNumber("limit", DEFAULT_PAGE_SIZE);
+    if (limit < 1 || limit > MAX_PAGE_SIZE) {
+      throw new ApiException(400, "limit must be from 1 to " + MAX_PAGE_SIZE + ", found " + limit);
+    }
+    return new NamePage(request.getQueryParameter("after").orElse(""), (int) limit + 1);
+  }
+
+  private static <T> @Nullable String findNext(
+      NamePage page, List<T> elements, Function<T, String> getName) {
+    return elements.size() < page.limit() ? null : getName.apply(elements.get(page.limit() - 2));
+  }
+}

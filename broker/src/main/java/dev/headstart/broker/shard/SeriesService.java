@@ -1,0 +1,21 @@
+package dev.headstart.broker.shard;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The series of all shards, from any broker. Its calls behave like those of {@link ShardService}.
+ */
+public interface SeriesService {
+  /** Returns the cluster's Unix time, from which {@code received_ms} is taken. */
+  long getTimeMs();
+
+  /**
+   * Returns the next final rows. The page ends at {@code fromSecond} only if that second did not
+   * become final within about a second, and a shard's leader confirms that.
+   */
+  CompletableFuture<SeriesPage> readSeries(SeriesQuery query);
+
+  /** Returns the matches that have a series or key state, in order of name. */
+  CompletableFuture<List<String>> listMatches(NamePage page);
+}

@@ -1,0 +1,56 @@
+package dev.headstart.broker.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterClockTest {
+  private static final long START_MS = 1_800_000_000_000L;
+  private static final long HOUR_MS = 3_600_000;
+
+  private long elapsedMs;
+  private long localErrorMs;
+  private final ClusterClock clock =
+      new ClusterClock(() -> START_MS + elapsedMs + localErrorMs, () -> elapsedMs);
+
+  @AfterEach
+  void closeClock() {
+    clock.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MS, HOUR_MS})
+  void ignoresAStepOfTheLocalClock(long stepMs) {
+    pollPeer(1, 0, 4);
+    pollPeer(2, 0, 4);
+    localErrorMs = stepMs;
+    assertThat(clock.getTimeMs()).isCloseTo(START_MS + elapsedMs, within(4L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MS, HOUR_MS})
+  void ignoresAWrongPeerAndSlowResponses(long errorMs) {
+    pollPeer(1, errorMs, 4);
+    pollPeer(2, 0, 2000);
+    assertThat(clock.getTimeMs()).isEqualTo(START_MS + elapsedMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MS, HOUR_MS})
+  void keepsItsTimeWhenOneOfOnlyTwoClocksSteps(long stepMs) {
+    pollPeer(1, stepMs, 4);
+    assertThat(clock.getTimeMs()).isEqualTo(START_MS + elapsedMs);
+    pollPeer(1, 0, 4);
+    localErrorMs = stepMs;
+    assertThat(clock.getTimeMs()).isCloseTo(START_MS + elapsedMs, within(4L));
+  }
+
+  private void pollPeer(int brokerId, long errorMs, long roundTripMs) {
+    long sentMs = elapsedMs;
+    elapsedMs += roundTripMs;
+    clock.recordReading(brokerId, START_MS + sentMs + roundTripMs / 2 + errorMs, sentMs);
+  }
+}

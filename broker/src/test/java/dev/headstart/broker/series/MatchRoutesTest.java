@@ -1,0 +1,182 @@
+package dev.headstart.broker.series;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.broker.http.InMemoryShards;
+import dev.headstart.broker.http.TestServer;
+import dev.headstart.broker.shard.NamePage;
+import dev.headstart.broker.shard.SeriesPage;
+import dev.headstart.broker.shard.SeriesQuery;
+import dev.headstart.broker.shard.SeriesService;
+import dev.headstart.broker.shard.SeriesTotals;
+import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.core.Json;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.message.SeriesRow;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MatchRoutesTest {
+  private static final String SERIES = "/v1/matches/m1/series?follow=false";
+
+  private final TestServer server = new TestServer(HeadstartConfig.DEFAULTS);
+  private final InMemoryShards shards = new InMemoryShards();
+  private final FixedSeries series = new FixedSeries();
+
+  /**
+   * In each second from 100 to 129, "a" has a score of 0.5 and "b" one of -1. Pages have 7 seconds.
+   */
+  private static final class FixedSeries implements SeriesService {
+    volatile long earliestSecond;
+    volatile boolean fails;
+
+    @Override
+    public long getTimeMs() {
+      return 200_000;
+    }
+
+    @Override
+    public CompletableFuture<SeriesPage> readSeries(SeriesQuery query) {
+      long first = Math.max(query.fromSecond(), Math.max(100, earliestSecond));
+      long next = Math.max(first, Math.min(130, first + 7));
+      List<SeriesPage.Row> rows = new ArrayList<>();
+      for (long second = first; second < next; second++) {
+        for (String player : List.of("b", "a")) {
+          SeriesTotals totals = new SeriesTotals();
+          totals.addScore(player.equals("a") ? 0.5f : -1);
+          rows.add(new SeriesPage.Row(second, player, totals));
+        }
+      }
+      return fails
+          ? failedFuture(new ShardUnavailableException("no leader"))
+          : query.fromSecond() > 130
+              ? new CompletableFuture<>()
+              : completedFuture(new SeriesPage(earliestSecond, next, rows));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> listMatches(NamePage page) {
+      return completedFuture(page.selectElements(Stream.of("m3", "m1", "m2"), match -> match));
+    }
+  }
+
+  MatchRoutesTest() {
+    MatchRoutes.registerRoutes(server.router, 4, shards, series, server.meters);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void sendsOnlyWholeIntervalsThatStartInTheRange() throws Exception {
+    assertThat(readLines(SERIES + "&interval=20s"))
+        .containsExactly(
+            "{\"start_ms\":100000,\"count\":40,\"mean_score\":-0.25,\"positive_count\":20,\"negative_count\":20}");
+    assertThat(readStarts(SERIES + "&interval=5s&from_ms=100001&to_ms=115001"))
+        .containsExactly(105_000L, 110_000L, 115_000L);
+  }
+
+  @Test
+  void omitsAnIntervalThatHasPartlyExpired() throws Exception {
+    series.earliestSecond = 103;
+    assertThat(readStarts(SERIES + "&interval=10s")).containsExactly(110_000L, 120_000L);
+  }
+
+  @Test
+  void resumesAnEventStreamInsideAnInterval() throws Exception {
+    assertThat(
+            server
+                .sendGet(
+                    SERIES + "&interval=10s&by=player",
+                    "Accept",
+                    "text/event-stream",
+                    "Last-Event-ID",
+                    "110000:1")
+                .body()
+                .lines())
+        .filteredOn(line -> line.startsWith("id: "))
+        .containsExactly("id: 110000:2", "id: 120000:1", "id: 120000:2");
+  }
+
+  @Test
+  void truncatesTheResponseWhenAShardIsUnavailable() {
+    series.fails = true;
+    assertThatThrownBy(() -> server.sendGet(SERIES)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void refusesAFollowerBeyondTheLimitInAWayThatAnEventSourceRetries() throws Exception {
+    String target = "/v1/matches/m1/series?from_ms=900000";
+    List<InputStream> streams = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      streams.add(server.openStream(target).body());
+    }
+    assertThat(server.sendGet(target).statusCode()).isEqualTo(503);
+    HttpResponse<String> response = server.sendGet(target, "Accept", "text/event-stream");
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.body()).startsWith("retry: ").contains("limits.max_connections");
+    for (InputStream stream : streams) {
+      stream.close();
+    }
+    server.waitForGauge("headstart.output.series.streams", 0);
+  }
+
+  @Test
+  void summarizesAMatch() throws Exception {
+    assertThat(server.sendGet("/v1/matches/m1").body())
+        .isEqualTo(
+            "{\"match\":\"m1\",\"players\":[{\"player\":\"p9\",\"count\":2,\"key_score\":0.5}]}\n");
+    assertThat(server.sendGet("/v1/matches/other").statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void pagesTheMatches() throws Exception {
+    assertThat(readLines("/v1/matches?limit=2"))
+        .containsExactly("{\"matches\":[{\"match\":\"m1\"},{\"match\":\"m2\"}],\"next\":\"m2\"}");
+    assertThat(readLines("/v1/matches?limit=2&after=m2"))
+        .containsExactly("{\"matches\":[{\"match\":\"m3\"}]}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/matches/m1/series?interval=1500ms, interval must be",
+    "/v1/matches/m1/series?interval=0s, interval must be",
+    "/v1/matches/m1/series?interval=5, interval must be",
+    "/v1/matches/m1/series?by=team, by must be",
+    "/v1/matches/m1/series?from_ms=-1, from_ms must be",
+    "/v1/matches/m1/series?from_ms=2&to_ms=1, from_ms must not",
+    "/v1/matches/m1/series?from=0, unknown query parameter",
+    "/v1/matches?limit=0, limit must be",
+    "/v1/matches/m1?player=a, unknown query parameter"
+  })
+  void namesAnInvalidParameter(String target, String expectedDetail) throws Exception {
+    HttpResponse<String> response = server.sendGet(target);
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains(expectedDetail);
+  }
+
+  private List<String> readLines(String target) throws Exception {
+    return server.sendGet(target).body().lines().filter(line -> !line.isEmpty()).toList();
+  }
+
+  private List<Long> readStarts(String target) throws Exception {
+    return readLines(target).stream()
+        .map(line -> Json.decode(line.getBytes(UTF_8), SeriesRow.class).startMs())
+        .toList();
+  }
+}

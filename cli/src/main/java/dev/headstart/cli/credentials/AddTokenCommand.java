@@ -1,0 +1,72 @@
+package dev.headstart.cli.credentials;
+
+import dev.headstart.core.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "add-token",
+    description = "Generates a named token, which brokers accept without a restart.")
+final class AddTokenCommand implements Callable<Integer> {
+  private static final List<String> ROLES =
+      List.of("produce", "consume", "series", "metrics", "admin");
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      description = "The directory that credentials has written (default: ${DEFAULT-VALUE}).")
+  Path outputDirectory = Path.of("headstart-credentials");
+
+  @Option(
+      names = "--role",
+      required = true,
+      paramLabel = "ROLE",
+      description = "produce, consume, series, metrics or admin.")
+  String role = "";
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "The token's holder, in letters, digits, '-' and '_'.")
+  String name = "";
+
+  @Option(
+      names = "--match",
+      paramLabel = "MATCH",
+      description = "A match that a series token may read, or '*' for all. Repeatable.")
+  List<String> matches = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    String roleName = role.toLowerCase(Locale.ROOT);
+    if (!ROLES.contains(roleName)) {
+      throw new InvalidInputException("--role must be one of " + ROLES + ", found '" + role + "'");
+    }
+    if (!name.matches("[\\w-]{1,64}")) {
+      throw new InvalidInputException(
+          "--name must be 1 to 64 letters, digits, '-' or '_', found '" + name + "'");
+    }
+    if (roleName.equals("series") == matches.isEmpty()) {
+      throw new InvalidInputException(
+          "--match is required with --role series, and has no effect with another role");
+    }
+    if (!matches.stream().allMatch(match -> match.matches("\\V+") && match.equals(match.strip()))) {
+      throw new InvalidInputException(
+          "--match must not be empty, have a line break, or start or end with a space");
+    }
+    CredentialsGenerator generator = new CredentialsGenerator(outputDirectory);
+    System.out.printf(
+        "Copy %s to each broker's credentials directory, and give %s to the client.%n",
+        generator.addToken(roleName, name, matches),
+        generator.getCredentials(roleName + "-" + name).directory());
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,138 @@
+package dev.headstart.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.headstart.core.Json;
+import dev.headstart.core.message.SeriesRow;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rows of a series, each once and in order. When its broker fails or goes silent, it
+ * resumes on another. One thread polls; any may close.
+ */
+public final class SeriesConsumer implements AutoCloseable {
+  /** A broker sends rows or a keep-alive about once a second. */
+  private static final Duration MIN_READ_TIMEOUT = Duration.ofSeconds(3);
+
+  private record OpenStream(Attempt attempt, BufferedReader lines) {}
+
+  private final HttpTransport transport;
+  private final SeriesSubscription subscription;
+  private final Affinity affinity;
+  private long lastStartMs;
+  private int rowCountOfLastStart;
+
+  /** The rows at the start of the current stream that an earlier one has delivered. */
+  private int repeatedRowCount;
+
+  private volatile @Nullable OpenStream stream;
+  private volatile boolean finished;
+
+  SeriesConsumer(HttpTransport transport, SeriesSubscription subscription, Affinity affinity) {
+    this.transport = transport;
+    this.subscription = subscription;
+    this.affinity = affinity;
+    lastStartMs = subscription.fromMs();
+  }
+
+  /**
+   * Waits for the next row. The result is empty after a keep-alive, and once the consumer {@link
+   * #isFinished}.
+   *
+   * @throws RequestRejectedException if the subscription is invalid or the token does not permit it
+   * @throws IOException if no broker serves the stream within the retry timeout
+   */
+  public Optional<SeriesRow> pollRow() throws IOException {
+    Failover failover = new Failover(transport, affinity, transport.config.retryTimeout());
+    while (!finished) {
+      OpenStream current = stream;
+      if (current == null) {
+        tryOpenStream(failover);
+        continue;
+      }
+      try {
+        String line = current.lines().readLine();
+        if (line != null) {
+          return line.isEmpty()
+              ? Optional.empty()
+              : acceptRow(Json.MAPPER.readValue(line, SeriesRow.class));
+        }
+        finished = true;
+      } catch (IOException e) {
+        closeStream();
+        if (!finished) {
+          failover.recordFailure(current.attempt().getEndpoint(), e);
+        }
+      }
+    }
+    closeStream();
+    return Optional.empty();
+  }
+
+  /** Returns whether the consumer is closed, or has read the last row of its subscription. */
+  public boolean isFinished() {
+    return finished;
+  }
+
+  @Override
+  public void close() {
+    finished = true;
+    closeStream();
+  }
+
+  private Optional<SeriesRow> acceptRow(SeriesRow row) {
+    if (row.startMs() != lastStartMs) {
+      lastStartMs = row.startMs();
+      rowCountOfLastStart = 0;
+      repeatedRowCount = 0;
+    } else if (repeatedRowCount > 0) {
+      repeatedRowCount--;
+      return Optional.empty();
+    }
+    rowCountOfLastStart++;
+    return Optional.of(row);
+  }
+
+  private void tryOpenStream(Failover failover) throws IOException {
+    Attempt attempt =
+        failover.tryOpenStream(
+            Request.ofGet(Role.CONSUME, subscription.formatTarget(lastStartMs)),
+            transport.config.attemptTimeout(),
+            unused -> {});
+    if (attempt != null) {
+      Duration timeout =
+          Collections.max(List.of(MIN_READ_TIMEOUT, transport.config.attemptTimeout()));
+      InputStream body =
+          new InputStream() {
+            @Override
+            public int read() throws IOException {
+              byte[] buffer = new byte[1];
+              return read(buffer, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(buffer[0]);
+            }
+
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+              return attempt.readBytes(buffer, offset, length, timeout);
+            }
+          };
+      repeatedRowCount = rowCountOfLastStart;
+      stream = new OpenStream(attempt, new BufferedReader(new InputStreamReader(body, UTF_8)));
+    }
+  }
+
+  private void closeStream() {
+    OpenStream current = stream;
+    stream = null;
+    if (current != null) {
+      current.attempt().close();
+    }
+  }
+}

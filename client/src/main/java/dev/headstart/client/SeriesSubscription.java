@@ -1,0 +1,64 @@
+package dev.headstart.client;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of {@code GET /v1/matches/{match}/series}.
+ *
+ * @param interval a multiple of one second
+ * @param player the only player to read; null for all
+ * @param byPlayer whether each player has its own rows
+ * @param fromMs the earliest {@code startMs} of a row
+ * @param toMs every row starts before it
+ * @param follow false to end after the rows that are final
+ */
+public record SeriesSubscription(
+    String match,
+    Duration interval,
+    @Nullable String player,
+    boolean byPlayer,
+    long fromMs,
+    long toMs,
+    boolean follow) {
+  /** Follows the match's rows of one second, from the earliest. */
+  public static SeriesSubscription of(String match) {
+    return new SeriesSubscription(
+        match, Duration.ofSeconds(1), null, false, 0, Long.MAX_VALUE, true);
+  }
+
+  public SeriesSubscription withInterval(Duration newInterval) {
+    return new SeriesSubscription(match, newInterval, player, byPlayer, fromMs, toMs, follow);
+  }
+
+  public SeriesSubscription withPlayer(@Nullable String newPlayer) {
+    return new SeriesSubscription(match, interval, newPlayer, byPlayer, fromMs, toMs, follow);
+  }
+
+  public SeriesSubscription withByPlayer(boolean newByPlayer) {
+    return new SeriesSubscription(match, interval, player, newByPlayer, fromMs, toMs, follow);
+  }
+
+  public SeriesSubscription withRange(long newFromMs, long newToMs) {
+    return new SeriesSubscription(match, interval, player, byPlayer, newFromMs, newToMs, follow);
+  }
+
+  public SeriesSubscription withFollow(boolean newFollow) {
+    return new SeriesSubscription(match, interval, player, byPlayer, fromMs, toMs, newFollow);
+  }
+
+  String formatTarget(long startMs) {
+    return "/v1/matches/"
+        + Request.encodeComponent(match)
+        + "/series?interval="
+        + interval.toMillis()
+        + "ms&from_ms="
+        + startMs
+        + "&to_ms="
+        + toMs
+        + "&follow="
+        + follow
+        + (player == null ? "" : "&player=" + Request.encodeComponent(player))
+        + (byPlayer ? "&by=player" : "");
+  }
+}

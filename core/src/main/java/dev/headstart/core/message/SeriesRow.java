@@ -1,0 +1,19 @@
+package dev.headstart.core.message;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The scores of the messages of one match that were received in one interval.
+ *
+ * @param player set only in a series by player, and null there for the messages without one
+ * @param count the messages that have a score
+ * @param positiveCount the scores above 0.1
+ * @param negativeCount the scores below -0.1
+ */
+public record SeriesRow(
+    long startMs,
+    @Nullable String player,
+    long count,
+    double meanScore,
+    long positiveCount,
+    long negativeCount) {}
