@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that select a scenario's nights. */
@@ -25,13 +26,15 @@ final class ScenarioOptions {
       description = "For scenarios that have no vocabulary of their own (default: tuning).")
   String vocabularyName = "tuning";
 
+  @Mixin BackgroundOption background = new BackgroundOption();
+
   List<Long> listSeeds() {
     return parseSeeds("--seeds", seedRange);
   }
 
   TracePlan createPlan(Scenario scenario, long seed) {
     Vocabulary fallback = Names.parseName(Vocabulary.class, "vocabulary", vocabularyName);
-    return scenario.createPlan(seed, scenario.selectVocabulary(fallback));
+    return background.createPlan(scenario, seed, scenario.selectVocabulary(fallback));
   }
 
   static List<Long> parseSeeds(String option, String text) {

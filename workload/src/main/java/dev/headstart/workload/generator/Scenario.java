@@ -1,6 +1,9 @@
 package dev.headstart.workload.generator;
 
+import dev.headstart.core.InvalidInputException;
 import dev.headstart.workload.Names;
+import dev.headstart.workload.heldout.BackgroundTexts;
+import dev.headstart.workload.heldout.HeldOutNight;
 import dev.headstart.workload.independent.IndependentNight;
 
 /** The synthetic workloads. All have a baseline of 40,000 messages/s over their matches. */
@@ -8,8 +11,9 @@ public enum Scenario {
   DEMO(170, "one match: a decoy, then a warned goal with a 15x burst"),
   REFERENCE_NIGHT(ReferenceNight.DURATION_S, "10 to 14 bursts and three decoys per burst"),
   REFERENCE_NIGHT_20S(ReferenceNight.DURATION_S, "the same night with linear 20 s ramps only"),
-  INDEPENDENT_NIGHT(IndependentNight.DURATION_S, "a held-out night from a second generator"),
+  INDEPENDENT_NIGHT(IndependentNight.DURATION_S, "a night from a second generator"),
   SEARCH_NIGHT(SearchNight.DURATION_S, "four bursts whose warnings and texts vary with the seed"),
+  HELD_OUT_NIGHT(HeldOutNight.DURATION_S, "a night for final figures, over the texts of --background"),
   STEADY(120, "the baseline alone"),
   HOT_KEY(100, "one burst to 600,000/s with 80% on one key"),
   EVEN_KEYS(100, "the same burst spread over 22 keys"),
@@ -53,6 +57,11 @@ public enum Scenario {
     };
   }
 
+  public static TracePlan createHeldOutPlan(long seed, BackgroundTexts background) {
+    HeldOutNight night = new HeldOutNight(seed);
+    return new TracePlan(HeldOutNight.DURATION_S, night.getEvents(), night.getGroundTruth(), () -> night.openLines(background));
+  }
+
   public TracePlan createPlan(long seed) {
     return createPlan(seed, selectVocabulary(Vocabulary.TUNING));
   }
@@ -75,6 +84,7 @@ public enum Scenario {
       case SEARCH_NIGHT -> {
         return new SearchNight(seed, SearchOptions.NONE).createPlan();
       }
+      case HELD_OUT_NIGHT -> throw new InvalidInputException("held-out-night needs --background TRACE, an option of generate, evaluate and backtest");
       case STEADY -> {}
       case HOT_KEY -> ScenarioScripts.addSingleBurst(plan, 0.8);
       case EVEN_KEYS -> ScenarioScripts.addSingleBurst(plan, 1.0 / MatchTexts.PLAYER_COUNT);

@@ -114,7 +114,7 @@ class GeneratorTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Scenario.class)
+  @EnumSource(value = Scenario.class, mode = EnumSource.Mode.EXCLUDE, names = "HELD_OUT_NIGHT")
   void burstWindowsLieInsideTheTraceAndTruthIsReadBack(Scenario scenario, @TempDir Path directory)
       throws IOException {
     TracePlan plan = scenario.createPlan(9);
