@@ -657,6 +657,7 @@ components:
         p99_ms: {type: number}
         failing_scorers: {type: integer}
         quarantined_texts: {type: integer}
+        models: {type: object, additionalProperties: {type: integer}}
     MatchStatus:
       type: object
       required: [match, offered_rate, signals, alert]

@@ -62,7 +62,9 @@ public final class BrokerReporter {
               workers.stream().map(this::measureThroughput).toList(),
               failingIds,
               dispatcher.getFailingScorerCount(),
-              dispatcher.quarantinedTexts());
+              dispatcher.quarantinedTexts(),
+              workers.stream()
+                  .collect(Collectors.toMap(WorkerStatistics::model, worker -> 1, Integer::sum)));
       previousWorkers =
           workers.stream()
               .collect(

@@ -147,6 +147,7 @@ final class WorkerRegistry {
         statistics.add(
             new WorkerStatistics(
                 worker.workerId,
+                worker.model,
                 worker.ratePerSecond,
                 worker.scoredMessages,
                 worker.scoredTextBytes,

@@ -16,6 +16,7 @@ package dev.headstart.broker.dispatch;
  */
 public record WorkerStatistics(
     String workerId,
+    String model,
     double ratePerSecond,
     long scoredMessages,
     long scoredTextBytes,

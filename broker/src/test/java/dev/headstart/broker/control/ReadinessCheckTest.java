@@ -47,7 +47,9 @@ class ReadinessCheckTest {
   @Test
   void scorerOutageOnEveryWorkerIsNotReady() {
     check.checkLoad(
-        new LoadStatus(0, 0, 5, Map.of(Refusal.Reason.CAPACITY, 5.0), 0, 0, 0, 0, null, 4, 1), 4);
+        new LoadStatus(
+            0, 0, 5, Map.of(Refusal.Reason.CAPACITY, 5.0), 0, 0, 0, 0, null, 4, 1, Map.of()),
+        4);
     assertReadiness(Verdict.NOT_READY, Code.NO_WORKER, Code.OVER_CAPACITY, Code.TEXTS_QUARANTINED);
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param failingScorers the count of hot workers whose scorer fails on every text or does not
  *     return
  * @param quarantinedTexts the most texts that one broker reports as errors without scoring them
+ * @param models the count of hot workers that run each model
  */
 public record LoadStatus(
     double offeredRate,
@@ -26,6 +27,8 @@ public record LoadStatus(
     long backlog,
     @Nullable Double p99Ms,
     int failingScorers,
-    int quarantinedTexts) {
-  public static final LoadStatus EMPTY = new LoadStatus(0, 0, 0, Map.of(), 0, 0, 0, 0, null, 0, 0);
+    int quarantinedTexts,
+    Map<String, Integer> models) {
+  public static final LoadStatus EMPTY =
+      new LoadStatus(0, 0, 0, Map.of(), 0, 0, 0, 0, null, 0, 0, Map.of());
 }

@@ -13,7 +13,8 @@ public enum Scenario {
   REFERENCE_NIGHT_20S(ReferenceNight.DURATION_S, "the same night with linear 20 s ramps only"),
   INDEPENDENT_NIGHT(IndependentNight.DURATION_S, "a night from a second generator"),
   SEARCH_NIGHT(SearchNight.DURATION_S, "four bursts whose warnings and texts vary with the seed"),
-  HELD_OUT_NIGHT(HeldOutNight.DURATION_S, "a night for final figures, over the texts of --background"),
+  HELD_OUT_NIGHT(
+      HeldOutNight.DURATION_S, "a night for final figures, over the texts of --background"),
   STEADY(120, "the baseline alone"),
   HOT_KEY(100, "one burst to 600,000/s with 80% on one key"),
   EVEN_KEYS(100, "the same burst spread over 22 keys"),
@@ -59,7 +60,11 @@ public enum Scenario {
 
   public static TracePlan createHeldOutPlan(long seed, BackgroundTexts background) {
     HeldOutNight night = new HeldOutNight(seed);
-    return new TracePlan(HeldOutNight.DURATION_S, night.getEvents(), night.getGroundTruth(), () -> night.openLines(background));
+    return new TracePlan(
+        HeldOutNight.DURATION_S,
+        night.getEvents(),
+        night.getGroundTruth(),
+        () -> night.openLines(background));
   }
 
   public TracePlan createPlan(long seed) {
@@ -84,7 +89,9 @@ public enum Scenario {
       case SEARCH_NIGHT -> {
         return new SearchNight(seed, SearchOptions.NONE).createPlan();
       }
-      case HELD_OUT_NIGHT -> throw new InvalidInputException("held-out-night needs --background TRACE, an option of generate, evaluate and backtest");
+      case HELD_OUT_NIGHT ->
+          throw new InvalidInputException(
+              "held-out-night needs --background TRACE, an option of generate, evaluate and backtest");
       case STEADY -> {}
       case HOT_KEY -> ScenarioScripts.addSingleBurst(plan, 0.8);
       case EVEN_KEYS -> ScenarioScripts.addSingleBurst(plan, 1.0 / MatchTexts.PLAYER_COUNT);

@@ -64,7 +64,10 @@ public final class HeldOutNight {
 
   public GroundTruth getGroundTruth() {
     List<GroundTruth.Burst> sorted =
-        warnings.stream().map(this::describeBurst).sorted(Comparator.comparingLong(GroundTruth.Burst::peakMs)).toList();
+        warnings.stream()
+            .map(this::describeBurst)
+            .sorted(Comparator.comparingLong(GroundTruth.Burst::peakMs))
+            .toList();
     return new GroundTruth(
         GroundTruth.VERSION, "held-out-night", seed, "background", sorted, List.copyOf(decoys));
   }

@@ -32,8 +32,19 @@ enum Theme {
   /** Sentiment swings are listed twice, so that they are about a third of the text warnings. */
   static final List<Theme> WARNINGS =
       List.of(
-          PRESSURE, SPOT_KICK, TACKLE, SET_PIECE, PORTUGUESE, GERMAN, TURKISH, NAME, SYMBOLS, HOPE,
-          HOPE, DREAD, DREAD);
+          PRESSURE,
+          SPOT_KICK,
+          TACKLE,
+          SET_PIECE,
+          PORTUGUESE,
+          GERMAN,
+          TURKISH,
+          NAME,
+          SYMBOLS,
+          HOPE,
+          HOPE,
+          DREAD,
+          DREAD);
 
   private static final Map<Theme, List<String>> PHRASES = loadPhrases();
 

@@ -12,6 +12,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 
@@ -75,7 +76,20 @@ final class LoadMeter {
         Math.round(inputs.backlogCount()),
         p99Ms == 0 ? null : Double.valueOf((double) p99Ms),
         getHighestCount(LoadReport.Dispatch::failingScorers),
-        getHighestCount(LoadReport.Dispatch::quarantinedTexts));
+        getHighestCount(LoadReport.Dispatch::quarantinedTexts),
+        countWorkersByModel());
+  }
+
+  /** Every hot worker is connected to every broker, so the brokers' counts are not added. */
+  private Map<String, Integer> countWorkersByModel() {
+    Map<String, Integer> counts = new TreeMap<>();
+    for (DispatchSample sample : dispatchByBroker.values()) {
+      sample
+          .report()
+          .workerCountsByModel()
+          .forEach((model, count) -> counts.merge(model, count, Math::max));
+    }
+    return counts;
   }
 
   private int getHighestCount(ToIntFunction<LoadReport.Dispatch> count) {

@@ -4,6 +4,7 @@ import dev.headstart.autoscaler.admission.AdmissionReport;
 import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,5 +32,6 @@ public record LoadReport(
       List<WorkerThroughput> workers,
       List<String> failingWorkerIds,
       int failingScorers,
-      int quarantinedTexts) {}
+      int quarantinedTexts,
+      Map<String, Integer> workerCountsByModel) {}
 }

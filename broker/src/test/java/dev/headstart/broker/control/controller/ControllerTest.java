@@ -317,7 +317,8 @@ class ControllerTest {
                 .toList(),
             List.of(),
             0,
-            0);
+            0,
+            Map.of());
     harness.advanceTime(2000);
     assertThat(harness.update.fleet().agents()).isEqualTo(2);
   }

@@ -7,6 +7,7 @@ import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolWorker;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,7 @@ class WorkerHealthTest {
             .toList(),
         failingIds,
         0,
-        0);
+        0,
+        Map.of());
   }
 }
