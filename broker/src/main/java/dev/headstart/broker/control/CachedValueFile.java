@@ -3,6 +3,7 @@ package dev.headstart.broker.control;
 import dev.headstart.core.Json;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
+import dev.headstart.core.net.LogThrottle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
@@ -19,9 +20,11 @@ final class CachedValueFile<T> {
   private static final Logger LOG = LoggerFactory.getLogger(CachedValueFile.class);
   private static final int FORMAT_VERSION = 1;
 
+  private final LogThrottle throttle = new LogThrottle();
   private final Path file;
   private final Executor diskExecutor;
   private volatile T value;
+  private volatile boolean hasFailedWrite;
 
   /** Reads {@code file}. {@code diskExecutor} must run its tasks one at a time. */
   CachedValueFile(Path file, Class<T> type, T defaultValue, Executor diskExecutor)
@@ -42,7 +45,8 @@ final class CachedValueFile<T> {
   }
 
   synchronized void setValue(T newValue) {
-    if (!newValue.equals(value)) {
+    if (!newValue.equals(value) || hasFailedWrite) {
+      hasFailedWrite = false;
       value = newValue;
       diskExecutor.execute(this::writeFile);
     }
@@ -52,7 +56,10 @@ final class CachedValueFile<T> {
     try {
       DurableFiles.write(file, FORMAT_VERSION, Json.encode(value));
     } catch (IOException e) {
-      LOG.warn("Cannot write {}: {}", file, e.toString());
+      hasFailedWrite = true;
+      if (throttle.tryAcquire("write", System.nanoTime())) {
+        LOG.warn("Cannot write {}: {}", file, e.toString());
+      }
     }
   }
 }

@@ -28,6 +28,16 @@ class EpochFenceTest {
     assertThat(openFence().getHighestEpoch()).isEqualTo(3);
   }
 
+  @Test
+  void failedWriteIsRepeatedAtTheNextUpdate() throws IOException {
+    EpochFence fence = openFence();
+    Path blocker = Files.createDirectory(directory.resolve("epoch.tmp"));
+    assertThat(fence.acceptEpoch(5)).isTrue();
+    Files.delete(blocker);
+    assertThat(fence.acceptEpoch(5)).isTrue();
+    assertThat(openFence().getHighestEpoch()).isEqualTo(5);
+  }
+
   private EpochFence openFence() throws IOException {
     return new EpochFence(directory.resolve("epoch"), Runnable::run);
   }

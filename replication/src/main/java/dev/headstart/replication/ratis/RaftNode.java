@@ -87,7 +87,12 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
                 .setParameters(RatisRpcType.createParameters(outboundRpc))
                 .build());
     division = server.getDivision(groupId);
-    server.start();
+    try {
+      server.start();
+    } catch (IOException | RuntimeException | Error e) {
+      RatisInternals.stopOrphanedCacheEviction(division.getMemberId());
+      throw e;
+    }
     submitExecutor = resources.add(new SerialExecutor(context.group() + "-submit", threads));
     readBarrier = new ReadBarrier(context, division, adapter, quorum);
     leaderOperations = new LeaderOperations(context, division, quorum, outboundRpc, submitExecutor);

@@ -6,10 +6,12 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.net.URL;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
 
@@ -52,5 +54,16 @@ final class RatisInternals {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot access the cache eviction thread of Ratis", e);
     }
+  }
+
+  /**
+   * Ratis cannot close a log that it has failed to load. That log's eviction thread would keep its
+   * entries and its write buffer in memory for ever.
+   */
+  static void stopOrphanedCacheEviction(RaftGroupMemberId memberId) {
+    Thread[] threads = new Thread[2 * Thread.activeCount()];
+    Arrays.stream(threads, 0, Thread.enumerate(threads))
+        .filter(thread -> thread.getName().startsWith(memberId + "-cacheEviction"))
+        .forEach(Thread::interrupt);
   }
 }

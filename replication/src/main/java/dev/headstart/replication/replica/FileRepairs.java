@@ -2,8 +2,10 @@ package dev.headstart.replication.replica;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.headstart.replication.snapshot.SnapshotManifest.StoredFile;
 import dev.headstart.replication.snapshot.SnapshotStore;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -46,9 +48,7 @@ final class FileRepairs {
     SnapshotStore snapshots = storage.getSnapshots();
     for (String name : requests.keySet()) {
       var file = snapshots.getLatest().flatMap(manifest -> manifest.findFile(name));
-      if (file.isPresent()
-          && !snapshots.isIntact(file.get())
-          && storage.repairInPlace(file.get())) {
+      if (file.isPresent() && !canVerify(file.get()) && storage.repairInPlace(file.get())) {
         completeRepair(name);
       } else {
         damagedNames.add(name);
@@ -59,5 +59,16 @@ final class FileRepairs {
 
   void completeRepair(String name) {
     Optional.ofNullable(requests.remove(name)).ifPresent(request -> request.complete(null));
+  }
+
+  /** A bad sector fails every read. Overwriting a file with its verified bytes destroys nothing. */
+  private boolean canVerify(StoredFile file) throws IOException {
+    try {
+      return storage.getSnapshots().isIntact(file);
+    } catch (FileSystemException cannotOpen) {
+      throw cannotOpen;
+    } catch (IOException cannotRead) {
+      return false;
+    }
   }
 }

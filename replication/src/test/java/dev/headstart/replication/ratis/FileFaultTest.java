@@ -133,6 +133,20 @@ class FileFaultTest {
   }
 
   @Test
+  void rewritesAnUnreadableFileWithoutARestart() throws Exception {
+    Path directory = copyTemplate();
+    try (FileFaults faults = new FileFaults(directory);
+        ScriptedReplica replica = new ScriptedReplica(directory, false, logSource)) {
+      replica.waitUntil("it has started", () -> replica.getReplica().findNode().isPresent());
+      RaftNode node = replica.getReplica().findNode().orElseThrow();
+      faults.failFrom(operation -> operation.matches("read .*/state/values-0"), 1);
+      node.repairFile("values-0").join();
+      assertThat(faults.getFailedOperations()).hasSize(1);
+      assertThat(replica.getReplica().findNode()).containsSame(node);
+    }
+  }
+
+  @Test
   void survivesASampleOfFaults() throws Exception {
     List<Fault> faults = new ArrayList<>();
     for (Phase phase : Phase.values()) {

@@ -110,6 +110,20 @@ class NodeFailureTest extends RaftTestBase {
   }
 
   @Test
+  void failedLoadLeavesNoThread() throws Exception {
+    startScriptedFollower().close();
+    try (FileFaults faults = new FileFaults(group.getLogDirectory(1))) {
+      faults.failFrom(operation -> operation.startsWith("newInputStream log_"), 1);
+      assertThatThrownBy(this::startScriptedFollower).hasStackTraceContaining("injected fault");
+    }
+    waitUntil(
+        "the eviction thread ends",
+        () ->
+            Thread.getAllStackTraces().keySet().stream()
+                .noneMatch(thread -> thread.getName().contains("cacheEviction")));
+  }
+
+  @Test
   void durableStateDetectsALostEntryOrVote() throws Exception {
     RaftNode node = startScriptedFollower();
     group.requestVote(1, createVote(2, 2, createEntry(1, 1))).join();

@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.core.net.LogThrottle;
 import dev.headstart.core.record.SegmentRecord;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ public final class FileRepairer {
   private static final long APPLY_TIMEOUT_SECONDS = 10;
 
   private final Function<String, CompletableFuture<Void>> repairFile;
+  private final LogThrottle throttle = new LogThrottle();
   private final Set<String> filesInRepair = ConcurrentHashMap.newKeySet();
 
   public FileRepairer(Function<String, CompletableFuture<Void>> repairFile) {
@@ -29,7 +31,11 @@ public final class FileRepairer {
   @SuppressWarnings("FutureReturnValueIgnored")
   public void startRepair(DamagedFileException damage) {
     String fileName = damage.getFileName();
-    if (damage.needsRepair() && filesInRepair.add(fileName)) {
+    if (!damage.needsRepair()) {
+      if (throttle.tryAcquire(fileName, System.nanoTime())) {
+        LOG.warn("{}", damage.getMessage());
+      }
+    } else if (filesInRepair.add(fileName)) {
       LOG.warn("{}; repairing it from another replica", damage.getMessage());
       repairFile.apply(fileName).whenComplete((result, failure) -> filesInRepair.remove(fileName));
     }

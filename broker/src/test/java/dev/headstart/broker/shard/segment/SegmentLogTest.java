@@ -84,6 +84,22 @@ class SegmentLogTest {
     assertPayloads(reopenLog(log), payloads);
   }
 
+  @Test
+  void fileThatCannotBeOpenedNeedsARepairOnlyIfItIsMissing() throws IOException {
+    SegmentLog log = new SegmentLog(directory, "messages", 0);
+    log.append(1, 0, new byte[20], POLICY);
+    log.writePending();
+    Path file = ShardFixtures.listFiles(directory).get(0);
+    Files.delete(file);
+    assertThatThrownBy(() -> log.verifyPage(0))
+        .isInstanceOfSatisfying(
+            DamagedFileException.class, failure -> assertThat(failure.needsRepair()).isTrue());
+    Files.createSymbolicLink(file, file);
+    assertThatThrownBy(() -> log.verifyPage(0))
+        .isInstanceOfSatisfying(
+            DamagedFileException.class, failure -> assertThat(failure.needsRepair()).isFalse());
+  }
+
   private SegmentLog reopenLog(SegmentLog log) {
     SegmentLog reopened = new SegmentLog(directory, "messages", 0);
     reopened.restoreIndex(log.encodeIndex());
