@@ -56,3 +56,11 @@ Found by installing a cluster in five network namespaces and starting agents wit
 | No credentials, or a wrong broker address | The agent logged that it had started, and nothing else. | One warning per broker after 10 s, then one a minute. |
 | Another cluster's credentials | 77 exception lines in the agent's log. | Two lines per broker and minute, which name the remedy. |
 | A peer without TLS, in the broker's log | A hex dump of the peer's bytes at each attempt. | One line a minute, without the bytes. |
+
+## File permissions
+
+Data directories and recordings followed the umask, so every user of the machine could read the texts. A umask in the launcher would
+miss existing files and other launchers. `chmod 700` on whatever `--data-dir` names could lock everyone out of `/tmp`, and fails on a
+volume that belongs to root. So each start restricts the entries that Headstart creates, and the directory itself only if it has no
+others. New directories are created with mode 700, which also covers the files that Ratis creates in them. Traces and the local
+cluster's logs, which can quote a quarantined text, get mode 600.

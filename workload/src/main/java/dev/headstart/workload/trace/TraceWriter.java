@@ -2,6 +2,7 @@ package dev.headstart.workload.trace;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.headstart.core.io.PrivateFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,9 +24,10 @@ public final class TraceWriter implements AutoCloseable {
     generator.setRootValueSeparator(null);
   }
 
-  /** Creates or truncates {@code file}, and creates its parent directories. */
+  /** Creates or truncates {@code file} for its owner alone, and creates its parent directories. */
   public static TraceWriter create(Path file) throws IOException {
     OutputFiles.prepareOutput(file);
+    PrivateFiles.prepareFile(file);
     OutputStream output = Files.newOutputStream(file);
     boolean compressed = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
     return new TraceWriter(compressed ? new GZIPOutputStream(output, BUFFER_BYTES) : output);

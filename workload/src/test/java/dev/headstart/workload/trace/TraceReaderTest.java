@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -117,5 +118,13 @@ class TraceReaderTest {
     } finally {
       Files.delete(file);
     }
+  }
+
+  @Test
+  void writtenTraceIsReadableOnlyByItsOwner() throws IOException {
+    Path file = directory.resolve("recording.jsonl");
+    TraceWriter.create(file).close();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
   }
 }
