@@ -55,7 +55,7 @@ We found and read the commit of each of these 25. The last four were pull reques
 | 2851 | Snapshot RPCs lack call ids. | We do not use them. |
 | 2719 | Closing the log deadlocks with the cache eviction thread. | **Guarded**, by reading: we stop that thread first, through reflection. The test checks the order. |
 | 2722 | A write that `preAppend` rejects leaks its permit. | Our only rejection also ends the term, and the permits with it. Sizes are checked earlier. |
-| 2731 | Closing hangs if the apply thread fails meanwhile. | **Reproduced; guarded** for our state machines: `applyTransaction` never throws. See the limits. |
+| 2731 | Closing hangs if the apply thread fails meanwhile. | **Reproduced; guarded** for our state machines: `applyTransaction` never throws, and [a close stops the thread after 1 s](storage-errors.md). |
 | 2830 | A leader yields to an unreachable peer of higher priority. | We set no priorities. |
 | 2834 | A transfer that fails at once blocks all writes. | [Was already guarded](replicated-log.md). Tested. |
 | 2849 | Replies to concurrent transfers lack call ids. | Our transport matches replies itself. |
@@ -98,14 +98,8 @@ for pages that it has dropped. So that failure restores the files from the last 
 `Freshness` and `LagTimer` both sampled a leading index and timed a trailing one, and are now `IndexLag`. `HealthMonitor` makes every
 decision from it. `QuorumTracker` stays separate: it counts majorities for votes, commits and reads.
 
-## Limits
-
-- If Ratis's apply thread cannot read the log or write its member file just while the node closes, the close hangs until the broker restarts.
-- A node whose term file could not be written restarts with a new rejoin guard.
-- After a failed fsync of the log, the restarted node trusts what the page cache returns.
-
 ## Before an upgrade
 
 A broker refuses any Ratis jar but 3.3.1. Read the upstream changes to `RaftServerImpl`, `LeaderElection`, `LeaderStateImpl` and
 `raftlog.segmented`, change `RatisInternals.SUPPORTED_VERSION`, and run `mvn -pl replication -am test -Dheadstart.pause.seeds=100`.
-The tests find Ratis's threads by name and its code by log statement, so a renamed one fails them.
+Also run `FileFaultTest` with `-Plong-tests`. The tests find Ratis's threads by name and its code by log statement, so a renamed one fails them.

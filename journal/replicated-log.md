@@ -105,8 +105,31 @@ A third suspect came from reading the stream code: it dropped about two thirds o
 read that part again, which triples the cost of reading through the leader.
 
 `bin/benchmark failover` on one shared machine missed the contract for every failure before these changes (p99 3.6 to 26 s,
-stalls 0.36 to 1.33 s) and held it for all of them afterwards (docs/recovery.md). The load average also fell from over 200 to
+stalls 0.36 to 1.33 s) and held it for all of them afterwards (below). The load average also fell from over 200 to
 about 40, and the stream and consumer code changed too, so the gain cannot be attributed. A 90 s pause at 10,000/s stalled 555 ms.
+
+## Stalls at the peak
+
+Release 0.1 on one shared machine (32 cores, load average 33 to 47), 600,000 messages/s of real tweets with 80% on one key, `paced`
+scorer with no wait, one run. The fault hits that key's leader. The stall is the longest gap in any shard's output; the
+p99 covers the fault and the broker's restart. Every audit was clean. [guarantees.md](../docs/guarantees.md) has current figures, with partitions,
+slow disks and power loss on separate machines.
+
+```sh
+bin/benchmark failover --texts TWEETS.jsonl.gz
+bin/benchmark failover --texts TWEETS.jsonl.gz --brokers 4 --faults move_shard,move_shard
+```
+
+| Fault | Stall | p99 | Contract |
+|---|---|---|---|
+| None | 191 ms | 224 ms | held |
+| SIGKILL, restart after 5 s | 304 ms | 497 ms | held |
+| 15 s pause | 460 ms | 367 ms | held |
+| Restart with an empty disk | 338 ms | 1,447 ms | held |
+| Every write fails for 5 s | 402 ms | 1,847 ms | held |
+| Rolling restart | 290 ms | 655 ms | held |
+| Forced move to a follower | 106 ms | 160 ms | held |
+| Forced move to a fourth broker, twice | 173 and 140 ms | 2,559 and 1,111 ms | **missed**, held |
 
 ## Not tried
 

@@ -119,8 +119,8 @@ final class ClusterLoop implements AutoCloseable {
       actions.forEach(this::startAction);
     } catch (RuntimeException | Error e) {
 
-      view.set(core.getView().toFailedView());
       coreFailure.complete(e);
+      view.set(core.getView().toFailedView());
       replicas.close();
       throw e;
     }

@@ -89,7 +89,7 @@ public interface ShardService {
    */
   CompletableFuture<Long> findOffset(int shard, long timeMs);
 
-  /** Returns whether a reachable broker has less free space than {@code storage.min_free_disk}. */
+  /** Returns whether a group needs a broker with less than {@code storage.min_free_disk} free. */
   boolean isDiskFull();
 
   /**

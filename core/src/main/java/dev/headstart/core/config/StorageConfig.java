@@ -11,7 +11,8 @@ import java.time.Duration;
  * @param seriesRetention series stay readable for this long, and at least for {@code retention}
  * @param minStateRetention idle producers and keys are kept for {@code retention}, but at least
  *     this long, so that a short retention cannot turn a delayed retry into a duplicate
- * @param minFreeDisk ingress refuses batches while a broker has less free disk space than this
+ * @param minFreeDisk ingress refuses batches while a group has no majority with this much free disk
+ *     space
  * @param segmentSize the size at which a segment file is closed and the next one begins
  * @param cacheSize the memory in which a broker keeps the latest messages and scores of all shards
  * @param entryInterval the shortest mean time between log entries of a shard; a longer one saves

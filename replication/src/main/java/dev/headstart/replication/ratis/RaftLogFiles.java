@@ -242,7 +242,8 @@ public final class RaftLogFiles {
         entry.getKey().truncateTo(entry.getValue(), eraser);
       }
     }
-    if (proof.size() > 1 || discarded.stream().anyMatch(SegmentFile::isOpen)) {
+    long endIndex = last.index();
+    if (proof.size() > 1 || discarded.stream().anyMatch(next -> next.startIndex() > endIndex + 1)) {
       LOG.warn(
           "The log in {} is intact up to index {}; the other replicas supply the rest",
           storageDirectory,

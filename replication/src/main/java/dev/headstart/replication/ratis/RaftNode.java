@@ -48,6 +48,7 @@ import org.apache.ratis.util.LifeCycle;
  */
 public final class RaftNode implements ReplicatedGroup, AutoCloseable {
   private static final long HEALTH_CHECK_INTERVAL_MS = 40;
+  private static final long APPLY_TIMEOUT_AT_CLOSE_MS = 1000;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final RaftNodeContext context;
@@ -286,6 +287,8 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
 
   @Override
   public void close() {
+    CompletableFuture.delayedExecutor(APPLY_TIMEOUT_AT_CLOSE_MS, MILLISECONDS, Runnable::run)
+        .execute(() -> RatisInternals.stopApplying(division));
     resources.close();
     // Ratis returns at once if one of its own threads is already closing the division.
     long deadlineNs = System.nanoTime() + CLOSE_TIMEOUT.toNanos();

@@ -11,7 +11,10 @@ import java.util.Collections;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
 
@@ -47,13 +50,7 @@ final class RatisInternals {
 
   /** Closing a log joins this thread under a lock that the thread may await (RATIS-2719). */
   static void stopCacheEviction(RaftLog log) {
-    try {
-      Field field = log.getClass().getDeclaredField("cacheEviction");
-      field.setAccessible(true);
-      ((AwaitToRun) field.get(log)).close();
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot access the cache eviction thread of Ratis", e);
-    }
+    ((AwaitToRun) readField(log, "cacheEviction")).close();
   }
 
   /**
@@ -65,5 +62,26 @@ final class RatisInternals {
     Arrays.stream(threads, 0, Thread.enumerate(threads))
         .filter(thread -> thread.getName().startsWith(memberId + "-cacheEviction"))
         .forEach(Thread::interrupt);
+  }
+
+  /**
+   * Closing joins the apply thread, which first applies every committed entry. If a file operation
+   * of that thread fails meanwhile, it spins for ever (RATIS-2731). This lets it end at once.
+   */
+  @SuppressWarnings("unchecked")
+  static void stopApplying(RaftServer.Division division) {
+    Object updater =
+        ((Supplier<?>) readField(readField(division, "state"), "stateMachineUpdater")).get();
+    ((AtomicReference<Long>) readField(updater, "stopIndex")).set(RaftLog.INVALID_LOG_INDEX);
+  }
+
+  private static Object readField(Object owner, String name) {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(owner);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot read the field " + name + " of " + owner.getClass(), e);
+    }
   }
 }

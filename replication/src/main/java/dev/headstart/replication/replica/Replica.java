@@ -168,6 +168,8 @@ public final class Replica implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
+      // If handleFailure itself throws, as without memory, the core must start another run.
+      failed = closing.getCount() > 0;
       stopNode(failed ? stoppedReason : "stopped");
     }
   }

@@ -87,6 +87,7 @@ class FileFaultTest {
   static void createReplicas() throws IOException {
     template = root.resolve("template");
     try (ScriptedReplica replica = new ScriptedReplica(template, true, null)) {
+      replica.obtainVote(0, 1);
       for (int index = 0; index <= INITIAL_END.index(); index++) {
         replica.appendEntry(1, index, 1);
       }
@@ -115,7 +116,7 @@ class FileFaultTest {
             List.of(
                 // Ratis would format the directory.
                 new Fault(Phase.START, "listFiles .*/raft", 1, 1),
-                new Fault(Phase.START, "exists .*/raft-meta", 0, 2),
+
                 // Ratis would delete the open segment as empty.
                 new Fault(Phase.START, "length .*/log_inprogress_.*", 0, 1),
                 // Ratis would start in term 0.
@@ -125,7 +126,7 @@ class FileFaultTest {
                 // The term in memory exceeds the stored one.
                 new Fault(Phase.APPEND, "open .*/raft-meta.tmp", 0, 1),
                 // Ratis renames the empty temporary file over the stored term and vote.
-                new Fault(Phase.APPEND, "write .*/raft-meta.tmp", 1, 2),
+                new Fault(Phase.APPEND, "write .*/raft-meta.tmp", 1, 1),
                 // Ratis ignores a truncation that fails halfway.
                 new Fault(Phase.APPEND, "move .*/log_inprogress_.*", 0, 1),
                 new Fault(Phase.INSTALL_SNAPSHOT, "move .*/staging/.*", 0, 1)));
@@ -234,10 +235,10 @@ class FileFaultTest {
           end = runPhase(phase, replica);
           faults.stopFailing();
           operationCount = faults.getOperations().size();
-          assertComplete(replica, end);
+          assertComplete(replica, phase, end);
         }
         try (ScriptedReplica restarted = new ScriptedReplica(directory, false, null)) {
-          assertComplete(restarted, end);
+          assertComplete(restarted, phase, end);
         }
         FileTrees.deleteRecursively(directory);
         return new Outcome(operationCount, faults.getFailedOperations());
@@ -263,10 +264,9 @@ class FileFaultTest {
         return INITIAL_END;
       }
       case APPEND -> {
-        scripted.waitUntil("it votes", () -> scripted.requestVote(2, 2).orElse(false));
-        scripted.waitUntil("it votes again", () -> scripted.requestVote(0, 3).orElse(false));
+        scripted.obtainVote(2, 2);
+        scripted.obtainVote(0, 3);
         appendFinalEntries(scripted);
-        assertThat(scripted.requestVote(2, 3)).as("a second vote").isNotEqualTo(Optional.of(true));
       }
       case INSTALL_SNAPSHOT ->
           scripted.waitUntil(
@@ -289,7 +289,7 @@ class FileFaultTest {
     return FINAL_END;
   }
 
-  private static void assertComplete(ScriptedReplica replica, EntryPosition end) {
+  private static void assertComplete(ScriptedReplica replica, Phase phase, EntryPosition end) {
     replica.waitUntil(
         "its log is open",
         () -> {
@@ -299,6 +299,16 @@ class FileFaultTest {
           }
           return log != null;
         });
+    String votedFor = phase == Phase.INSTALL_SNAPSHOT || phase == Phase.COPY_LOG ? "" : "0";
+    DurableState state = new DurableState(end.term(), votedFor, end.index());
+    replica.waitUntil(
+        "it has synced " + state,
+        () ->
+            replica
+                .getReplica()
+                .findNode()
+                .map(RaftNode::getDurableState)
+                .equals(Optional.of(state)));
     replica.commitEntries(end);
     List<String> expected =
         LongStream.rangeClosed(1, end.index())

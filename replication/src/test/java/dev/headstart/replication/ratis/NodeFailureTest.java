@@ -77,6 +77,20 @@ class NodeFailureTest extends RaftTestBase {
     assertThat(node.getAppliedPosition().index()).isZero();
   }
 
+  @Test
+  void closeReturnsIfTheMemberFileCannotBeWrittenMeanwhile() throws Exception {
+    RaftNode node = startScriptedFollower();
+    try (FileFaults faults = new FileFaults(group.getLogDirectory(1))) {
+      faults.failFrom(operation -> operation.equals("open raft-meta.conf.tmp"), 1);
+      var beforeWrite = group.points.addBreakpoint(".*StateMachineUpdater: read lock");
+      group.points.runOnceAt(".*set stopIndex.*", beforeWrite::resumeThread);
+      group.sendAppend(1, createAppend(0, 1, 2, createEntry(1, 2))).join();
+      beforeWrite.awaitHit();
+      CompletableFuture.runAsync(node::close).get(30, SECONDS);
+      assertThat(faults.getFailedOperations()).hasSize(1);
+    }
+  }
+
   /** RATIS-2719: the eviction thread could wait for the lock under which it is joined. */
   @Test
   void cacheEvictionEndsBeforeTheLogIsLockedForClosing() throws Exception {

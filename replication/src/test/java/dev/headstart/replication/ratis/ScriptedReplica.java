@@ -28,9 +28,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -147,15 +149,24 @@ final class ScriptedReplica implements GroupDirectory, RaftGuard, AutoCloseable 
                 && replica.createReport().applied().equals(last));
   }
 
-  /** Returns empty if the replica does not answer. */
-  Optional<Boolean> requestVote(int candidateId, long term) {
+  /** Asks each new node once, so that no retry hides what a failed write has left on disk. */
+  void obtainVote(int candidateId, long term) {
+    Set<RaftNode> askedNodes = new HashSet<>();
+    waitUntil(
+        "it votes in term " + term,
+        () ->
+            replica.findNode().filter(askedNodes::add).isPresent()
+                && requestVote(candidateId, term));
+  }
+
+  private boolean requestVote(int candidateId, long term) {
     byte[] request =
         RaftRequests.createVote(candidateId, term, createEntry(term, 999)).toByteArray();
     return network
         .callHandler(1, ReplicaMessage.REQUEST_VOTE, request)
         .thenApply(reply -> RatisTypes.parseMessage(RequestVoteReplyProto.parser(), reply))
-        .thenApply(reply -> Optional.of(reply.getServerReply().getSuccess()))
-        .exceptionally(failure -> Optional.empty())
+        .thenApply(reply -> reply.getServerReply().getSuccess())
+        .exceptionally(failure -> false)
         .join();
   }
 
