@@ -279,6 +279,38 @@ paths:
         "200": {$ref: "#/components/responses/Settings"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/settings/calibration:
+    put:
+      operationId: putCalibration
+      summary: Replace the autoscaler section of the configuration
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [autoscaler]
+              properties:
+                autoscaler: {type: string, description: The section as YAML.}
+            example: {autoscaler: "min_lead: 40s"}
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteCalibration
+      summary: Restore the configured autoscaler section
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/settings/learned:
+    delete:
+      operationId: deleteLearned
+      summary: Discard the autoscaler's learned values
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/admin/cluster:
     get:
       operationId: getCluster
@@ -548,6 +580,8 @@ components:
             rejected_commands: {type: integer}
             recent_launch_failures: {type: integer, description: Launches and resumes that have failed since their agent's last successful one.}
             last_launch_error: {type: string}
+            planned_peak: {type: number, description: The highest total rate for which the reserve is sized.}
+            learned: {type: object, additionalProperties: {type: number}}
             tiers:
               type: array
               description: The warm tiers, fastest first.
@@ -714,6 +748,7 @@ components:
       properties:
         ceiling: {type: number}
         retention_ms: {type: integer}
+        calibration: {type: string}
         pin:
           type: object
           required: [workers, until]
@@ -729,6 +764,7 @@ components:
               match: {type: string}
               kickoff: {type: string}
               end: {type: string}
+              expected_peak: {type: number}
     CeilingRequest:
       type: object
       required: [ceiling]
@@ -752,6 +788,7 @@ components:
               match: {type: string}
               kickoff: {type: string}
               duration: {type: string}
+              expected_peak: {type: string}
     PinRequest:
       type: object
       required: [workers, duration]

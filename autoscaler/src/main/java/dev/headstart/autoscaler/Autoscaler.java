@@ -15,7 +15,6 @@ import dev.headstart.autoscaler.pool.PoolPlanner;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolTarget;
 import dev.headstart.autoscaler.pool.ReserveHolds;
-import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.WarmTier;
@@ -38,19 +37,20 @@ public final class Autoscaler {
   private static final long ALERT_SAVE_INTERVAL_MS = 2000;
   private static final long QUIET_SAVE_INTERVAL_MS = 30_000;
 
-  private final AdmissionConfig admission;
+  private final HeadstartConfig headstart;
   private final List<WarmTier> tiers;
-  private final String reserveLimitName;
   private final AutoscalerState initialState;
-  private final TrafficHistory history = new TrafficHistory();
   private final SignalStatistics statistics = new SignalStatistics();
   private final RampEstimator ramp;
-  private final WorkerRateEstimator workerRates;
   private final Forecaster forecaster;
   private final ReserveHolds holds;
   private final CapacityPolicy policy;
   private final PoolPlanner planner;
   private DelayEstimator delays;
+  private TrafficHistory history = new TrafficHistory();
+  private long wallClockMs;
+  private long resetId;
+  private WorkerRateEstimator workerRates;
   private boolean started;
   private long firstDecisionMs;
   private long lastDecisionMs;
@@ -61,13 +61,12 @@ public final class Autoscaler {
   /** Continues from {@code state}, which is {@link AutoscalerState#INITIAL} in a new cluster. */
   public Autoscaler(HeadstartConfig headstart, AutoscalerState state) {
     AutoscalerConfig config = headstart.autoscaler();
-    admission = headstart.admission();
+    this.headstart = headstart;
     tiers = headstart.listWarmTiers();
-    reserveLimitName = config.maxPeak().isPresent() ? "max_peak" : "max_warm_workers";
     initialState = state;
     ramp = new RampEstimator(config.minRamp().toMillis());
     workerRates = new WorkerRateEstimator(config.workerRate().perSecond());
-    delays = new DelayEstimator(tiers, LearnedValues.fromConfig(headstart));
+    delays = new DelayEstimator(headstart, LearnedValues.fromConfig(headstart));
     forecaster = new Forecaster(config, statistics, ramp);
     holds = new ReserveHolds(config.idleTimeout().toMillis());
     policy = new CapacityPolicy(headstart, holds);
@@ -86,9 +85,14 @@ public final class Autoscaler {
     if (nowMs - lastDecisionMs > MAX_DECISION_GAP_MS) {
       firstDecisionMs = nowMs;
     }
+    boolean reset = observation.settings().resetId() != resetId;
+    if (reset) {
+      resetLearnedValues(observation.settings().resetId());
+    }
+    ageLearnedValues(observation.wallClockMs());
     workerRates.addReports(observation.throughput(), observation.workers());
-    delays.observeWorkers(observation.workers(), firstDecisionMs);
-    double ceiling = observation.settings().resolveCeiling(admission);
+    delays.observeWorkers(observation.workers(), firstDecisionMs, nowMs);
+    double ceiling = observation.settings().resolveCeiling(headstart.admission());
     forecaster.addInputs(observation.digests(), observation.events(), ceiling, nowMs);
     LearnedValues learned = getLearnedValues();
     ClusterForecast forecast =
@@ -96,6 +100,7 @@ public final class Autoscaler {
     history.addRate(
         forecast.getOfferedRate(),
         forecast.complete() && !forecast.inWarnedBurst() && !policy.isRateDistorted(),
+        ceiling,
         nowMs);
 
     Fleet fleet =
@@ -111,6 +116,7 @@ public final class Autoscaler {
         policy.chooseTarget(observation, forecast, learned, fleet, nowMs - lastDecisionMs, nowMs);
     PoolPlan plan =
         planner.planActions(target.raiseLevels(pending.overdueCapacity()), fleet, nowMs);
+    delays.streamTiersToProbe().forEach(index -> PoolPlanner.planProbe(index + 1, fleet, plan));
     lastDecisionMs = nowMs;
 
     List<String> limits = new ArrayList<>(plan.limits());
@@ -118,7 +124,7 @@ public final class Autoscaler {
       limits.add("ceiling");
     }
     if (holds.isReserveNeeded() && target.getTotalCapacity() < ceiling) {
-      limits.add(reserveLimitName);
+      limits.add(policy.getPeakRate() < ceiling ? "max_peak" : "max_warm_workers");
     }
     if (target.shrink() == PoolTarget.Shrink.NONE) {
       limits.add("shrink_hold");
@@ -134,6 +140,7 @@ public final class Autoscaler {
             target.getHotCapacity(),
             target.getTotalCapacity(),
             ceiling,
+            policy.getPeakRate(),
             learned.workerRate(),
             learned.coldStartMs(),
             learned.resumeMs());
@@ -145,8 +152,9 @@ public final class Autoscaler {
         limits,
         forecast.matches(),
         pending.outlook(),
+        learned,
         !holds.isReserveNeeded(),
-        pollSaveDue(forecast, nowMs));
+        pollSaveDue(forecast, nowMs) || reset);
   }
 
   /**
@@ -165,11 +173,15 @@ public final class Autoscaler {
     }
     holds.restoreHolds(state.idleMs(), state.coverHoldMs(), !state.warnings().isEmpty());
     statistics.restoreOutcomes(state.signalOutcomes());
+    if (state.resetId() != resetId) {
+      resetLearnedValues(state.resetId());
+    }
+    wallClockMs = state.wallClockMs();
     LearnedValues learned = state.learned();
     if (learned != null) {
       ramp.restoreRamp(learned.rampMs());
       workerRates.restoreMeanRate(learned.workerRate());
-      delays = new DelayEstimator(tiers, learned);
+      delays = new DelayEstimator(headstart, learned);
       history.restoreProfile(learned.getTrafficOrEmpty());
     }
   }
@@ -184,7 +196,26 @@ public final class Autoscaler {
             holds.getIdleMs(),
             holds.getCoverHoldMs(),
             getLearnedValues(),
-            statistics.getOutcomes());
+            statistics.getOutcomes(),
+            wallClockMs,
+            resetId);
+  }
+
+  private void resetLearnedValues(long newResetId) {
+    resetId = newResetId;
+    ramp.restoreRamp(0);
+    workerRates = new WorkerRateEstimator(headstart.autoscaler().workerRate().perSecond());
+    delays = new DelayEstimator(headstart, LearnedValues.fromConfig(headstart));
+    history = new TrafficHistory();
+  }
+
+  /** Uses the wall clock, so that the time for which the cluster was stopped counts too. */
+  private void ageLearnedValues(long nextWallClockMs) {
+    long elapsedMs = wallClockMs == 0 ? 0 : Math.max(0, nextWallClockMs - wallClockMs);
+    wallClockMs = nextWallClockMs;
+    ramp.advanceTime(elapsedMs);
+    delays.advanceTime(elapsedMs);
+    history.advanceTime(elapsedMs);
   }
 
   private LearnedValues getLearnedValues() {

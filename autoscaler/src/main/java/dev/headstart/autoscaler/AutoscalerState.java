@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param idleMs time since a match was last live
  * @param coverHoldMs how much longer workers that do not fit in the warm pool stay hot
  * @param learned the measured values, or null to start from the configuration
+ * @param wallClockMs Unix time of the saving, from which {@code learned} ages; 0 in release 0.2
+ * @param resetId the {@link RuntimeSettings#resetId} since which {@code learned} was measured
  */
 public record AutoscalerState(
     Map<String, List<Warning>> warnings,
@@ -25,7 +27,9 @@ public record AutoscalerState(
     long idleMs,
     long coverHoldMs,
     @Nullable LearnedValues learned,
-    List<SignalOutcome> signalOutcomes) {
+    List<SignalOutcome> signalOutcomes,
+    long wallClockMs,
+    long resetId) {
   public static final AutoscalerState INITIAL =
-      new AutoscalerState(Map.of(), false, 0, 0, null, List.of());
+      new AutoscalerState(Map.of(), false, 0, 0, null, List.of(), 0, 0);
 }

@@ -18,6 +18,7 @@ import dev.headstart.autoscaler.pool.ReserveHolds;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -29,7 +30,6 @@ final class CapacityPolicy {
   private static final double SHRINK_TOLERANCE = 0.03;
   private static final double MIN_SUSPENDING_OF_RESERVE = 0.05;
   private static final double STANDBY_OF_CEILING = 0.15;
-  private static final double STANDBY_OF_MEAN_RATE = 2;
 
   // A new controller has no rate history, so it cannot see a ramp that is in progress.
   private static final long START_UP_HOLD_MS = 15_000;
@@ -64,7 +64,9 @@ final class CapacityPolicy {
   private final ReserveHolds holds;
   private final double spareShare;
   private final double[] targets;
+  private final KickoffCover kickoffs = new KickoffCover();
   private long uptimeMs;
+  private double peakRate;
 
   CapacityPolicy(HeadstartConfig headstart, ReserveHolds holds) {
     this.headstart = headstart;
@@ -96,9 +98,15 @@ final class CapacityPolicy {
         hotCapacity,
         nowMs);
     shortage.setRefusing(feedback.isRefusing(nowMs), supply.getSlowestResumeMs());
+    List<RuntimeSettings.Fixture> fixtures =
+        settings.listFixturesWithin(2 * learned.coldStartMs() + 60_000, observation.wallClockMs());
+    // Unknown traffic counts as live, and no event ends a match: a wrong one must not remove cover.
     holds.advanceTime(
         elapsedMs,
-        isMatchLive(observation, forecast, learned),
+        forecast.load() > 0
+            || !forecast.complete()
+            || !observation.events().isEmpty()
+            || !fixtures.isEmpty(),
         forecast.alertAgeMs().isPresent() || feedback.isRefusing(nowMs));
 
     double load =
@@ -106,12 +114,28 @@ final class CapacityPolicy {
             ? Math.min(forecast.load(), shortage.getCapacityLimit())
             : forecast.load();
     BurstLimits limits =
-        BurstLimits.create(config, learned, load, forecast.getBaselineRate(), ceiling)
+        BurstLimits.create(
+                config,
+                learned,
+                load,
+                forecast.getBaselineRate(),
+                ceiling,
+                settings.resolvePeak(headstart, fixtures))
             .withHeadroom(config.headroom() * Math.min(load, forecast.lastingLoad()));
+    peakRate = limits.peakRate();
     Demand demand =
         holds.isReserveNeeded()
             ? findDemand(forecast, supply, limits, nowMs)
             : new Demand(targets.length, feedback.getDrainCapacity(0));
+    demand.raiseTo(
+        "an announced kickoff",
+        kickoffs.getCapacity(
+            observation,
+            fixtures,
+            forecast,
+            Math.max(
+                learned.getTrafficOrEmpty().meanRate(),
+                CapacityPlanner.TYPICAL_LOAD_OF_CEILING * ceiling)));
     for (int level = 0; level < targets.length; level++) {
       double capacity = demand.levels[level];
       // A resume is billed without scoring, so following every fluctuation costs more than it
@@ -146,6 +170,11 @@ final class CapacityPolicy {
             : Double.POSITIVE_INFINITY,
         chooseShrink(forecast),
         forecast.describePhase() + ": " + reason);
+  }
+
+  /** Returns the highest total rate for which the latest target was sized. */
+  double getPeakRate() {
+    return peakRate;
   }
 
   /** Returns whether waiting or retrying producers make the offered rate differ from the demand. */
@@ -212,19 +241,6 @@ final class CapacityPolicy {
       return 0;
     }
     TrafficProfile traffic = learned.getTrafficOrEmpty();
-    return Math.min(
-        ceiling, Math.max(STANDBY_OF_CEILING * ceiling, STANDBY_OF_MEAN_RATE * traffic.meanRate()));
-  }
-
-  /**
-   * Unknown traffic counts as live, and no event ends a match: a wrong one must not remove cover.
-   */
-  private static boolean isMatchLive(
-      Observation observation, ClusterForecast forecast, LearnedValues learned) {
-    long reserveLeadMs = 2 * learned.coldStartMs() + 60_000;
-    return forecast.load() > 0
-        || !forecast.complete()
-        || !observation.events().isEmpty()
-        || observation.settings().hasFixtureWithin(reserveLeadMs, observation.wallClockMs());
+    return Math.max(STANDBY_OF_CEILING * ceiling, 2 * traffic.meanRate());
   }
 }

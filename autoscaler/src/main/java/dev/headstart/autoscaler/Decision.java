@@ -1,6 +1,7 @@
 package dev.headstart.autoscaler;
 
 import dev.headstart.autoscaler.admission.CapacityOutlook;
+import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.pool.PoolAction;
@@ -24,5 +25,6 @@ public record Decision(
     List<String> limits,
     List<MatchForecast> matches,
     CapacityOutlook outlook,
+    LearnedValues learned,
     boolean idle,
     boolean stateChanged) {}

@@ -5,6 +5,7 @@ package dev.headstart.autoscaler;
  *
  * @param forecastRate the highest rate expected within one resume delay, without the hedge
  * @param pendingCapacity capacity that is starting or resuming
+ * @param peakRate the highest total rate for which the hedge and the reserve are sized
  * @param workerRate learned mean rate of one worker
  * @param coldStartMs learned cold-start delay
  * @param resumeMs learned resume delay
@@ -19,6 +20,7 @@ public record DecisionInputs(
     double targetHotCapacity,
     double targetTotalCapacity,
     double ceiling,
+    double peakRate,
     double workerRate,
     long coldStartMs,
     long resumeMs) {}

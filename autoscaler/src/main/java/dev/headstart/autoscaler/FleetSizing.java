@@ -62,6 +62,8 @@ public record FleetSizing(
             planner.planCover(supply, limits, OptionalLong.of(config.maxLead().toMillis())),
             reserve);
     int peakCount = countWorkers(config, getPeakCapacity(config, ceiling));
+    double[] peakLevels = new double[quietCounts.length];
+    Arrays.fill(peakLevels, getPeakCapacity(config, ceiling));
     return new FleetSizing(
         quietCounts[0],
         Arrays.stream(quietCounts).skip(1).sum(),
@@ -71,7 +73,7 @@ public record FleetSizing(
         config.maxWorkers() * config.workerRate().perSecond() >= ceiling,
         computeCores(headstart, quietCounts),
         computeCores(headstart, alertCounts),
-        computeCores(headstart, Math.min(peakCount, config.maxWorkers())));
+        computeCores(headstart, distributeWorkers(headstart, peakLevels, reserve)));
   }
 
   /** Returns the messages per second of hot plus warm capacity that {@code ceiling} needs. */
@@ -88,7 +90,8 @@ public record FleetSizing(
   private static int[] distributeWorkers(
       HeadstartConfig headstart, double[] levels, double reserve) {
     AutoscalerConfig config = headstart.autoscaler();
-    int remainingCount = Math.min(config.maxWorkers(), countWorkers(config, reserve));
+    int remainingCount =
+        Math.min(config.maxWorkers(), countWorkers(config, Math.max(reserve, levels[0])));
     int[] counts = new int[levels.length];
     int assignedCount = 0;
     for (int level = 0; level < levels.length - 1; level++) {

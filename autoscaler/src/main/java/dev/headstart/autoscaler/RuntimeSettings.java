@@ -1,6 +1,8 @@
 package dev.headstart.autoscaler;
 
 import dev.headstart.core.config.AdmissionConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.Rate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +12,23 @@ import org.jspecify.annotations.Nullable;
  * @param ceiling messages per second that replace {@code admission.ceiling}, or null
  * @param fixtures scheduled matches, for which the reserve is ready at the start time
  * @param pin a temporary lower bound of the hot pool, or null
+ * @param calibration YAML that replaces keys of the {@code autoscaler} section, or null
+ * @param resetId changes whenever the learned values are to be discarded
  */
-public record RuntimeSettings(@Nullable Double ceiling, List<Fixture> fixtures, @Nullable Pin pin) {
+public record RuntimeSettings(
+    @Nullable Double ceiling,
+    List<Fixture> fixtures,
+    @Nullable Pin pin,
+    @Nullable String calibration,
+    long resetId) {
   public static final RuntimeSettings NONE = new RuntimeSettings(null, List.of(), null);
 
-  /** A scheduled match. */
-  public record Fixture(String match, long startMs, long endMs) {}
+  public RuntimeSettings(@Nullable Double ceiling, List<Fixture> fixtures, @Nullable Pin pin) {
+    this(ceiling, fixtures, pin, null, 0);
+  }
+
+  /** A scheduled match. {@code expectedPeak} is in messages per second, or 0 if it is unknown. */
+  public record Fixture(String match, long startMs, long endMs, double expectedPeak) {}
 
   /** Keeps at least {@code workerCount} workers hot until {@code untilMs}. */
   public record Pin(int workerCount, long untilMs) {}
@@ -23,6 +36,25 @@ public record RuntimeSettings(@Nullable Double ceiling, List<Fixture> fixtures, 
   /** Returns the ceiling in effect, in messages per second. */
   public double resolveCeiling(AdmissionConfig admission) {
     return ceiling != null ? ceiling : admission.ceiling().perSecond();
+  }
+
+  /**
+   * Returns the highest expected total rate. The {@code current} fixtures replace {@code max_peak},
+   * and so does a raised ceiling, because {@code max_peak} was chosen for a smaller audience.
+   */
+  double resolvePeak(HeadstartConfig config, List<Fixture> current) {
+    double limit = resolveCeiling(config.admission());
+    double configuredPeak =
+        config
+            .autoscaler()
+            .maxPeak()
+            .map(Rate::perSecond)
+            .filter(unused -> limit <= config.admission().ceiling().perSecond())
+            .orElse(limit);
+    double expectedPeak = current.stream().mapToDouble(Fixture::expectedPeak).sum();
+    return !current.isEmpty() && current.stream().allMatch(fixture -> fixture.expectedPeak() > 0)
+        ? expectedPeak
+        : Math.max(configuredPeak, expectedPeak);
   }
 
   int getPinnedWorkerCount(long wallClockMs) {
@@ -33,10 +65,11 @@ public record RuntimeSettings(@Nullable Double ceiling, List<Fixture> fixtures, 
     return fixtures.stream().anyMatch(fixture -> fixture.startMs() > wallClockMs);
   }
 
-  /** Returns whether a fixture is in progress or starts within {@code leadMs}. */
-  boolean hasFixtureWithin(long leadMs, long wallClockMs) {
+  /** Returns the fixtures that are in progress or start within {@code leadMs}. */
+  List<Fixture> listFixturesWithin(long leadMs, long wallClockMs) {
     return fixtures.stream()
-        .anyMatch(
-            fixture -> wallClockMs + leadMs >= fixture.startMs() && wallClockMs < fixture.endMs());
+        .filter(
+            fixture -> wallClockMs + leadMs >= fixture.startMs() && wallClockMs < fixture.endMs())
+        .toList();
   }
 }

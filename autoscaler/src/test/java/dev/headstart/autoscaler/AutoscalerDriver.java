@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -40,6 +41,7 @@ final class AutoscalerDriver {
   List<String> warningWords = List.of("zork", "blip", "quux", "frob");
   boolean sendDigests = true;
   BacklogReading backlog = new BacklogReading(0, 0, 0);
+  ToLongFunction<String> resumeMsByTier = tier -> 10_000;
   RuntimeSettings settings = RuntimeSettings.NONE;
 
   /** Starts without workers, and runs until the reserve is built. */
@@ -114,7 +116,8 @@ final class AutoscalerDriver {
   private boolean isReady(PoolWorker worker) {
     long ageMs = nowMs - worker.stateSinceMs();
     return (worker.state() == PoolState.STARTING && ageMs >= 60_000)
-        || (worker.state() == PoolState.RESUMING && ageMs >= 10_000);
+        || (worker.state() == PoolState.RESUMING
+            && ageMs >= resumeMsByTier.applyAsLong(worker.tier()));
   }
 
   private TrafficDigest createDigest() {
@@ -135,14 +138,15 @@ final class AutoscalerDriver {
     switch (action.type()) {
       case LAUNCH ->
           IntStream.range(0, action.count())
-              .forEach(unused -> setState("w" + launchCount++, PoolState.STARTING));
-      case RESUME -> action.workerIds().forEach(id -> setState(id, PoolState.RESUMING));
-      case SUSPEND -> action.workerIds().forEach(id -> setState(id, PoolState.WARM));
+              .forEach(unused -> setState("w" + launchCount++, PoolState.STARTING, ""));
+      case RESUME ->
+          action.workerIds().forEach(id -> setState(id, PoolState.RESUMING, action.tier()));
+      case SUSPEND -> action.workerIds().forEach(id -> setState(id, PoolState.WARM, action.tier()));
       case TERMINATE -> action.workerIds().forEach(workers::remove);
     }
   }
 
-  private void setState(String id, PoolState state) {
-    workers.put(id, new PoolWorker(id, state, nowMs));
+  private void setState(String id, PoolState state, String tier) {
+    workers.put(id, new PoolWorker(id, state, nowMs, tier, id));
   }
 }

@@ -9,6 +9,8 @@ import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.message.MatchEventType;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +39,90 @@ class LearnedStateTest {
   }
 
   @Test
+  void resetDiscardsWhatWasLearnedAlsoForASuccessor() {
+    AutoscalerDriver driver = new AutoscalerDriver(HeadstartConfig.DEFAULTS);
+    long quietCount = driver.countWorkers(PoolState.HOT);
+    driver.runBurst();
+    driver.runSeconds(60);
+    assertThat(driver.countWorkers(PoolState.HOT)).isGreaterThan(2 * quietCount);
+
+    driver.settings = new RuntimeSettings(null, List.of(), null, null, 1);
+    driver.failOver();
+    driver.runSeconds(30);
+
+    assertThat(driver.countWorkers(PoolState.HOT)).isEqualTo(quietCount);
+  }
+
+  @Test
+  void returnsToTheWarmPoolAfterAnEpisodeOfSlowResumes() {
+    AutoscalerDriver driver = new AutoscalerDriver(HeadstartConfig.DEFAULTS);
+    driver.resumeMsByTier = tier -> 50_000;
+    driver.sendEvent(MatchEventType.GOAL);
+    driver.runSeconds(600);
+    assertThat(driver.countWorkers(PoolState.HOT)).isGreaterThan(550);
+
+    driver.resumeMsByTier = tier -> 10_000;
+    driver.runSeconds(1800);
+
+    assertThat(driver.countWorkers(PoolState.HOT)).isLessThan(150);
+  }
+
+  @Test
+  void avoidsATierWhoseResumesHaveHung() {
+    AutoscalerDriver driver =
+        new AutoscalerDriver(
+            HeadstartConfig.DEFAULTS.with(
+                "warm_pool.tiers",
+                "[{name: a, kind: frozen, resume: 1s, price: 0.35}, {name: b, kind: hibernated, resume: 10s, price: 0.1}]"));
+    driver.resumeMsByTier = tier -> tier.equals("a") ? Long.MAX_VALUE : 10_000;
+    for (int burst = 0; burst < 2; burst++) {
+      driver.runSeconds(120);
+      driver.sendEvent(MatchEventType.GOAL);
+      driver.runSeconds(25);
+      if (burst == 0) {
+        driver.runBurst();
+      }
+    }
+
+    assertThat(driver.countWorkers(PoolState.HOT)).isGreaterThan(450);
+  }
+
+  /** Each week has a backfill at noon, a trickle, and a match; the cluster is off in between. */
+  @Test
+  void aSeasonKeepsItsPeakAndForgetsItsBackfills() {
+    AutoscalerDriver driver =
+        new AutoscalerDriver(HeadstartConfig.DEFAULTS.with("autoscaler.max_peak", "200k/s"));
+    long firstQuietCount = driver.countWorkers(PoolState.HOT);
+    for (int week = 0; week < 10; week++) {
+      driver.sendEvent(MatchEventType.GOAL);
+      driver.runSeconds(20);
+      driver.runBurst();
+      skipHours(driver, 7 * 24 - 8);
+      for (int part = 0; week % 5 == 4 && part < 4; part++) {
+        driver.rate = part % 2 == 0 ? 2000 : 390_000;
+        driver.runSeconds(60);
+      }
+      driver.rate = 5;
+      driver.runSeconds(60);
+      skipHours(driver, 8);
+      driver.rate = 40_000;
+      driver.runSeconds(180);
+
+      assertThat(driver.countWorkers(PoolState.HOT))
+          .as("week %d", week)
+          .isLessThan(firstQuietCount + 10);
+      assertThat(driver.decision.inputs().peakRate())
+          .as("week %d", week)
+          .isBetween(300_000.0, 400_000.0);
+    }
+  }
+
+  private static void skipHours(AutoscalerDriver driver, int hours) {
+    driver.failOver();
+    driver.nowMs += Duration.ofHours(hours).toMillis();
+  }
+
+  @Test
   void continuesFromTheStateThatTheFirstReleaseSaved() {
     String json =
         """
@@ -57,6 +143,6 @@ class LearnedStateTest {
     assertThat(autoscaler.getState(0))
         .isEqualTo(
             new AutoscalerState(
-                saved.warnings(), false, 0, 291_000, expected, saved.signalOutcomes()));
+                saved.warnings(), false, 0, 291_000, expected, saved.signalOutcomes(), 0, 0));
   }
 }

@@ -19,13 +19,39 @@ class ReserveTest {
     long kickoffMs = driver.nowMs + 1_600_000;
     driver.settings =
         new RuntimeSettings(
-            null, List.of(new RuntimeSettings.Fixture("m2", kickoffMs, kickoffMs + 1000)), null);
+            null, List.of(new RuntimeSettings.Fixture("m2", kickoffMs, kickoffMs + 1000, 0)), null);
     driver.runSeconds(1300);
     assertThat(driver.countWorkers(PoolState.WARM)).isZero();
     assertThat(driver.countWorkers(PoolState.HOT)).isEqualTo(2);
     driver.runSeconds(300);
     assertThat(driver.countWorkers(PoolState.HOT) + driver.countWorkers(PoolState.WARM))
         .isEqualTo(630);
+  }
+
+  @Test
+  void holdsTheOpeningLoadHotForAnAnnouncedKickoff() {
+    driver.rate = 0;
+    long kickoffMs = driver.nowMs + 1_600_000;
+    driver.settings =
+        new RuntimeSettings(
+            null,
+            List.of(new RuntimeSettings.Fixture("m1", kickoffMs, kickoffMs + 9_000_000, 200_000)),
+            null);
+    driver.runSeconds(1600);
+
+    assertThat(driver.countWorkers(PoolState.HOT)).isBetween(50L, 70L);
+    assertThat(driver.countWorkers(PoolState.HOT) + driver.countWorkers(PoolState.WARM))
+        .isEqualTo(210);
+  }
+
+  @Test
+  void aRaisedCeilingReplacesMaxPeak() {
+    AutoscalerDriver capped =
+        new AutoscalerDriver(HeadstartConfig.DEFAULTS.with("autoscaler.max_peak", "200k/s"));
+    capped.settings = new RuntimeSettings(800_000.0, List.of(), null);
+    capped.runSeconds(1);
+
+    assertThat(capped.launchCount).isEqualTo(840);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.headstart.cli;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
+import dev.headstart.simulator.Improvements;
 import dev.headstart.simulator.Outcome;
 import dev.headstart.simulator.Simulator;
 import dev.headstart.simulator.Trial;
@@ -39,7 +40,10 @@ final class NightCostEstimate {
           "Warnings that raise an alert but precede no burst (default: ${DEFAULT-VALUE}).")
   int decoyCount = 18;
 
-  String describeCost(HeadstartConfig config, Rate baseline, double coreHourPrice) {
+  /** The text for the user, and the verdict. */
+  record Estimate(String description, boolean contractHeld) {}
+
+  Estimate estimateCost(HeadstartConfig config, Rate baseline, double coreHourPrice) {
     checkOptions();
     PlanningNight night =
         new PlanningNight(
@@ -50,30 +54,35 @@ final class NightCostEstimate {
             decoyCount);
     // The night's empty texts stand for texts of the reference length.
     HeadstartConfig simulated = config.with("simulation.text_cost_share", "0");
+    Workload workload = Workload.fromPlan(night.createPlan(), 1);
     List<Outcome> outcomes =
         Simulator.runTrials(
-            Workload.fromPlan(night.createPlan(), 1),
+            workload,
             List.of(
                 Trial.ofConfiguredPolicy(simulated),
                 Trial.ofDefaults(PolicyKind.STATIC, simulated)));
     Report.Cost cost = outcomes.get(0).cost();
-    return String.format(
-        Locale.ROOT,
-        """
+    String description =
+        String.format(
+            Locale.ROOT,
+            """
         A simulated night of %d min with %d bursts and %d decoys costs %.2f, and %s the contract.
           %.1f core-hours: %.1f hot, %.1f starting, %.1f warm, %.1f brokers
           %.0f%% of the cost of the peak fleet all night""",
-        duration.toMinutes(),
-        burstCount,
-        decoyCount,
-        cost.coreSeconds() / SECONDS_PER_HOUR * coreHourPrice,
-        outcomes.get(0).contractHeld() ? "holds" : "MISSES",
-        cost.coreSeconds() / SECONDS_PER_HOUR,
-        cost.hot() / SECONDS_PER_HOUR,
-        cost.starting() / SECONDS_PER_HOUR,
-        cost.warm() / SECONDS_PER_HOUR,
-        cost.broker() / SECONDS_PER_HOUR,
-        100 * cost.coreSeconds() / outcomes.get(1).getCoreSeconds());
+            duration.toMinutes(),
+            burstCount,
+            decoyCount,
+            cost.coreSeconds() / SECONDS_PER_HOUR * coreHourPrice,
+            outcomes.get(0).contractHeld() ? "holds" : "MISSES",
+            cost.coreSeconds() / SECONDS_PER_HOUR,
+            cost.hot() / SECONDS_PER_HOUR,
+            cost.starting() / SECONDS_PER_HOUR,
+            cost.warm() / SECONDS_PER_HOUR,
+            cost.broker() / SECONDS_PER_HOUR,
+            100 * cost.coreSeconds() / outcomes.get(1).getCoreSeconds());
+    return new Estimate(
+        description + "\n" + Improvements.describeSavings(workload, simulated),
+        outcomes.get(0).contractHeld());
   }
 
   private void checkOptions() {

@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
     name = "plan",
     description = {
       "Prints the fleet, reserve and disks that the ceiling needs, and their cost.",
-      "Exits 1 if autoscaler.max_workers cannot reach the ceiling."
+      "Exits 1 if max_workers cannot reach the ceiling, or the simulated night misses the contract."
     })
 final class PlanCommand implements Callable<Integer> {
   /** Whole segments expire, and each spans up to an eighth of the retention. */
@@ -99,13 +99,13 @@ final class PlanCommand implements Callable<Integer> {
     checkPrice("--core-hour-price", coreHourPrice);
     checkPrice("--disk-month-price", diskMonthPrice);
     FleetSizing fleet = FleetSizing.compute(config, baseline.perSecond());
-    String nightCost = night.describeCost(config, baseline, coreHourPrice);
+    NightCostEstimate.Estimate estimate = night.estimateCost(config, baseline, coreHourPrice);
     printFleet(config, fleet, baseline);
-    getOutput().printf("%n%s%n", nightCost);
+    getOutput().printf("%n%s%n", estimate.description());
     printDisks(config, meanRateOption == null ? baseline : meanRateOption);
     printNetwork(ceiling);
     if (fleet.reachesCeiling()) {
-      return ExitCode.OK;
+      return estimate.contractHeld() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
     getOutput()
         .printf(
@@ -144,7 +144,7 @@ final class PlanCommand implements Callable<Integer> {
             config.listWarmTiers().stream()
                 .map(WarmTier::describeTier)
                 .collect(Collectors.joining("\n  ")),
-            fleet.peakWorkers(),
+            Math.max(fleet.peakWorkers(), reservedCount),
             reservedCount);
     printState("quiet", fleet.hotWorkers(), fleet.warmWorkers(), fleet.quietCores());
     printState(
@@ -153,7 +153,10 @@ final class PlanCommand implements Callable<Integer> {
         Math.max(0, reservedCount - fleet.alertHotWorkers()),
         fleet.alertCores());
     printState(
-        "peak", Math.min(fleet.peakWorkers(), autoscaler.maxWorkers()), 0, fleet.peakCores());
+        "peak",
+        Math.min(fleet.peakWorkers(), autoscaler.maxWorkers()),
+        Math.max(0, reservedCount - fleet.peakWorkers()),
+        fleet.peakCores());
     getOutput()
         .printf(
             Locale.ROOT,

@@ -17,10 +17,10 @@ class DeploymentCommandsTest {
             runCommand(
                 "plan --config ../deploy/headstart.yaml --core-hour-price 1 --set autoscaler.headroom=10% --set autoscaler.reserve_headroom=5%"))
         .isZero();
-    // 44 hot workers, 586 warm ones at a tenth of the price, and 24 broker cores.
+    // 53 hot workers, 577 warm ones at a tenth of the price, and 24 broker cores.
     assertThat(output.toString())
         .contains("Worker slots: 630")
-        .containsPattern("quiet +44 +586 +126.6 +126.60")
+        .containsPattern("quiet +53 +577 +134.7 +134.70")
         .containsPattern("peak +630 +0 +654.0 +654.00");
   }
 
@@ -65,6 +65,30 @@ class DeploymentCommandsTest {
         .isZero();
     assertThat(output.toString())
         .contains(" 2 MiB/s to replicas and workers", " 1 MiB/s more for each consumer");
+  }
+
+  @Test
+  void exitsWithOneIfTheSimulatedNightMissesTheContract() {
+    assertThat(runCommand("plan --night 5m --bursts 1 --set autoscaler.policy=feedback")).isOne();
+    assertThat(output.toString()).contains("MISSES the contract");
+  }
+
+  @Test
+  void countsTheSlotsThatReplaceSlowlySuspendingWorkers() {
+    runCommand(
+        "plan --night 5m --set warm_pool.tiers=[{\"name\":a,\"kind\":hibernated,\"resume\":10s,\"price\":0.1,\"suspend\":20s}]");
+    assertThat(output.toString())
+        .contains("Worker slots: 840, of which 840")
+        .containsPattern("peak +630 +210 +675.0");
+  }
+
+  @Test
+  void pricesALongerLeadAndAFasterResume() {
+    assertThat(runCommand("plan --night 20m --bursts 2 --decoys 1 --set autoscaler.resume=20s"))
+        .isZero();
+    assertThat(output.toString())
+        .containsPattern("10 s earlier would save [2-5]\\d%")
+        .containsPattern("twice as fast would save [2-5]\\d%");
   }
 
   @Test

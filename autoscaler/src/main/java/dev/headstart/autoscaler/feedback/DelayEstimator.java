@@ -2,43 +2,79 @@ package dev.headstart.autoscaler.feedback;
 
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolWorker;
-import dev.headstart.autoscaler.signal.MovingAverage;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.WarmTier;
-import java.util.Arrays;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Learns the cold-start delay, each tier's resume delay and the share of failed resumes from the
  * workers' state changes. Not thread-safe.
+ *
+ * <p>A tier whose resumes hang is learned as the slowest possible one, so the plan avoids it. A
+ * slow tier is hardly used, and could never prove its recovery, so single resumes probe it.
  */
 public final class DelayEstimator {
+  private static final double MAX_DELAY_MS = 120_000;
   private static final double DELAY_WINDOW_COUNT = 50;
   private static final double FAILURE_WINDOW_COUNT = 1000;
-  private static final double FAILURE_PRIOR_COUNT = 50;
   private static final double MAX_FAILURE_SHARE = 0.25;
+  private static final long PROBE_INTERVAL_MS = 30_000;
+  private static final long PROBE_EXCESS_MS = 1000;
+
+  /** A mean of recent samples that returns to the configured value without them. */
+  private static final class Estimate {
+    final double configured;
+    final double windowCount;
+    double value;
+    double sampleCount = 1;
+    long latestCompletedStartMs = Long.MIN_VALUE;
+    long sampleAgeMs = Integer.MAX_VALUE;
+
+    Estimate(double configured, double value, double windowCount) {
+      this.configured = configured;
+      this.value = value;
+      this.windowCount = windowCount;
+    }
+
+    void addSample(double sample, double weight) {
+      sampleCount = Math.min(windowCount, sampleCount + 1);
+      value += (sample - value) * Math.min(1, weight / sampleCount);
+      sampleAgeMs = 0;
+    }
+
+    /**
+     * A shorter delay counts for all the probes that were due. One outlier never raises it much.
+     */
+    void addDelay(double delayMs) {
+      double weight = delayMs < value ? 1 + 3.0 * sampleAgeMs / PROBE_INTERVAL_MS : 1;
+      addSample(Math.min(MAX_DELAY_MS, delayMs), weight);
+    }
+
+    void advanceTime(long elapsedMs) {
+      value = HalfLife.INCIDENT.decayValue(value, configured, elapsedMs);
+      sampleAgeMs += elapsedMs;
+    }
+  }
 
   private final List<WarmTier> tiers;
-  private final MovingAverage coldStartMs = new MovingAverage(DELAY_WINDOW_COUNT);
-  private final Map<String, MovingAverage> resumeMsByTier = new TreeMap<>();
-  private final MovingAverage resumeFailures = new MovingAverage(FAILURE_WINDOW_COUNT);
-  private final long[] latestCompletedResumeStartsMs;
+  private final Estimate coldStart;
+  private final List<Estimate> resumes = new ArrayList<>();
+  private final Estimate failures;
   private final Map<String, Long> suspendEndMsByWorker = new HashMap<>();
   private Map<String, PoolWorker> pendingWorkers = new HashMap<>();
 
-  public DelayEstimator(List<WarmTier> tiers, LearnedValues initial) {
-    this.tiers = tiers;
-    latestCompletedResumeStartsMs = new long[tiers.size()];
-    Arrays.fill(latestCompletedResumeStartsMs, Long.MIN_VALUE);
-    coldStartMs.addValue((double) initial.coldStartMs());
-    resumeFailures.addValue(initial.resumeFailureShare(), FAILURE_PRIOR_COUNT);
-    for (WarmTier tier : tiers) {
-      if (initial.getResumeMs(tier) != tier.resume().toMillis()) {
-        resumeMsByTier.put(tier.name(), createAverage(initial.getResumeMs(tier)));
-      }
-    }
+  public DelayEstimator(HeadstartConfig config, LearnedValues initial) {
+    tiers = config.listWarmTiers();
+    coldStart = createDelay(config.autoscaler().coldStart(), initial.coldStartMs());
+    tiers.forEach(tier -> resumes.add(createDelay(tier.resume(), initial.getResumeMs(tier))));
+    failures = new Estimate(0, initial.resumeFailureShare(), FAILURE_WINDOW_COUNT);
+    failures.sampleCount = DELAY_WINDOW_COUNT;
   }
 
   /**
@@ -47,7 +83,7 @@ public final class DelayEstimator {
    * @param firstDecisionMs transitions that began until this time are ignored, because a new or
    *     paused controller does not know when they really began or ended
    */
-  public void observeWorkers(List<PoolWorker> workers, long firstDecisionMs) {
+  public void observeWorkers(List<PoolWorker> workers, long firstDecisionMs, long nowMs) {
     pendingWorkers.values().removeIf(worker -> worker.stateSinceMs() <= firstDecisionMs);
     Map<String, PoolWorker> stillPending = new HashMap<>();
     for (PoolWorker worker : workers) {
@@ -70,12 +106,33 @@ public final class DelayEstimator {
       }
     }
     for (PoolWorker lost : pendingWorkers.values()) {
-      if (lost.state() == PoolState.RESUMING) {
-        resumeFailures.addValue(1);
+      Estimate resume = resumes.get(lost.findTierIndex(tiers));
+      if (lost.state() != PoolState.RESUMING) {
+        continue;
+      }
+      if (lost.stateSinceMs() > resume.latestCompletedStartMs
+          && nowMs - getResumeStartMs(lost) > 2 * resume.value) {
+        resume.addDelay(MAX_DELAY_MS);
+      } else {
+        failures.addSample(1, 1);
       }
     }
     pendingWorkers = stillPending;
     suspendEndMsByWorker.keySet().retainAll(stillPending.keySet());
+  }
+
+  public void advanceTime(long elapsedMs) {
+    coldStart.advanceTime(elapsedMs);
+    failures.advanceTime(elapsedMs);
+    resumes.forEach(resume -> resume.advanceTime(elapsedMs));
+  }
+
+  /** Returns the index of each tier that is slower than configured and has no recent sample. */
+  public IntStream streamTiersToProbe() {
+    return IntStream.range(0, resumes.size())
+        .filter(index -> resumes.get(index).sampleAgeMs > PROBE_INTERVAL_MS)
+        .filter(
+            index -> resumes.get(index).value > resumes.get(index).configured + PROBE_EXCESS_MS);
   }
 
   /** Returns when a resume really begins, which is after a suspension that was in progress. */
@@ -84,45 +141,46 @@ public final class DelayEstimator {
         worker.stateSinceMs(), suspendEndMsByWorker.getOrDefault(worker.id(), Long.MIN_VALUE));
   }
 
-  /** Returns whether a comparable resume that began no earlier has completed. */
+  /** Returns whether a resume that began no earlier, from no faster tier, has completed. */
   public boolean isOvertaken(PoolWorker worker) {
     return !suspendEndMsByWorker.containsKey(worker.id())
-        && worker.stateSinceMs() <= latestCompletedResumeStartsMs[worker.findTierIndex(tiers)];
+        && resumes.subList(worker.findTierIndex(tiers), resumes.size()).stream()
+            .anyMatch(resume -> worker.stateSinceMs() <= resume.latestCompletedStartMs);
   }
 
   public long getColdStartMs() {
-    return Math.round(coldStartMs.getMean());
+    return Math.round(coldStart.value);
   }
 
-  /** Returns the delays of the tiers that have been measured. */
+  /** Returns the delays that differ from the configured ones, which a restart may change. */
   public Map<String, Long> getResumeMsByTier() {
     Map<String, Long> delays = new TreeMap<>();
-    resumeMsByTier.forEach((name, average) -> delays.put(name, Math.round(average.getMean())));
+    for (int index = 0; index < tiers.size(); index++) {
+      if (Math.round(resumes.get(index).value) != tiers.get(index).resume().toMillis()) {
+        delays.put(tiers.get(index).name(), Math.round(resumes.get(index).value));
+      }
+    }
     return delays;
   }
 
+  /** Rounds to 0.1%, so that ageing does not invalidate the cached plans. */
   public double getResumeFailureShare() {
-    return Math.min(MAX_FAILURE_SHARE, resumeFailures.getMean());
+    return Math.min(MAX_FAILURE_SHARE, Math.rint(1000 * failures.value) / 1000);
   }
 
   private void recordDelay(PoolWorker pending, double delayMs) {
     if (pending.state() == PoolState.STARTING) {
-      coldStartMs.addValue(delayMs);
+      coldStart.addDelay(delayMs);
     } else if (!suspendEndMsByWorker.containsKey(pending.id())) {
-      int index = pending.findTierIndex(tiers);
-      WarmTier tier = tiers.get(index);
-      resumeMsByTier
-          .computeIfAbsent(tier.name(), unused -> createAverage(tier.resume().toMillis()))
-          .addValue(delayMs);
-      resumeFailures.addValue(0);
-      latestCompletedResumeStartsMs[index] =
-          Math.max(latestCompletedResumeStartsMs[index], pending.stateSinceMs());
+      Estimate resume = resumes.get(pending.findTierIndex(tiers));
+      resume.addDelay(delayMs);
+      failures.addSample(0, 1);
+      resume.latestCompletedStartMs =
+          Math.max(resume.latestCompletedStartMs, pending.stateSinceMs());
     }
   }
 
-  private static MovingAverage createAverage(long initialMs) {
-    MovingAverage average = new MovingAverage(DELAY_WINDOW_COUNT);
-    average.addValue((double) initialMs);
-    return average;
+  private static Estimate createDelay(Duration configured, long savedMs) {
+    return new Estimate((double) configured.toMillis(), (double) savedMs, DELAY_WINDOW_COUNT);
   }
 }

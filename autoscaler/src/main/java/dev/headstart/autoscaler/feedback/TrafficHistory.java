@@ -3,10 +3,7 @@ package dev.headstart.autoscaler.feedback;
 import dev.headstart.autoscaler.signal.MovingAverage;
 import java.util.Arrays;
 
-/**
- * Learns a {@link TrafficProfile} from the total offered rate. Only seconds with traffic age it, so
- * it carries over an idle day to the next night. Not thread-safe.
- */
+/** Learns a {@link TrafficProfile} from the total offered rate. Not thread-safe. */
 public final class TrafficHistory {
   private static final int LAG_S = 10;
   private static final int WINDOW_S = 5;
@@ -17,8 +14,9 @@ public final class TrafficHistory {
   private static final int RESTORED_WEIGHT_S = 300;
   // For independent noise, the ratio of the two second differences below is 1 / sqrt(WINDOW_S).
   private static final double NOISE_RATIO = 1 / Math.sqrt(WINDOW_S);
-  private static final double RISE_DECAY_PER_S = StrictMath.pow(0.5, 1.0 / 3600);
-  private static final double PEAK_DECAY_PER_S = StrictMath.pow(0.5, 1.0 / 36_000);
+  private static final double TRICKLE_OF_MEAN_RATE = 0.02;
+  // A higher lasting rate is a backfill, and no baseline.
+  private static final double MAX_MEAN_OF_CEILING = 0.15;
   private static final int EPISODE_GAP_S = 30;
 
   private final double[] rates = new double[2 * LAG_S + WINDOW_S];
@@ -55,25 +53,25 @@ public final class TrafficHistory {
    *
    * @param usable false if the rate is incomplete or distorted, or follows a warning's burst
    */
-  public void addRate(double rate, boolean usable, long nowMs) {
-    usableSeconds = usable && rate > 0 ? usableSeconds : 0;
+  public void addRate(double rate, boolean usable, double ceiling, long nowMs) {
+    // The trickle of an idle day says nothing about a match.
+    boolean representative = usable && rate > TRICKLE_OF_MEAN_RATE * meanRate.getMean();
+    usableSeconds = representative ? usableSeconds : 0;
     if (nowMs < nextSampleMs || rate <= 0) {
       return;
     }
     nextSampleMs = Math.max(nextSampleMs, nowMs - 500) + 1000;
     System.arraycopy(rates, 0, rates, 1, rates.length - 1);
     rates[0] = rate;
-    peakRate = Math.max(peakRate * PEAK_DECAY_PER_S, getMean(0));
-    largestRise *= RISE_DECAY_PER_S;
-    repeatedRise *= RISE_DECAY_PER_S;
+    peakRate = Math.max(peakRate, getMean(0));
     if (++episodeAgeS > EPISODE_GAP_S) {
       repeatedRise = Math.max(repeatedRise, Math.min(largestRise, episodeRise));
       largestRise = Math.max(largestRise, episodeRise);
       episodeRise = 0;
     }
     // The first second may be partial.
-    if (usable && ++usableSeconds > 2 * EARLY_WINDOW_S + 1) {
-      meanRate.addValue(rate);
+    if (representative && ++usableSeconds > 2 * EARLY_WINDOW_S + 1) {
+      meanRate.addValue(Math.min(rate, MAX_MEAN_OF_CEILING * ceiling));
       if (usableSeconds > rates.length) {
         measureChanges();
       }
@@ -81,6 +79,14 @@ public final class TrafficHistory {
         estimateEarlyVolatility();
       }
     }
+  }
+
+  public void advanceTime(long elapsedMs) {
+    peakRate = HalfLife.SEASON.decayValue(peakRate, 0, elapsedMs);
+    double retainedShare = HalfLife.INCIDENT.decayValue(1, 0, elapsedMs);
+    episodeRise *= retainedShare;
+    largestRise *= retainedShare;
+    repeatedRise *= retainedShare;
   }
 
   public TrafficProfile getProfile() {

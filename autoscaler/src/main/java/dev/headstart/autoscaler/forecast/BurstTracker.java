@@ -26,6 +26,7 @@ final class BurstTracker {
   private static final double DECAY_HORIZON_S = 30;
   private static final long MAX_DECAY_MS = 180_000;
 
+  private final GapFilter gaps = new GapFilter();
   private final RateDetector rates = new RateDetector();
   private final double steepRiseOfCeiling;
   private Phase phase = Phase.QUIET;
@@ -51,8 +52,12 @@ final class BurstTracker {
    */
   boolean addRate(double rate, boolean alerted, double ceiling, long nowMs) {
     double precedingRate = rates.getRate(4);
+    boolean maySpike =
+        phase != Phase.QUIET && lastRiseMs - onsetMs < MIN_BURST_DURATION_MS && !warned;
+    double lastingRate = Math.min(rates.getRate(1), maySpike ? onsetRate : Double.MAX_VALUE);
     rates.addRate(
-        rate, phase == Phase.QUIET || (phase == Phase.DECAY && !isLarge(peakRate, ceiling)));
+        gaps.filterRate(rate, lastingRate),
+        phase == Phase.QUIET || (phase == Phase.DECAY && !isLarge(peakRate, ceiling)));
     double significance = rates.getRiseSignificance(MIN_RISE_OF_CEILING * ceiling);
     if (significance >= ONSET_SIGNIFICANCE) {
       if (!isBeforePeak()) {
@@ -111,7 +116,9 @@ final class BurstTracker {
 
   /** Returns the current rate, averaged over a longer window when it is stable. */
   double getLoad() {
-    return rates.getRate(phase == Phase.QUIET ? 6 : phase == Phase.DECAY ? 2 : 1);
+    return Math.max(
+        gaps.getFlushCapacity(),
+        rates.getRate(phase == Phase.QUIET ? 6 : phase == Phase.DECAY ? 2 : 1));
   }
 
   /** Returns the load that remains after a large burst has decayed for a little longer. */
@@ -144,9 +151,11 @@ final class BurstTracker {
     return onsetMs;
   }
 
-  /** Returns the largest rise within {@link #RISE_SECONDS} of the latest burst. */
+  /**
+   * Returns the largest rise within {@link #RISE_SECONDS} of the latest burst, if it was warned.
+   */
   double getSteepestRise() {
-    return steepestRise;
+    return warned ? steepestRise : 0;
   }
 
   private boolean isLarge(double rate, double ceiling) {

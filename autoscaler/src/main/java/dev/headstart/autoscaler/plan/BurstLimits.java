@@ -33,8 +33,19 @@ public record BurstLimits(
       double load,
       double baseline,
       double ceiling) {
-    TrafficProfile traffic = learned.getTrafficOrEmpty();
     double peakRate = config.maxPeak().map(Rate::perSecond).orElse(ceiling);
+    return create(config, learned, load, baseline, ceiling, peakRate);
+  }
+
+  /** As above, with {@code peakRate} instead of {@code max_peak}. */
+  public static BurstLimits create(
+      AutoscalerConfig config,
+      LearnedValues learned,
+      double load,
+      double baseline,
+      double ceiling,
+      double peakRate) {
+    TrafficProfile traffic = learned.getTrafficOrEmpty();
     return new BurstLimits(
         load,
         config.headroom() * load,

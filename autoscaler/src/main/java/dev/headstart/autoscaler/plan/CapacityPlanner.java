@@ -23,7 +23,7 @@ public final class CapacityPlanner {
   private static final long NO_ALERT = Long.MIN_VALUE;
   private static final long REACTION_MS = 1000;
   // The night on which tiers are compared.
-  private static final double TYPICAL_LOAD_OF_CEILING = 1.0 / 15;
+  public static final double TYPICAL_LOAD_OF_CEILING = 1.0 / 15;
   private static final double TYPICAL_ALERT_SHARE = 0.25;
 
   private record PlanKey(PossibleBursts bursts, long dueOnsetMs) {}

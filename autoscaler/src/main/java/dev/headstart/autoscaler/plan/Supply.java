@@ -39,15 +39,23 @@ public record Supply(
         ceiling * (1 + autoscaler.reserveHeadroom()) / (1 - learned.resumeFailureShare());
     List<Source> sources = new ArrayList<>();
     sources.add(new Source(0, config.prices().hot(), reserve, 0));
-    for (WarmTier tier : config.listWarmTiers()) {
+    List<WarmTier> tiers = config.listWarmTiers();
+    for (WarmTier tier : tiers) {
       long delayMs = roundToStep(learned.getResumeMs(tier));
+      // The plan assumes that the tiers are in order of speed.
+      boolean overtaken =
+          tiers.subList(sources.size(), tiers.size()).stream()
+              .anyMatch(slower -> learned.getResumeMs(slower) < learned.getResumeMs(tier));
       sources.add(
           new Source(
               delayMs,
               tier.price(),
-              Math.min(
-                  2 * reserve,
-                  Math.min(tier.maxWorkers(), autoscaler.maxWarmWorkers()) * learned.workerRate()),
+              overtaken
+                  ? 0
+                  : Math.min(
+                      2 * reserve,
+                      Math.min(tier.maxWorkers(), autoscaler.maxWarmWorkers())
+                          * learned.workerRate()),
               Math.max(delayMs, tier.minBilling().toMillis()) + tier.suspend().toMillis()));
     }
     // Producers send what they held back during the stall at once, which adds half as much again.

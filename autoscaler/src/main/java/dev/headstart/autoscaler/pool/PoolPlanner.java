@@ -4,6 +4,9 @@ import dev.headstart.core.config.HeadstartConfig;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Turns a capacity target into launches, resumes, suspensions and terminations. Not thread-safe.
@@ -35,11 +38,13 @@ public final class PoolPlanner {
       reserveNeededMs = nowMs;
     }
     PoolPlan plan = new PoolPlan(new ArrayList<>(), new ArrayList<>());
-    plan.addAction(
-        PoolAction.Type.RESUME,
-        ResumeSelector.selectWorkers(target, fleet, nowMs),
-        target.reason(),
-        "");
+    ResumeSelector.selectWorkers(target, fleet, nowMs).stream()
+        .collect(Collectors.groupingBy(fleet::getWarmLevel, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (level, workers) -> {
+              String tier = fleet.getTier(level).name();
+              plan.addAction(PoolAction.Type.RESUME, workers, target.reason(), tier);
+            });
     planLaunches(target, fleet, plan);
     if (plan.actions().isEmpty() && target.shrink() != PoolTarget.Shrink.NONE) {
       surplus.planHotSurplus(target, fleet, plan, nowMs);
@@ -52,6 +57,22 @@ public final class PoolPlanner {
     }
     surplus.planDemotions(target, fleet, plan, nowMs);
     return plan;
+  }
+
+  /** Resumes one worker from the tier at {@code level}, unless its delay is being measured. */
+  public static void planProbe(int level, Fleet fleet, PoolPlan plan) {
+    Predicate<PoolWorker> inTier = worker -> fleet.getWarmLevel(worker) == level;
+    if (plan.actions().isEmpty()
+        && fleet.getWorkers(PoolState.RESUMING).stream().noneMatch(inTier)) {
+      plan.addAction(
+          PoolAction.Type.RESUME,
+          fleet.getWorkers(PoolState.WARM).stream()
+              .filter(inTier.and(worker -> worker.state() == PoolState.WARM))
+              .limit(1)
+              .toList(),
+          "measuring whether the tier is still slow",
+          fleet.getTier(level).name());
+    }
   }
 
   private void planLaunches(PoolTarget target, Fleet fleet, PoolPlan plan) {

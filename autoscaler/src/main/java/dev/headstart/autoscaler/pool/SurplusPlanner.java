@@ -99,11 +99,12 @@ final class SurplusPlanner {
         surpluses[index] -= rate;
       }
     }
+    String reason = "the hot pool exceeds its target (" + target.reason() + ")";
     for (int level = 1; level < moves.size(); level++) {
       plan.addAction(
-          PoolAction.Type.SUSPEND, moves.get(level), target.reason(), fleet.getTier(level).name());
+          PoolAction.Type.SUSPEND, moves.get(level), reason, fleet.getTier(level).name());
     }
-    plan.addAction(PoolAction.Type.TERMINATE, moves.get(0), target.reason(), "");
+    plan.addAction(PoolAction.Type.TERMINATE, moves.get(0), reason, "");
   }
 
   /**
@@ -147,7 +148,7 @@ final class SurplusPlanner {
             PoolAction.Type.RESUME,
             workers,
             "moving to the cheaper tier " + cheaperTier.name(),
-            "");
+            tier.name());
         surplusSinceMsByLevel.remove(level);
       }
     }

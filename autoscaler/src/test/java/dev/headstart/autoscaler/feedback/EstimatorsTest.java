@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolWorker;
 import dev.headstart.core.config.HeadstartConfig;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,22 +21,23 @@ class EstimatorsTest {
 
   private static DelayEstimator createDelayEstimator() {
     return new DelayEstimator(
-        HeadstartConfig.DEFAULTS.listWarmTiers(),
-        LearnedValues.fromConfig(HeadstartConfig.DEFAULTS));
+        HeadstartConfig.DEFAULTS, LearnedValues.fromConfig(HeadstartConfig.DEFAULTS));
   }
 
   @Test
   void neitherLearnsFromNorFailsAResumeThatWaitsForASuspension() {
     DelayEstimator estimator = createDelayEstimator();
-    estimator.observeWorkers(createWorkers(1, PoolState.SUSPENDING, 1000), 0);
+    estimator.observeWorkers(createWorkers(1, PoolState.SUSPENDING, 1000), 0, 16_000);
     List<PoolWorker> resuming = createWorkers(3, PoolState.RESUMING, 2000);
-    estimator.observeWorkers(resuming, 0);
+    estimator.observeWorkers(resuming, 0, 16_000);
     estimator.observeWorkers(
-        List.of(resuming.get(0), resuming.get(1), new PoolWorker("w2", PoolState.HOT, 12_000)), 0);
+        List.of(resuming.get(0), resuming.get(1), new PoolWorker("w2", PoolState.HOT, 12_000)),
+        0,
+        16_000);
     assertThat(estimator.isOvertaken(resuming.get(0))).isFalse();
     assertThat(estimator.isOvertaken(resuming.get(1))).isTrue();
-    estimator.observeWorkers(createWorkers(1, PoolState.HOT, 70_000), 0);
-    assertThat(estimator.getResumeMsByTier()).containsEntry("warm", 10_000L);
+    estimator.observeWorkers(createWorkers(1, PoolState.HOT, 70_000), 0, 16_000);
+    assertThat(estimator.getResumeMsByTier()).isEmpty();
   }
 
   @Test
@@ -62,8 +64,8 @@ class EstimatorsTest {
   @Test
   void learnsTheResumeDelayAndFailureShare() {
     DelayEstimator estimator = createDelayEstimator();
-    estimator.observeWorkers(createWorkers(500, PoolState.RESUMING, 1000), 0);
-    estimator.observeWorkers(createWorkers(475, PoolState.HOT, 16_000), 0);
+    estimator.observeWorkers(createWorkers(500, PoolState.RESUMING, 1000), 0, 16_000);
+    estimator.observeWorkers(createWorkers(475, PoolState.HOT, 16_000), 0, 16_000);
     assertThat(estimator.getResumeMsByTier()).containsEntry("warm", 15_000L);
     assertThat(estimator.getColdStartMs()).isEqualTo(60_000);
     assertThat(estimator.getResumeFailureShare()).isCloseTo(0.05, within(0.01));
@@ -72,27 +74,29 @@ class EstimatorsTest {
   @Test
   void ignoresStartsThatBeganUnderThePreviousController() {
     DelayEstimator estimator = createDelayEstimator();
-    estimator.observeWorkers(createWorkers(10, PoolState.STARTING, 0), 0);
-    estimator.observeWorkers(createWorkers(10, PoolState.HOT, 2000), 0);
+    estimator.observeWorkers(createWorkers(10, PoolState.STARTING, 0), 0, 16_000);
+    estimator.observeWorkers(createWorkers(10, PoolState.HOT, 2000), 0, 16_000);
     assertThat(estimator.getColdStartMs()).isEqualTo(60_000);
   }
 
   @Test
   void ignoresResumesThatSpanAPauseOfTheController() {
     DelayEstimator estimator = createDelayEstimator();
-    estimator.observeWorkers(createWorkers(10, PoolState.RESUMING, 1000), 0);
-    estimator.observeWorkers(createWorkers(10, PoolState.HOT, 54_000), 54_000);
+    estimator.observeWorkers(createWorkers(10, PoolState.RESUMING, 1000), 0, 16_000);
+    estimator.observeWorkers(createWorkers(10, PoolState.HOT, 54_000), 54_000, 16_000);
     assertThat(estimator.getResumeMsByTier()).isEmpty();
   }
 
   @Test
-  void shortensTheRampAtOnceAndNeverExceedsTheConfiguredOne() {
+  void shortensTheRampAtOnceAndRestoresItOnlyWithTime() {
     RampEstimator estimator = new RampEstimator(10_000);
     estimator.recordRise(0.2, 5000);
     assertThat(estimator.getRampMs()).isEqualTo(10_000);
     estimator.recordRise(1, 5000);
     assertThat(estimator.getRampMs()).isEqualTo(5000);
     estimator.recordRise(0.2, 5000);
-    assertThat(estimator.getRampMs()).isEqualTo(6000);
+    assertThat(estimator.getRampMs()).isEqualTo(5000);
+    estimator.advanceTime(Duration.ofDays(28).toMillis());
+    assertThat(estimator.getRampMs()).isEqualTo(7500);
   }
 }

@@ -16,7 +16,8 @@ class TrafficHistoryTest {
   private double addRates(int durationS, boolean usable, IntToDoubleFunction rateBySecond) {
     for (int second = 0; second < durationS; second++) {
       nowMs += 1000;
-      history.addRate(rateBySecond.applyAsDouble(second), usable, nowMs);
+      history.addRate(rateBySecond.applyAsDouble(second), usable, 600_000, nowMs);
+      history.advanceTime(1000);
     }
     return history.getProfile().estimateUnwarnedRise(MAX_RISE);
   }
@@ -74,10 +75,13 @@ class TrafficHistoryTest {
   }
 
   @Test
-  void keepsTheProfileOverAnIdleDay() {
+  void keepsTheProfileOverTheTrickleOfAnIdleDay() {
     addRates(600, true, TrafficHistoryTest::computeVolatileRate);
     TrafficProfile evening = history.getProfile();
-    addRates(86_400, true, unused -> 0);
-    assertThat(history.getProfile()).isEqualTo(evening);
+    addRates(86_400, true, unused -> 20);
+    TrafficProfile next = history.getProfile();
+    assertThat(next.meanRate()).isEqualTo(evening.meanRate());
+    assertThat(next.volatility()).isEqualTo(evening.volatility());
+    assertThat(next.peakRate()).isGreaterThan(0.97 * evening.peakRate());
   }
 }

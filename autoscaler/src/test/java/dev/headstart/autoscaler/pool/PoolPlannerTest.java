@@ -200,14 +200,14 @@ class PoolPlannerTest {
     applySetting("warm_pool.tiers", TWO_TIERS);
     addWorkers(2, PoolState.HOT, "", "a");
     addWorkers(8, PoolState.WARM, "slow", "a");
-    assertThat(planTierActions(0, 2000.0, 7000.0, 10_000.0)).containsExactly("RESUME 5");
+    assertThat(planTierActions(0, 2000.0, 7000.0, 10_000.0)).containsExactly("RESUME 5 slow");
     addWorkers(6, PoolState.HOT, "", "a");
     assertThat(planTierActions(0, 2000.0, 7000.0, 16_000.0))
         .containsExactly("SUSPEND 5 fast", "SUSPEND 1 slow");
     addWorkers(6, PoolState.WARM, "fast", "a");
     assertThat(planTierActions(0, 8000.0, 8000.0, 22_000.0)).isEmpty();
     assertThat(planTierActions(103_000, 8000.0, 8000.0, 22_000.0)).isEmpty();
-    assertThat(planTierActions(105_000, 8000.0, 8000.0, 22_000.0)).containsExactly("RESUME 5");
+    assertThat(planTierActions(105_000, 8000.0, 8000.0, 22_000.0)).containsExactly("RESUME 5 fast");
   }
 
   @Test

@@ -53,6 +53,12 @@ final class ReadinessCheck {
           "The reserve is incomplete: the hot and warm workers can score %s of the ceiling of %s."
               .formatted(new Rate(Math.rint(fleet.reserveCapacity())), new Rate(ceiling)));
     }
+    if (!fleet.reserveReleased() && fleet.plannedPeak() > 0 && fleet.plannedPeak() < ceiling) {
+      addReason(
+          Code.RESERVE_CAPPED,
+          "The reserve is sized for %s of the ceiling of %s, by autoscaler.max_peak or the fixtures' expected_peak. A higher burst is partly refused."
+              .formatted(new Rate(Math.rint(fleet.plannedPeak())), new Rate(ceiling)));
+    }
     if (fleet.reserveReleased()) {
       addReason(
           Code.RESERVE_RELEASED,

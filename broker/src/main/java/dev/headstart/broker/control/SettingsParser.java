@@ -5,10 +5,14 @@ import static dev.headstart.broker.http.ApiRequest.requireField;
 import dev.headstart.autoscaler.RuntimeSettings;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
+import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.ConfigLoader;
+import dev.headstart.core.config.ConfigWriter;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.config.Units;
 import dev.headstart.core.control.FixtureSchedule;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +28,8 @@ final class SettingsParser {
   private record RetentionBody(@Nullable String retention) {}
 
   private record PinBody(@Nullable Integer workers, @Nullable String duration) {}
+
+  private record CalibrationBody(@Nullable String autoscaler) {}
 
   private SettingsParser() {}
 
@@ -55,8 +61,35 @@ final class SettingsParser {
         .map(
             fixture ->
                 new RuntimeSettings.Fixture(
-                    fixture.match(), fixture.getStartMs(), fixture.getEndMs()))
+                    fixture.match(),
+                    fixture.getStartMs(),
+                    fixture.getEndMs(),
+                    fixture.expectedPeak().map(Rate::perSecond).orElse(0.0)))
         .toList();
+  }
+
+  /** Returns YAML with the keys in which the request's section differs from {@code configured}. */
+  static String parseCalibration(ApiRequest request, AutoscalerConfig configured) {
+    String machines =
+        "{worker_rate: %s/s, max_workers: %d, max_warm_workers: %d, cold_start: %dms, resume: %dms}"
+            .formatted(
+                BigDecimal.valueOf(configured.workerRate().perSecond()).toPlainString(),
+                configured.maxWorkers(),
+                configured.maxWarmWorkers(),
+                configured.coldStart().toMillis(),
+                configured.resume().toMillis());
+    AutoscalerConfig calibrated =
+        ConfigLoader.parseYaml(
+            requireField("autoscaler", request.parseJsonBody(CalibrationBody.class).autoscaler()),
+            ConfigLoader.parseYaml(machines, AutoscalerConfig.DEFAULTS));
+    if (!calibrated.equals(ConfigLoader.parseYaml(machines, calibrated))) {
+      throw new ApiException(
+          400,
+          "a calibration cannot change "
+              + machines
+              + "; run calibrate with the cluster's --config");
+    }
+    return ConfigWriter.formatChanges(calibrated, configured);
   }
 
   static RuntimeSettings.Pin parsePin(ApiRequest request, int maxWorkers) {

@@ -70,6 +70,20 @@ final class SettingsRoutes {
         "pin",
         request -> setPin(SettingsParser.parsePin(request, config.autoscaler().maxWorkers())),
         request -> setPin(null));
+    addSetting(
+        router,
+        "calibration",
+        request -> setCalibration(SettingsParser.parseCalibration(request, config.autoscaler())),
+        request -> setCalibration(null));
+    router.addRoute(
+        "DELETE",
+        PATH + "/learned",
+        AccessRole.ADMIN,
+        request ->
+            commitChange(
+                    new ControlEntry.ResetLearned(ControlClient.createRequestId()),
+                    "Reset the learned values")
+                .thenApply(this::formatSettings));
   }
 
   private void addSetting(
@@ -109,6 +123,12 @@ final class SettingsRoutes {
             : "Pinned " + pin.workerCount() + " hot workers until " + formatTime(pin.untilMs()));
   }
 
+  private CompletableFuture<ControlView> setCalibration(@Nullable String yaml) {
+    return commitChange(
+        new ControlEntry.SetCalibration(ControlClient.createRequestId(), yaml),
+        yaml == null ? "Removed the calibration" : "Applied a calibration");
+  }
+
   /** Also waits for the shards, so that none deletes by an earlier value after the 200. */
   private CompletableFuture<ControlView> setRetention(Duration override) {
     return commitChange(
@@ -146,8 +166,10 @@ final class SettingsRoutes {
                         new SettingsStatus.Fixture(
                             fixture.match(),
                             formatTime(fixture.startMs()),
-                            formatTime(fixture.endMs())))
-                .toList()));
+                            formatTime(fixture.endMs()),
+                            fixture.expectedPeak() > 0 ? fixture.expectedPeak() : null))
+                .toList(),
+            settings.calibration()));
   }
 
   private static String formatTime(long timeMs) {

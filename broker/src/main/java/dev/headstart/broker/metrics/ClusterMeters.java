@@ -8,12 +8,15 @@ import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.FleetStatus;
 import dev.headstart.core.control.LoadStatus;
 import dev.headstart.core.control.Readiness;
+import dev.headstart.core.control.TierStatus;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterMeters {
   private static final String PREFIX = "headstart.cluster.";
 
+  private final Set<String> tierNames = ConcurrentHashMap.newKeySet();
   private final MeterRegistry registry;
   private final AtomicReference<ClusterStatus> current;
 
@@ -42,6 +46,34 @@ final class ClusterMeters {
   /** Sets the status that the meters read, so that one scrape is consistent. */
   void setStatus(ClusterStatus status) {
     current.set(status);
+    status.fleet().tiers().stream()
+        .map(TierStatus::name)
+        .filter(tierNames::add)
+        .forEach(this::registerTier);
+  }
+
+  private void registerTier(String name) {
+    Map.<String, ToDoubleFunction<TierStatus>>of(
+            "warm",
+            TierStatus::warm,
+            "suspending",
+            TierStatus::suspending,
+            "resuming",
+            TierStatus::resuming)
+        .forEach(
+            (state, count) ->
+                addGauge(
+                    "tier.workers",
+                    "Workers that are in, entering or leaving a warm tier",
+                    status ->
+                        status.fleet().tiers().stream()
+                            .filter(tier -> tier.name().equals(name))
+                            .mapToDouble(count)
+                            .sum(),
+                    "tier",
+                    name,
+                    "state",
+                    state));
   }
 
   private void registerLoad() {

@@ -162,7 +162,7 @@ class ControlServiceTest {
         "PUT",
         "/v1/settings/schedule",
         "fixtures:\n  - match: m1\n    kick_off: today\n",
-        "line 3");
+        "line 2: fixtures.kickoff is required");
     assertRejected("GET", "/v1/decisions?limit=-1", "", "limit");
     assertRejected("GET", "/v1/history?since=5", "", "after_ms");
   }

@@ -32,6 +32,16 @@ class ReadinessCheckTest {
   }
 
   @Test
+  void completeReserveForAPeakBelowTheCeilingIsDegraded() {
+    check.checkFleet(
+        new FleetStatus(
+            21, 1000, 1000, 210_000, false, true, true, 0, 0, 0, 0, 0, null, 200_000, Map.of(),
+            List.of()),
+        CEILING);
+    assertReadiness(Verdict.DEGRADED, Code.RESERVE_CAPPED);
+  }
+
+  @Test
   void releasedReserveIsIdle() {
     check.checkFleet(createFleet(1000, /* released= */ true, 0), CEILING);
     assertReadiness(Verdict.IDLE, Code.RESERVE_RELEASED);
@@ -86,6 +96,8 @@ class ReadinessCheckTest {
         0,
         failureCount,
         "quota exceeded",
+        CEILING,
+        Map.of(),
         List.of());
   }
 

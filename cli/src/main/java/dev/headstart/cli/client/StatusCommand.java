@@ -8,8 +8,10 @@ import dev.headstart.core.control.LoadStatus;
 import dev.headstart.core.control.MatchStatus;
 import dev.headstart.core.control.TierStatus;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,6 +71,19 @@ public final class StatusCommand implements Callable<Integer> {
           "Warm tier",
           "%s: %d warm, %d suspending, %d resuming"
               .formatted(tier.name(), tier.warm(), tier.suspending(), tier.resuming()));
+    }
+    if (!status.fleet().learned().isEmpty()) {
+      printRow(
+          "Learned",
+          status.fleet().learned().entrySet().stream()
+              .map(
+                  entry ->
+                      entry.getKey()
+                          + " "
+                          + BigDecimal.valueOf(entry.getValue())
+                              .stripTrailingZeros()
+                              .toPlainString())
+              .collect(Collectors.joining(", ")));
     }
     LoadStatus load = status.load();
     printRow(

@@ -3,6 +3,10 @@ package dev.headstart.cli.settings;
 import dev.headstart.cli.client.ClientOptions;
 import dev.headstart.client.Role;
 import dev.headstart.core.Json;
+import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.ConfigLoader;
+import dev.headstart.core.config.ConfigWriter;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.control.FixtureSchedule;
 import dev.headstart.core.control.SettingsStatus;
@@ -11,6 +15,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +37,9 @@ public final class SettingsCommand {
     CEILING,
     RETENTION,
     SCHEDULE,
-    PIN
+    PIN,
+    CALIBRATION,
+    LEARNED
   }
 
   @Spec @Nullable CommandSpec spec;
@@ -79,16 +86,32 @@ public final class SettingsCommand {
         Map.of(
             "fixtures",
             FixtureSchedule.loadFile(file).fixtures().stream()
-                .map(
-                    fixture ->
-                        Map.of(
-                            "match",
-                            fixture.match(),
-                            "kickoff",
-                            fixture.kickoff(),
-                            "duration",
-                            (fixture.getEndMs() - fixture.getStartMs()) + "ms"))
+                .map(SettingsCommand::describeFixture)
                 .toList()));
+  }
+
+  private static Map<String, String> describeFixture(FixtureSchedule.Fixture fixture) {
+    Map<String, String> fields = new HashMap<>();
+    fields.put("match", fixture.match());
+    fields.put("kickoff", fixture.kickoff());
+    fields.put("duration", (fixture.getEndMs() - fixture.getStartMs()) + "ms");
+    fixture.expectedPeak().ifPresent(rate -> fields.put("expected_peak", rate.toString()));
+    return fields;
+  }
+
+  @Command(
+      name = "calibration",
+      description = "Replaces the autoscaler section with that of a file.")
+  void setCalibration(
+      @Mixin ClientOptions client,
+      @Parameters(paramLabel = "FILE", description = "The output of calibrate.") Path file)
+      throws IOException {
+    AutoscalerConfig section = ConfigLoader.loadFile(file, HeadstartConfig.DEFAULTS).autoscaler();
+    sendChange(
+        client,
+        "PUT",
+        Setting.CALIBRATION,
+        Map.of("autoscaler", ConfigWriter.formatChanges(section, AutoscalerConfig.DEFAULTS)));
   }
 
   @Command(name = "pin", description = "Keeps a minimum number of workers hot for a set time.")
@@ -112,11 +135,12 @@ public final class SettingsCommand {
 
   @Command(
       name = "reset",
-      description =
-          "Restores the configured ceiling or retention, or removes the schedule or the pin.")
+      description = "Undoes a setting, or discards the autoscaler's learned values.")
   void resetSetting(
       @Mixin ClientOptions client,
-      @Parameters(paramLabel = "SETTING", description = "ceiling, retention, schedule or pin.")
+      @Parameters(
+              paramLabel = "SETTING",
+              description = "ceiling, retention, schedule, pin, calibration or learned.")
           Setting setting)
       throws IOException {
     sendChange(client, "DELETE", setting, null);
@@ -151,6 +175,8 @@ public final class SettingsCommand {
             + (settings.pin() == null
                 ? "none"
                 : settings.pin().workers() + " workers until " + settings.pin().until()));
+    output.println("calibration " + (settings.calibration() == null ? "none" : "applied"));
+    output.print(Objects.requireNonNullElse(settings.calibration(), "").indent(2));
     output.println("fixtures   " + settings.fixtures().size());
     for (SettingsStatus.Fixture fixture : settings.fixtures()) {
       output.println(
@@ -158,6 +184,9 @@ public final class SettingsCommand {
               + fixture.kickoff()
               + " to "
               + fixture.end()
+              + (fixture.expectedPeak() == null
+                  ? ""
+                  : ", up to " + new Rate(fixture.expectedPeak()))
               + "  "
               + new String(Json.encode(fixture.match()), StandardCharsets.UTF_8));
     }

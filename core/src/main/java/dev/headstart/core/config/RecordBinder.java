@@ -1,5 +1,6 @@
 package dev.headstart.core.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import dev.headstart.core.InvalidInputException;
 import java.lang.reflect.InvocationTargetException;
@@ -43,7 +44,7 @@ final class RecordBinder {
           if (upgradeStep != null) {
             throw createError(entry.getKeyNode(), prefix + key + " was removed; " + upgradeStep);
           }
-          if (!keys.contains(key)) {
+          if (!keys.contains(key) && !type.isAnnotationPresent(JsonIgnoreProperties.class)) {
             throw createError(
                 entry.getKeyNode(), "unknown key '" + prefix + key + "'; expected one of " + keys);
           }

@@ -1,8 +1,10 @@
 package dev.headstart.core.control;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ConfigChecks;
 import dev.headstart.core.config.ConfigLoader;
+import dev.headstart.core.config.Rate;
 import dev.headstart.core.message.Identifiers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,7 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** The fixture schedule file, in YAML or JSON. */
+/** The fixture schedule file, in YAML or JSON. A provider's own fields are ignored. */
+@JsonIgnoreProperties(ignoreUnknown = true)
 public record FixtureSchedule(List<Fixture> fixtures) {
   public static final int MAX_FIXTURES = 2000;
   private static final FixtureSchedule EMPTY = new FixtureSchedule(List.of());
@@ -22,8 +25,11 @@ public record FixtureSchedule(List<Fixture> fixtures) {
    *
    * @param kickoff an ISO 8601 time with an offset
    * @param duration how long the match counts as live even without traffic; by default 2h30m
+   * @param expectedPeak the match's highest expected rate, which sizes the reserve
    */
-  public record Fixture(String match, String kickoff, Optional<Duration> duration) {
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  public record Fixture(
+      String match, String kickoff, Optional<Duration> duration, Optional<Rate> expectedPeak) {
     private static final Duration DEFAULT_DURATION = Duration.ofMinutes(150);
     private static final Duration MAX_DURATION = Duration.ofDays(7);
     private static final int MAX_MATCH_LENGTH = 256;
@@ -41,6 +47,8 @@ public record FixtureSchedule(List<Fixture> fixtures) {
       Duration length = duration.orElse(DEFAULT_DURATION);
       ConfigChecks.requirePositive(length, "duration");
       ConfigChecks.require(length.compareTo(MAX_DURATION) <= 0, "duration", "must be at most 7d");
+      expectedPeak.ifPresent(
+          rate -> ConfigChecks.requirePositive(rate.perSecond(), "expected_peak"));
     }
 
     public long getStartMs() {

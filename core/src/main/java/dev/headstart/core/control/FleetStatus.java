@@ -1,6 +1,7 @@
 package dev.headstart.core.control;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param recentLaunchFailures launches and resumes that have failed since their agent's last
  *     successful one; an agent's count returns to 0 after three minutes without a failure
  * @param lastLaunchError null if {@code recentLaunchFailures} is 0
+ * @param plannedPeak the highest total rate for which the reserve is sized
+ * @param learned the measured values that replace configured ones, by name
  * @param tiers the warm tiers, fastest first
  */
 public record FleetStatus(
@@ -37,7 +40,9 @@ public record FleetStatus(
     long rejectedCommands,
     int recentLaunchFailures,
     @Nullable String lastLaunchError,
+    double plannedPeak,
+    Map<String, Double> learned,
     List<TierStatus> tiers) {
   public static final FleetStatus EMPTY =
-      new FleetStatus(0, 0, 0, 0, false, false, false, 0, 0, 0, 0, 0, null, List.of());
+      new FleetStatus(0, 0, 0, 0, false, false, false, 0, 0, 0, 0, 0, null, 0, Map.of(), List.of());
 }

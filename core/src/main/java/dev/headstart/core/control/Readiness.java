@@ -38,6 +38,7 @@ public record Readiness(Verdict verdict, List<Reason> reasons) {
     OVER_CAPACITY(Verdict.NOT_READY),
     CEILING_UNREACHABLE(Verdict.NOT_READY),
     RESERVE_INCOMPLETE(Verdict.NOT_READY),
+    RESERVE_CAPPED(Verdict.DEGRADED),
     OVER_CEILING(Verdict.DEGRADED),
     BROKER_UNREACHABLE(Verdict.DEGRADED),
     BROKER_UNFIT(Verdict.DEGRADED),

@@ -9,12 +9,17 @@ import org.jspecify.annotations.Nullable;
  * @param ceiling messages per second
  * @param retentionMs null while it is unknown, which it is only before every shard has reported
  * @param pin null unless a pin is in force
+ * @param calibration YAML with the {@code autoscaler} keys that a calibration overrides, or null
  */
 public record SettingsStatus(
-    double ceiling, @Nullable Long retentionMs, @Nullable Pin pin, List<Fixture> fixtures) {
+    double ceiling,
+    @Nullable Long retentionMs,
+    @Nullable Pin pin,
+    List<Fixture> fixtures,
+    @Nullable String calibration) {
   /** At least {@code workers} workers are hot until {@code until}. */
   public record Pin(int workers, String until) {}
 
-  /** A scheduled match. */
-  public record Fixture(String match, String kickoff, String end) {}
+  /** A scheduled match. {@code expectedPeak} is in messages per second. */
+  public record Fixture(String match, String kickoff, String end, @Nullable Double expectedPeak) {}
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.Rate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +24,9 @@ class FixtureScheduleTest {
   @ValueSource(
       strings = {"2027-05-29T20:00:00+0200", "2027-05-29 20:00 +02:00", "2027-05-29T14:30-0330"})
   void readsOffsetVariants(String kickoff) {
-    assertThat(new FixtureSchedule.Fixture("m1", kickoff, Optional.empty()).getStartMs())
+    assertThat(
+            new FixtureSchedule.Fixture("m1", kickoff, Optional.empty(), Optional.empty())
+                .getStartMs())
         .isEqualTo(Instant.parse("2027-05-29T18:00:00Z").toEpochMilli());
   }
 
@@ -42,6 +45,15 @@ class FixtureScheduleTest {
     assertThat(schedule.fixtures())
         .extracting(fixture -> (fixture.getEndMs() - KICKOFF_MS) / 60_000)
         .containsExactly(150L, 180L);
+  }
+
+  @Test
+  void readsTheExpectedPeakAndIgnoresAProvidersFields() {
+    FixtureSchedule schedule =
+        FixtureSchedule.parse(
+            "{league: x, fixtures: [{match: m1, kickoff: 2027-05-29T20:00Z, expected_peak: 200k/s, venue: {city: y}}]}");
+
+    assertThat(schedule.fixtures().get(0).expectedPeak()).contains(new Rate(200_000));
   }
 
   @Test

@@ -147,7 +147,9 @@ public final class SimulatedCluster {
       fleet.applyAction(action, nowMs);
       report.addDecision(
           new Report.Decision(
-              nowMs, Names.formatName(action.type()) + " " + action.count(), action.reason()));
+              nowMs,
+              Names.formatName(action.type()) + " " + action.count(),
+              action.describeReason()));
     }
     if (response.outlook() != null) {
       gate.acceptOutlook(response.outlook(), nowMs);

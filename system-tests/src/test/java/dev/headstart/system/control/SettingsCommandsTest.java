@@ -3,6 +3,8 @@ package dev.headstart.system.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.cli.local.NodeProcess;
+import dev.headstart.core.config.ConfigWriter;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.system.CommandProcess;
 import dev.headstart.system.TestCluster;
 import java.nio.file.Files;
@@ -55,6 +57,27 @@ class SettingsCommandsTest {
     cluster.waitForStatus(
         "the configured values apply",
         status -> status.workers().hot() == 1 && status.ceiling() == 3800);
+  }
+
+  @Test
+  void calibrationAppliesWithoutARestartUntilReset() throws Exception {
+    HeadstartConfig config = TestCluster.createPacedConfig().with("autoscaler.min_workers", "2");
+    Path file =
+        Files.writeString(directory.resolve("calibrated.yaml"), ConfigWriter.toYaml(config));
+    Path foreign =
+        Files.writeString(directory.resolve("foreign.yaml"), "autoscaler: {worker_rate: 7/s}");
+
+    assertThat(runSettings(2, "calibration", foreign.toString())).contains("--config");
+    assertThat(runSettings(0, "calibration", file.toString())).contains("min_workers: 2");
+    cluster.waitForStatus("two workers are hot", status -> status.workers().hot() == 2);
+    assertThat(runSettings(0, "reset", "calibration")).contains("calibration none");
+    cluster.waitForStatus("one worker is hot", status -> status.workers().hot() == 1);
+
+    runSettings(0, "reset", "learned");
+    double coldStartMs = (double) config.autoscaler().coldStart().toMillis();
+    cluster.waitForStatus(
+        "the cold start is the configured one",
+        status -> status.fleet().learned().getOrDefault("cold_start_ms", 0.0) == coldStartMs);
   }
 
   @Test

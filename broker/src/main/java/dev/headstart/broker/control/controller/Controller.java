@@ -9,6 +9,8 @@ import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.ControllerCheckpoint;
 import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.ConfigLoader;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.WarmTier;
 import dev.headstart.core.control.AgentReport;
@@ -45,14 +47,16 @@ public final class Controller {
   private final List<WarmTier> tiers;
   private final List<TierSettings> commandedTiers;
   private final ControllerOutput output;
-  private final Autoscaler autoscaler;
+  private final HeadstartConfig config;
   private final CostMeter cost;
-  private final StatusCalculator status;
   private final AgentTable agents = new AgentTable();
   private final FleetTracker fleetTracker = new FleetTracker(agents);
   private final WorkerHealth workerHealth = new WorkerHealth();
   private final LoadMeter load = new LoadMeter();
   private final List<LoadReport> newReports = new ArrayList<>();
+  private Autoscaler autoscaler;
+  private StatusCalculator status;
+  private @Nullable String calibration;
   private ControlState state = ControlState.INITIAL;
   private @Nullable ControllerTerm term;
   private long handledEventCount;
@@ -64,6 +68,7 @@ public final class Controller {
   public Controller(int brokerId, HeadstartConfig config, ControllerOutput output, long nowMs) {
     this.brokerId = brokerId;
     this.output = output;
+    this.config = config;
     shardCount = config.cluster().shards();
     maxWorkers = config.autoscaler().maxWorkers();
     autoscaler = new Autoscaler(config, AutoscalerState.INITIAL);
@@ -74,7 +79,7 @@ public final class Controller {
             ? List.of()
             : tiers.stream().map(TierSettings::fromTier).toList();
     cost = new CostMeter(config.prices());
-    status = new StatusCalculator(config.autoscaler());
+    status = new StatusCalculator(config);
     lastDecisionMs = nowMs;
     listeningSinceMs = nowMs;
   }
@@ -152,6 +157,7 @@ public final class Controller {
     if (elapsedMs > Autoscaler.MAX_DECISION_GAP_MS) {
       listeningSinceMs = nowMs;
     }
+    applyCalibration(state.settings().calibration(), nowMs);
     agents.removeExpired(nowMs);
     ControllerTerm acting = term;
     FleetView fleet =
@@ -199,6 +205,25 @@ public final class Controller {
             StatusCalculator.describeMatches(decision),
             StatusCalculator.describeEvents(state),
             StatusCalculator.describeSignals(state)));
+  }
+
+  /** The new autoscaler continues like a new controller: with the alerts and learned values. */
+  private void applyCalibration(@Nullable String next, long nowMs) {
+    if (Objects.equals(next, calibration)) {
+      return;
+    }
+    calibration = next;
+    HeadstartConfig calibrated = config;
+    try {
+      calibrated =
+          next == null ? config : ConfigLoader.parseYaml("autoscaler:\n" + next.indent(2), config);
+    } catch (InvalidInputException e) {
+      LOG.error(
+          "The calibration is ignored, because it conflicts with the configuration: {}",
+          e.getMessage());
+    }
+    autoscaler = new Autoscaler(calibrated, autoscaler.getState(nowMs));
+    status = new StatusCalculator(calibrated);
   }
 
   private boolean isUsable(AgentReport agent, long nowMs) {

@@ -151,7 +151,7 @@ final class ProposalBuilder {
             yield new ScalingDecision.Actions(0, 0, 0, action.count());
           }
         };
-    addExplanation(counts, action.reason());
+    addExplanation(counts, action.describeReason());
   }
 
   private void addExplanation(ScalingDecision.Actions actions, String reason) {

@@ -2,12 +2,16 @@ package dev.headstart.broker.control.controller;
 
 import dev.headstart.autoscaler.Decision;
 import dev.headstart.autoscaler.DecisionInputs;
+import dev.headstart.autoscaler.feedback.LearnedValues;
+import dev.headstart.autoscaler.feedback.TrafficProfile;
 import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.signal.SignalKind;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.FleetIntent;
 import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.WarmTier;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.FleetStatus;
@@ -28,10 +32,12 @@ public final class StatusCalculator {
   private static final long WARM_UP_TIMEOUT_MS = 20_000;
 
   private final AutoscalerConfig config;
+  private final List<WarmTier> tiers;
   private long warmUpDeadlineMs = Long.MIN_VALUE;
 
-  StatusCalculator(AutoscalerConfig config) {
-    this.config = config;
+  StatusCalculator(HeadstartConfig headstart) {
+    config = headstart.autoscaler();
+    tiers = headstart.listWarmTiers();
   }
 
   /** Returns the name of {@code value} as it appears in JSON. */
@@ -62,7 +68,28 @@ public final class StatusCalculator {
         fleet.agents().stream().mapToLong(AgentReport::rejectedCommands).sum(),
         failures.count(),
         failures.lastError(),
+        inputs.peakRate(),
+        describeLearnedValues(decision.learned()),
         pools.describeTiers());
+  }
+
+  private Map<String, Double> describeLearnedValues(LearnedValues learned) {
+    Map<String, Double> values = new LinkedHashMap<>();
+    values.put("worker_rate", Math.rint(learned.workerRate()));
+    values.put("cold_start_ms", (double) learned.coldStartMs());
+    tiers.forEach(
+        tier -> values.put("resume_ms." + tier.name(), (double) learned.getResumeMs(tier)));
+    values.put("resume_failure_share", learned.resumeFailureShare());
+    values.put(
+        "min_ramp_ms",
+        (double) (learned.rampMs() > 0 ? learned.rampMs() : config.minRamp().toMillis()));
+    TrafficProfile traffic = learned.getTrafficOrEmpty();
+    values.put("mean_rate", Math.rint(traffic.meanRate()));
+    values.put("peak_rate", Math.rint(traffic.peakRate()));
+    values.put("volatility", Math.rint(1000 * traffic.volatility()) / 1000);
+    values.put("largest_rise", Math.rint(traffic.largestRise()));
+    values.put("repeated_rise", Math.rint(traffic.repeatedRise()));
+    return values;
   }
 
   static List<MatchStatus> describeMatches(Decision decision) {

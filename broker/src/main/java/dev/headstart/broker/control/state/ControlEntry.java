@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = ControlEntry.SetSchedule.class, name = "set_schedule"),
   @JsonSubTypes.Type(value = ControlEntry.SetPin.class, name = "set_pin"),
   @JsonSubTypes.Type(value = ControlEntry.SetRetention.class, name = "set_retention"),
+  @JsonSubTypes.Type(value = ControlEntry.SetCalibration.class, name = "set_calibration"),
+  @JsonSubTypes.Type(value = ControlEntry.ResetLearned.class, name = "reset_learned"),
   @JsonSubTypes.Type(value = ControlEntry.VersionedRequest.class, name = "versioned_request")
 })
 public sealed interface ControlEntry {
@@ -63,4 +65,10 @@ public sealed interface ControlEntry {
 
   /** Overrides the configured retention, or restores it if {@code retentionMs} is 0. */
   record SetRetention(long requestId, long retentionMs) implements Request {}
+
+  /** Overrides keys of the {@code autoscaler} section, or restores them if {@code yaml} is null. */
+  record SetCalibration(long requestId, @Nullable String yaml) implements Request {}
+
+  /** Discards the autoscaler's learned values. */
+  record ResetLearned(long requestId) implements Request {}
 }

@@ -42,7 +42,9 @@ public record ControlState(
           ControlEntry.SetPin.class,
           "pin",
           ControlEntry.SetRetention.class,
-          "retention");
+          "retention",
+          ControlEntry.SetCalibration.class,
+          "calibration");
 
   public static final ControlState INITIAL =
       new ControlState(
@@ -136,7 +138,11 @@ public record ControlState(
             request instanceof ControlEntry.SetSchedule change
                 ? change.fixtures()
                 : settings.fixtures(),
-            request instanceof ControlEntry.SetPin change ? change.pin() : settings.pin());
+            request instanceof ControlEntry.SetPin change ? change.pin() : settings.pin(),
+            request instanceof ControlEntry.SetCalibration change
+                ? change.yaml()
+                : settings.calibration(),
+            settings.resetId() + (request instanceof ControlEntry.ResetLearned ? 1 : 0));
     List<RecordedEvent> addedEvents =
         request instanceof ControlEntry.AddEvent added && !hasDuplicate(added.event())
             ? List.of(added.event())

@@ -370,7 +370,13 @@ class ControllerTest {
     AutoscalerState actual = harness.state.checkpoint().autoscaler();
     assertThat(expected.learned().traffic()).isNotNull();
     assertThat(expected.signalOutcomes()).isNotEmpty();
-    assertThat(actual.learned()).isEqualTo(expected.learned());
+    assertThat(actual.learned())
+        .usingRecursiveComparison()
+        .ignoringFields("traffic.peakRate")
+        .isEqualTo(expected.learned());
+    // Six hours of a half-life of 28 days.
+    assertThat(actual.learned().traffic().peakRate() / expected.learned().traffic().peakRate())
+        .isBetween(0.993, 0.994);
     assertThat(actual.signalOutcomes()).isEqualTo(expected.signalOutcomes());
   }
 

@@ -45,7 +45,7 @@ class ControlStateTest {
           createEvent(1),
           createVersioned(1, new ControlEntry.SetCeiling(2, 500.0)),
           new ControlEntry.SetPin(3, new RuntimeSettings.Pin(4, 99)),
-          new ControlEntry.SetSchedule(4, List.of(new RuntimeSettings.Fixture("m1", 1, 2))));
+          new ControlEntry.SetSchedule(4, List.of(new RuntimeSettings.Fixture("m1", 1, 2, 0))));
 
   @Test
   void launchesGetIdsFromTheLogPosition() {
@@ -87,7 +87,7 @@ class ControlStateTest {
     RuntimeSettings later =
         new RuntimeSettings(
             200.0,
-            List.of(new RuntimeSettings.Fixture("m1", 1, 2)),
+            List.of(new RuntimeSettings.Fixture("m1", 1, 2, 0)),
             new RuntimeSettings.Pin(4, 99));
 
     ControlState state =

@@ -1,0 +1,53 @@
+package dev.headstart.autoscaler;
+
+import dev.headstart.autoscaler.forecast.ClusterForecast;
+import dev.headstart.core.message.MatchEvent;
+import dev.headstart.core.message.MatchEventType;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Holds hot capacity for the traffic that an announced kickoff brings at once, which no resume
+ * could follow. Not thread-safe.
+ */
+final class KickoffCover {
+  // A kickoff may be this late.
+  private static final long HOLD_MS = 900_000;
+  private static final double MARGIN = 1.5;
+  private static final double BEGUN_OF_EXPECTED_RATE = 0.1;
+
+  private String eventMatch = "";
+  private long eventEndMs;
+
+  /** Returns the messages per second to hold, or 0, if a match brings {@code expectedRate}. */
+  double getCapacity(
+      Observation observation,
+      List<RuntimeSettings.Fixture> fixtures,
+      ClusterForecast forecast,
+      double expectedRate) {
+    long nowMs = observation.wallClockMs();
+    Predicate<String> isSilent =
+        name ->
+            forecast.matches().stream()
+                .filter(match -> match.match().equals(name))
+                .noneMatch(match -> match.signals().rate() > BEGUN_OF_EXPECTED_RATE * expectedRate);
+    for (MatchEvent event : observation.events()) {
+      if (event.event().equals(MatchEventType.KICKOFF.getWireName())
+          && isSilent.test(event.match())) {
+        eventMatch = event.match();
+        eventEndMs = nowMs + HOLD_MS / 5;
+      }
+    }
+    List<String> announced =
+        Stream.concat(
+                Stream.of(eventMatch).filter(unused -> nowMs < eventEndMs),
+                fixtures.stream()
+                    .filter(fixture -> nowMs < fixture.startMs() + HOLD_MS)
+                    .map(RuntimeSettings.Fixture::match))
+            .toList();
+    return announced.isEmpty()
+        ? 0
+        : MARGIN * expectedRate + (announced.stream().anyMatch(isSilent) ? forecast.load() : 0);
+  }
+}

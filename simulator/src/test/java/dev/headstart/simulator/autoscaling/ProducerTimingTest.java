@@ -1,0 +1,89 @@
+package dev.headstart.simulator.autoscaling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.message.MatchEventType;
+import dev.headstart.simulator.Simulator;
+import dev.headstart.simulator.Trial;
+import dev.headstart.simulator.traffic.Workload;
+import dev.headstart.workload.report.Report;
+import dev.headstart.workload.report.TimelineRow;
+import dev.headstart.workload.trace.EventLine;
+import dev.headstart.workload.trace.MessageLine;
+import dev.headstart.workload.trace.TraceWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Producers that pause or flush, with an unchanged demand. */
+class ProducerTimingTest {
+  private static final int STEP_MS = 50;
+  @TempDir Path directory;
+
+  private Report simulateRates(int durationS, int goalS, IntToDoubleFunction rateByTimeMs)
+      throws IOException {
+    Path file = directory.resolve("trace.jsonl");
+    try (TraceWriter writer = TraceWriter.create(file)) {
+      for (int timeMs = 0; timeMs < 1000 * durationS; timeMs += STEP_MS) {
+        if (timeMs == 1000 * goalS) {
+          writer.writeLine(new EventLine(timeMs, "m1", "", MatchEventType.GOAL));
+        }
+        writer.writeLine(
+            new MessageLine(
+                timeMs, "m1", "", "", rateByTimeMs.applyAsDouble(timeMs) * STEP_MS / 1000));
+      }
+    }
+    return Simulator.createReport(
+        Workload.fromFile(file, 1), Trial.ofConfiguredPolicy(HeadstartConfig.DEFAULTS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "8, 0", "3, 0.5"})
+  void aPauseInABurstSuspendsNoWorker(int pauseS, double remainingShare) throws IOException {
+    Report report =
+        simulateRates(
+            110,
+            25,
+            timeMs ->
+                (40_000 + 23 * Math.min(20_000, Math.max(0, timeMs - 45_000)))
+                    * (timeMs >= 80_000 && timeMs < 80_000 + 1000 * pauseS ? remainingShare : 1));
+
+    assertThat(report.timeline().subList(79, 100)).allMatch(row -> row.hot() >= 500);
+    assertThat(report.totals().late()).isZero();
+  }
+
+  @Test
+  void theEndOfAPauseIsNoOnset() throws IOException {
+    Report report =
+        simulateRates(120, -1, timeMs -> timeMs >= 60_000 && timeMs < 63_000 ? 0 : 40_000);
+
+    assertThat(report.timeline().subList(50, 120)).allMatch(row -> row.starting() == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 50, 0", "3000, 500, 0", "3100, 50, 0", "1000, 50, 0", "3000, 50, 20000"})
+  void periodicFlushesGetASteadyFleet(int periodMs, int flushMs, int continuousRate)
+      throws IOException {
+    Report report =
+        simulateRates(
+            300,
+            -1,
+            timeMs ->
+                continuousRate
+                    + (timeMs % periodMs < flushMs
+                        ? (40_000.0 - continuousRate) * periodMs / flushMs
+                        : 0));
+
+    List<TimelineRow> rows = report.timeline().subList(120, 300);
+    IntSummaryStatistics hot = rows.stream().mapToInt(TimelineRow::hot).summaryStatistics();
+    assertThat(hot.getMax()).as("%s", hot).isLessThan(160).isLessThan(hot.getMin() + 20);
+    assertThat(report.listFailedWindows()).allMatch(window -> window.startS() < 60);
+  }
+}
