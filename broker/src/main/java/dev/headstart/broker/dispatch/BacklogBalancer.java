@@ -36,6 +36,10 @@ final class BacklogBalancer {
     maxCompetingAgeMs = MAX_COMPETING_AGE_OF_DEADLINE * deadline.toMillis();
   }
 
+  long limitAgeMs(long ageMs) {
+    return Math.min(ageMs, (long) maxCompetingAgeMs);
+  }
+
   void recordResult(TaskResult result, int workerCount, long nowMs) {
     long reportedAgeMs = result.load().competingAgeMs();
     if (reportedAgeMs == 0 && result.queuedMicros() >= BUSY_WORKER_QUEUED_MICROS) {

@@ -1,11 +1,11 @@
 package dev.headstart.broker.dispatch;
 
-/** Has the committed messages of this broker's shard leaders scored by workers. Thread-safe. */
+/** Has the committed messages of this broker's replicas scored by workers. Thread-safe. */
 public interface Dispatcher {
   /**
-   * Opens the feed of a shard that this broker now leads.
+   * Opens a feed.
    *
-   * @param firstOffset the offset of the shard's first unscored message
+   * @param firstOffset the number of its first message
    */
   Feed openFeed(long firstOffset, ScoreListener listener);
 

@@ -33,10 +33,10 @@ public final class FeedQueue {
     endOffset = firstOffset;
   }
 
-  void addBlock(long sequence, int count, MessageCursor cursor, long nowMs) {
+  void addBlock(long sequence, int count, MessageCursor cursor, long arrivalMs) {
     if (count > 0) {
       endOffset += count;
-      blocks.add(new Block(sequence, nowMs, endOffset, cursor));
+      blocks.add(new Block(sequence, arrivalMs, endOffset, cursor));
     }
   }
 
@@ -49,9 +49,13 @@ public final class FeedQueue {
     return releasedBytes.get();
   }
 
-  /** Returns the arrival sequence of the oldest queued message, which must exist. */
-  long getHeadSequence() {
-    return blocks.element().sequence();
+  /** Compares the oldest queued messages, which must exist. */
+  boolean isOlderThan(FeedQueue other) {
+    Block head = blocks.element();
+    Block otherHead = other.blocks.element();
+    return head.arrivalMs() != otherHead.arrivalMs()
+        ? head.arrivalMs() < otherHead.arrivalMs()
+        : head.sequence() < otherHead.sequence();
   }
 
   /** Returns how long the oldest queued message, which must exist, has been queued. */
@@ -61,7 +65,7 @@ public final class FeedQueue {
 
   /** Removes between 1 and {@code maxCount} queued messages. */
   FeedSegment cutSegment(int maxCount, long nowMs) {
-    long sequence = getHeadSequence();
+    long sequence = blocks.element().sequence();
     long ageMs = getHeadAgeMs(nowMs);
     int sourceBytes = 0;
     while (!blocks.isEmpty()

@@ -30,7 +30,7 @@ final class QueuedFeed implements Feed {
 
   @Override
   public synchronized boolean offer(
-      long firstOffset, int count, byte[] bytes, int offset, int length) {
+      long firstOffset, int count, byte[] bytes, int offset, int length, long ageMs) {
     if (closed || acceptedBytes - queue.getReleasedBytes() >= MAX_PENDING_BYTES) {
       return false;
     }
@@ -41,7 +41,7 @@ final class QueuedFeed implements Feed {
     nextOffset += count;
     acceptedBytes += length;
     events.submit(
-        nowMs -> scheduler.addBlock(queue, count, new MessageCursor(bytes, offset, length)));
+        nowMs -> scheduler.addBlock(queue, count, new MessageCursor(bytes, offset, length), ageMs));
     return true;
   }
 

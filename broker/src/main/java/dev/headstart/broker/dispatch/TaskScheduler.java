@@ -49,9 +49,9 @@ public final class TaskScheduler {
     feeds.add(feed);
   }
 
-  /** Appends the next {@code count} messages of {@code feed}. */
-  public void addBlock(FeedQueue feed, int count, MessageCursor messages) {
-    feed.addBlock(++lastBlockSequence, count, messages, lastCycleMs);
+  /** Appends the next {@code count} messages of {@code feed}, committed {@code ageMs} ago. */
+  public void addBlock(FeedQueue feed, int count, MessageCursor messages, long ageMs) {
+    feed.addBlock(++lastBlockSequence, count, messages, lastCycleMs - balancer.limitAgeMs(ageMs));
   }
 
   public void removeFeed(FeedQueue feed) {
@@ -208,7 +208,7 @@ public final class TaskScheduler {
     FeedQueue oldest = null;
     for (FeedQueue feed : feeds) {
       if (feed.getQueuedCount() > 0
-          && (oldest == null || feed.getHeadSequence() < oldest.getHeadSequence())) {
+          && (oldest == null || feed.isOlderThan(oldest))) {
         oldest = feed;
       }
     }

@@ -7,7 +7,8 @@ import dev.headstart.core.task.TaskProtocol;
  *
  * <p>Output is ordered, so each message waits for the slowest task before it. Tasks are therefore
  * short, unless that would cost capacity: they grow to {@link TaskProtocol#TASK_DURATION_MS} with
- * the backlog, with this dispatcher's task rate, and with the scorer's fixed cost per call.
+ * this dispatcher's task rate, and with the scorer's fixed cost per call. Behind a backlog they grow
+ * further: its messages wait anyway, and each task costs the broker CPU time and packets.
  *
  * <p>A worker stays busy only if its second task lasts until the first one's result has been
  * answered. So tasks grow when the network or a starved process keeps that round trip long. A
@@ -36,7 +37,7 @@ final class TaskSizer {
   private static final double MIN_TASK_DURATION_MS = 15;
 
   /** Tasks per second. By Little's law, this bounds the broker's CPU time for dispatch. */
-  private static final double MAX_TASK_RATE = 10_000;
+  private static final double MAX_TASK_RATE = 5_000;
 
   /** The share of a shortened task that the scorer's fixed cost per call may take. */
   private static final double MAX_OVERHEAD_SHARE = 0.05;
@@ -71,11 +72,11 @@ final class TaskSizer {
   }
 
   private double getTaskDurationMs(int outstandingTaskCount, double backlogMs) {
-    double loadDurationMs = Math.max(backlogMs, 1000.0 * outstandingTaskCount / MAX_TASK_RATE);
+    double loadDurationMs = 1000.0 * outstandingTaskCount / MAX_TASK_RATE;
     double minDurationMs =
         Math.max(MIN_TASK_DURATION_MS, callOverhead.getOverheadMs() / MAX_OVERHEAD_SHARE);
     return Math.max(
         Math.min(Math.max(minDurationMs, loadDurationMs), TaskProtocol.TASK_DURATION_MS),
-        Math.min(DURATION_PER_ROUND_TRIP * meanRoundTripMs, MAX_TASK_DURATION_MS));
+        Math.min(Math.max(backlogMs, DURATION_PER_ROUND_TRIP * meanRoundTripMs), MAX_TASK_DURATION_MS));
   }
 }

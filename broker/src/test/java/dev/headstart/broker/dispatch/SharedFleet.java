@@ -43,7 +43,7 @@ final class SharedFleet {
       offeredMsByOffset.put(endOffset, getNowMs());
       endOffset += count;
       backlogCount += count;
-      scheduler.addBlock(feed, count, new MessageCursor(block.toByteArray()));
+      scheduler.addBlock(feed, count, new MessageCursor(block.toByteArray()), 0);
     }
 
     void recordScores(long firstOffset, float[] scores, String[] models) {

@@ -54,7 +54,7 @@ final class SimulatedFleet {
       block.append("m1", "p9", null, text, MessageBlockWriter.NO_TIME);
       unscored.add(new Message(text, nowMs));
     }
-    scheduler.addBlock(feed, texts.size(), new MessageCursor(block.toByteArray()));
+    scheduler.addBlock(feed, texts.size(), new MessageCursor(block.toByteArray()), 0);
   }
 
   void offerMessages(int count) {

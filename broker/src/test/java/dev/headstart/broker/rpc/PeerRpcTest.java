@@ -165,7 +165,7 @@ class PeerRpcTest {
   }
 
   @Test
-  void bulkRequestsUseFourConnectionsAndHeartbeatsAnother() throws InterruptedException {
+  void bulkRequestsUseFourConnectionsAndHeartbeatsFourOthers() throws InterruptedException {
     MessageHandlers handlers = new MessageHandlers();
     Set<Connection> bulkConnections = ConcurrentHashMap.newKeySet();
     Set<Connection> heartbeatConnections = ConcurrentHashMap.newKeySet();
@@ -177,10 +177,10 @@ class PeerRpcTest {
         () -> {
           caller.send(1, BULK, "");
           caller.send(1, ECHO, "");
-          return bulkConnections.size() == 4 && !heartbeatConnections.isEmpty();
+          return bulkConnections.size() == 4 && heartbeatConnections.size() == 4;
         });
 
-    assertThat(heartbeatConnections).hasSize(1).doesNotContainAnyElementsOf(bulkConnections);
+    assertThat(heartbeatConnections).doesNotContainAnyElementsOf(bulkConnections);
   }
 
   @Test

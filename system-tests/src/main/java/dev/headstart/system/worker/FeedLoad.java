@@ -46,7 +46,7 @@ public final class FeedLoad {
   }
 
   public synchronized void offerBlock(byte[] block, int count, long scheduledNs) {
-    if (!feed.offer(offeredCount, count, block, 0, block.length)) {
+    if (!feed.offer(offeredCount, count, block, 0, block.length, 0)) {
       throw new IllegalStateException("the feed is full with " + getBacklog() + " messages");
     }
     offeredCount += count;

@@ -22,7 +22,7 @@ final class SimulatedShard implements ScoreListener {
       block.append("m1", null, null, Long.toString(offset), MessageBlockWriter.NO_TIME);
     }
     if (block.getCount() > 0) {
-      scheduler.addBlock(feed, block.getCount(), new MessageCursor(block.toByteArray()));
+      scheduler.addBlock(feed, block.getCount(), new MessageCursor(block.toByteArray()), 0);
     }
   }
 

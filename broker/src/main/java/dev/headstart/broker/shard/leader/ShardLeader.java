@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.leader;
 
+import dev.headstart.broker.shard.scoring.ShardScorer;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.Feed;
 import dev.headstart.broker.shard.MessageKey;
@@ -29,7 +30,7 @@ public final class ShardLeader implements AutoCloseable {
   private final LatencyTracker latency;
   private final KeyReservations reservations;
   private final EntryBatcher batcher;
-  private final FeedWriter feedWriter;
+  private final ShardScorer scorer;
   private final RetryCoalescer registrations;
   private final RetryCoalescer appends;
   private final RetryCoalescer registeredAppends;
@@ -44,8 +45,7 @@ public final class ShardLeader implements AutoCloseable {
       ReplicatedGroup group,
       ShardState state,
       StorageConfig config,
-      Dispatcher dispatcher,
-      FileRepairer repairer,
+      ShardScorer scorer,
       LatencyTracker latency,
       LongSupplier oldestCommitAgeMs,
       LongSupplier clusterTimeMs,
@@ -77,8 +77,8 @@ public final class ShardLeader implements AutoCloseable {
                 clusterTimeMs,
                 LogEntry.Settings.from(config)),
             state::getScoredCount);
-    Feed feed = dispatcher.openFeed(state.getScoredCount(), batcher::addScores);
-    feedWriter = new FeedWriter(group.getId(), state, feed, repairer, latency);
+    this.scorer = scorer;
+    scorer.startLeading(batcher::addScores, record -> latency.addAdmission(record.getEndOffset(), (int) (record.getEndOffset() - record.getFirstOffset()), record.getClockMs()));
   }
 
   /** Returns the command's result after its commit. After a failure the outcome is unknown. */
@@ -99,7 +99,6 @@ public final class ShardLeader implements AutoCloseable {
 
   /** Must be called after each applied entry. */
   public void onEntryApplied() {
-    feedWriter.wakeUp();
     latency.recordScored(state.getScoredCount(), clockMs.getAsLong());
   }
 
@@ -133,7 +132,7 @@ public final class ShardLeader implements AutoCloseable {
 
   @Override
   public void close() {
-    feedWriter.close();
+    scorer.stopLeading();
     batcher.close();
   }
 }

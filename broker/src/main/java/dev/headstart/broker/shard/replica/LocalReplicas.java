@@ -1,5 +1,11 @@
 package dev.headstart.broker.shard.replica;
 
+import dev.headstart.broker.shard.state.ShardCommand;
+import dev.headstart.broker.shard.scoring.ScoreFetch;
+import dev.headstart.broker.shard.scoring.ShardPeers;
+import dev.headstart.broker.shard.ShardUnavailableException;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.shard.leader.LatencyMeters;
@@ -31,7 +37,7 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
 
   public LocalReplicas(
       BrokerContext context,
-      Dispatcher dispatcher,
+      Dispatcher dispatcher, ShardPeers peers,
       LongSupplier oldestCommitAgeMs,
       LongSupplier clusterTimeMs) {
     StorageConfig config = context.config().storage();
@@ -46,6 +52,7 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
             config,
             config.cacheSize().bytes() / shardCount,
             dispatcher,
+            peers,
             new ReadExecutors(),
             repairCounter,
             LatencyMeters.registerMeters(meters, context.config().admission().deadline()),
@@ -83,6 +90,15 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
 
   public Optional<ShardLeader> findLeader(int shard) {
     return findReplica(shard).flatMap(ShardReplica::findLeader);
+  }
+
+  /** Serves {@link ScoreFetch#METHOD}. */
+  public CompletableFuture<List<ShardCommand.Scores>> fetchScores(ScoreFetch fetch) {
+    return findReplica(fetch.shard())
+        .flatMap(replica -> replica.fetchScores(fetch))
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(
+            () -> CompletableFuture.failedFuture(new ShardUnavailableException("this broker is no caught-up follower of shard " + fetch.shard())));
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.headstart.broker.shard.replica;
 
+import dev.headstart.broker.shard.state.ShardCommand;
+import dev.headstart.broker.shard.scoring.ScoreFetch;
+import dev.headstart.broker.shard.scoring.ShardPeers;
+import dev.headstart.broker.shard.scoring.ShardScorer;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.headstart.broker.dispatch.Dispatcher;
@@ -41,6 +45,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
   private final SegmentMaintainer maintainer;
   private final ReplicaReader reader;
   private final SeriesReader seriesReader;
+  private final ShardScorer scorer;
   private long lastApplyNs = System.nanoTime();
   private volatile @Nullable ShardLeader leader;
   private volatile boolean isClosed;
@@ -53,6 +58,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
       StorageConfig config,
       long cacheBytes,
       Dispatcher dispatcher,
+      ShardPeers peers,
       ReadExecutors executors,
       Counter repairCounter,
       LatencyMeters latencyMeters,
@@ -72,6 +78,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
     reader = new ReplicaReader(state, repairer, dependencies.executors());
     seriesReader =
         new SeriesReader(state, repairer, dependencies.executors(), this::getCommittedOffsets);
+    scorer = new ShardScorer(group.getId(), state, dependencies.dispatcher(), dependencies.peers(), dependencies.config().sharedDispatchRate().perSecond(), repairer);
   }
 
   @Override
@@ -81,6 +88,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
     lastApplyNs = System.nanoTime();
     long previousScoredCount = state.getScoredCount();
     List<Registration> results = state.apply(LogEntry.decode(entry));
+    scorer.onEntryApplied();
     findLeader().ifPresent(ShardLeader::onEntryApplied);
     seriesReader.onEntryApplied();
     if (state.getScoredCount() > previousScoredCount) {
@@ -103,8 +111,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
             group,
             state,
             dependencies.config(),
-            dependencies.dispatcher(),
-            repairer,
+            scorer,
             new LatencyTracker(
                 dependencies.latencyMeters(), hasBeenCaughtUp ? 0 : state.getAdmittedCount()),
             dependencies.oldestCommitAgeMs(),
@@ -122,6 +129,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
   @Override
   public void close() {
     isClosed = true;
+    scorer.close();
     maintainer.close();
   }
 
@@ -153,6 +161,11 @@ public final class ShardReplica implements ReplicatedStateMachine {
     return state
         .getRegisteredBatches()
         .findLatestBatch(producer, dependencies.executors().getDiskExecutor());
+  }
+
+  /** Empty unless this replica is a follower that has applied what its leader has committed. */
+  Optional<List<ShardCommand.Scores>> fetchScores(ScoreFetch fetch) {
+    return leader == null && group.isCaughtUp() ? Optional.of(scorer.handleFetch(fetch)) : Optional.empty();
   }
 
   boolean isOpen() {

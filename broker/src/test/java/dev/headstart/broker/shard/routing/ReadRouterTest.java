@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.routing;
 
+import java.util.concurrent.CompletableFuture;
+import dev.headstart.broker.shard.scoring.ShardPeers;
 import static dev.headstart.broker.http.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,7 +66,7 @@ class ReadRouterTest {
     LocalReplicas replicas =
         resources.add(
             new LocalReplicas(
-                context, new TextHashDispatcher(), () -> 0, System::currentTimeMillis));
+                context, new TextHashDispatcher(), new ShardPeers(0, shard -> List.of(0), id -> true, (id, fetch) -> new CompletableFuture<>()), () -> 0, System::currentTimeMillis));
     InMemoryReplication replication =
         resources.add(new InMemoryReplication(context.address(), 1, directory.resolve(name)));
     replication.register(GroupId.Kind.SHARD, replicas);
