@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * it does not cover a write to a frozen broker.
  *
  * <p>The timeout adapts to what the client's other requests observe. It is halved if other brokers
- * acknowledge writes while this one does not, because then the fault is this broker's. For a write
+ * acknowledge writes while this one does not, because then the fault is this broker's. For a stream, polls of the end offsets count too. For a write
  * it is tripled while this broker acknowledges other writes, because resending to a cluster that is
  * merely busy adds to its load.
  */
@@ -42,6 +42,7 @@ final class Attempt implements Closeable {
   private final AtomicLong waitStartNs = new AtomicLong(System.nanoTime());
   private volatile long timeoutNs;
   private volatile boolean waiting = true;
+  private volatile boolean streaming;
   private volatile boolean timedOut;
   private @Nullable ClassicHttpResponse response;
   private InputStream body = InputStream.nullInputStream();
@@ -131,6 +132,7 @@ final class Attempt implements Closeable {
   int readBytes(byte[] buffer, int offset, int length, Duration timeout) throws IOException {
     waitStartNs.set(System.nanoTime());
     timeoutNs = timeout.toNanos();
+    streaming = true;
     waiting = true;
     try {
       return body.read(buffer, offset, length);
@@ -157,7 +159,8 @@ final class Attempt implements Closeable {
     long limitNs = timeoutNs;
     if (endpoint.hasWriteSince(nowNs - limitNs / 2)) {
       limitNs *= write ? 3 : 1;
-    } else if (endpoints.hasWriteSince(nowNs - limitNs / 4)) {
+    } else if (endpoints.hasWriteSince(nowNs - limitNs / 4)
+ || (streaming && !endpoint.hasPollSince(nowNs - limitNs / 2) && endpoints.hasOtherPollSince(endpoint, nowNs - limitNs / 4))) {
       limitNs /= 2;
     }
     if (nowNs - waitStartNs.get() >= limitNs) {

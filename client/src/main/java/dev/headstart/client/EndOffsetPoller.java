@@ -49,6 +49,7 @@ final class EndOffsetPoller implements AutoCloseable {
         transport.createAttempt(endpoint, Request.ofGet(Role.CONSUME, TARGET), getPollTimeout())) {
       transport.startAttempt(attempt);
       if (attempt.readResponse().isSuccess()) {
+        endpoint.recordPoll(System.nanoTime());
         history.addSample(System.nanoTime(), attempt.parseOffsets("Headstart-End-Offsets"));
       }
     } catch (IOException e) {

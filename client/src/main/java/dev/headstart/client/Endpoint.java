@@ -10,6 +10,7 @@ final class Endpoint {
 
   private final URI url;
   private long lastWriteNs = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
+  private volatile long lastPollNs = lastWriteNs;
   private long lastFailureNs;
   private long nextProbeNs;
   private long probeDelayNs = MIN_PROBE_DELAY_NS;
@@ -29,6 +30,15 @@ final class Endpoint {
     lastWriteNs = nowNs;
     probeDelayNs = MIN_PROBE_DELAY_NS;
     suspected = false;
+  }
+
+  /** Records an answered poll of the end offsets, which proves that every shard has a leader. */
+  void recordPoll(long nowNs) {
+    lastPollNs = nowNs;
+  }
+
+  boolean hasPollSince(long timeNs) {
+    return lastPollNs - timeNs >= 0;
   }
 
   /** Each failure that follows a passed probe, with no write between, doubles the probe delay. */

@@ -61,6 +61,10 @@ final class EndpointSet {
         listEndpoints(), Comparator.comparingLong(endpoint -> endpoint.getFailureAgeNs(nowNs)));
   }
 
+  boolean hasOtherPollSince(Endpoint excluded, long timeNs) {
+    return members.stream().anyMatch(endpoint -> !endpoint.equals(excluded) && endpoint.hasPollSince(timeNs));
+  }
+
   boolean hasWriteSince(long timeNs) {
     return listEndpoints().stream().anyMatch(endpoint -> endpoint.hasWriteSince(timeNs));
   }

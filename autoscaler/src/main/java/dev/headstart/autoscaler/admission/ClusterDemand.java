@@ -131,19 +131,26 @@ final class ClusterDemand {
     return listReceivedReports().stream().map(ReceivedReport::report).toList();
   }
 
+  /** Counts each shard once: after a failover, both its old and its new leader have reported it. */
+  double getBacklogCount() {
+    Map<Integer, Double> backlogByShard = new TreeMap<>();
+    listReceivedReports().stream()
+        .sorted(Comparator.comparingLong(ReceivedReport::getReadingMs))
+        .forEachOrdered(received -> backlogByShard.putAll(received.report().pipeline().backlogByShard()));
+    return backlogByShard.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
+
   void correctBacklog(BacklogModel backlog, long nowMs) {
-    double backlogCount = 0;
     long firstMs = nowMs;
     long lastMs = Long.MIN_VALUE;
     long longestSaveMs = 0;
     for (ReceivedReport received : listReceivedReports()) {
-      backlogCount += received.report().pipeline().backlogCount();
       longestSaveMs = Math.max(longestSaveMs, received.report().pipeline().longestSaveMs());
       firstMs = Math.min(firstMs, received.getReadingMs());
       lastMs = Math.max(lastMs, received.getReadingMs());
     }
     // A reading lacks the messages that were still being saved.
-    backlog.correctCount(backlogCount, firstMs - longestSaveMs, lastMs, nowMs);
+    backlog.correctCount(getBacklogCount(), firstMs - longestSaveMs, lastMs, nowMs);
   }
 
   /** Divides {@code limit} messages per second among the matches, smallest first. */

@@ -1,18 +1,20 @@
 package dev.headstart.autoscaler.admission;
 
+import java.util.Map;
 /**
  * What one broker measures of the path from admission to a committed score.
  *
- * @param backlogCount unscored messages of the shards that this broker leads
- * @param backlogAgeMs the time since {@code backlogCount} was read
+ * @param backlogByShard unscored messages of the shards that this broker leads
+ * @param backlogAgeMs the time since {@code backlogByShard} was read
  * @param longestSaveMs the longest time from admission to acknowledgement in the interval, with
  *     unfinished saves
  * @param scoringP99Ms the highest recent 99th percentile of those shards, from a message's commit
  *     to its score's; 0 without traffic
  */
 public record PipelineReading(
-    double backlogCount, long backlogAgeMs, long longestSaveMs, long scoringP99Ms) {
+    Map<Integer, Double> backlogByShard, long backlogAgeMs, long longestSaveMs, long scoringP99Ms) {
+  /** Describes the leader of shard 0, or a broker that leads nothing if {@code backlogCount} is 0. */
   public static PipelineReading ofBacklog(double backlogCount) {
-    return new PipelineReading(backlogCount, 0, 0, 0);
+    return new PipelineReading(backlogCount == 0 ? Map.of() : Map.of(0, backlogCount), 0, 0, 0);
   }
 }

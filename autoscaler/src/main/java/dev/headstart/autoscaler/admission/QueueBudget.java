@@ -42,13 +42,12 @@ final class QueueBudget {
   }
 
   /** Ends an interval, given each broker's latest reading and the fleet's messages per second. */
-  void addReadings(List<PipelineReading> readings, double capacity) {
+  void addReadings(List<PipelineReading> readings, double backlogCount, double capacity) {
     peerCount = readings.size() - 1;
     long scoringMs = readings.stream().mapToLong(PipelineReading::scoringP99Ms).max().orElse(0);
     if (scoringMs == 0 || capacity == 0) {
       return;
     }
-    double backlogCount = readings.stream().mapToDouble(PipelineReading::backlogCount).sum();
     addSample(waitsMs, 1000 * backlogCount / capacity, WAIT_SAMPLES);
     if (++intervalCount % INTERVALS_PER_OVERHEAD_SAMPLE != 0) {
       return;

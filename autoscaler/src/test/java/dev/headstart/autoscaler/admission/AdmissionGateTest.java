@@ -171,6 +171,17 @@ class AdmissionGateTest {
   }
 
   @Test
+  void countsAShardOnceWhileItsFormerLeadersReportIsStillFresh() {
+    AdmissionGate gate = createGate("b1");
+    PipelineReading reading = PipelineReading.ofBacklog(600_000);
+    gate.acceptPeerReport(createGate("b2").createReport(reading, 630, 250), 250);
+
+    gate.createReport(reading, 630, 500);
+
+    assertThat(gate.admit(Map.of("m1", BATCH_SIZE), 500)).isEmpty();
+  }
+
+  @Test
   void shortensTheQueueOnlyWhenAnOverloadOutlastsTheBurstAllowance() {
     AdmissionGate gate = createGate("b1");
     for (long nowMs = 250; nowMs <= 3000; nowMs += 250) {
@@ -258,7 +269,7 @@ class AdmissionGateTest {
     long nowMs = 0;
     for (long[] phase : new long[][] {{30_000, 80}, {3000, 900}, {30_000, 480}}) {
       for (long endMs = nowMs + phase[0]; nowMs < endMs; nowMs += 250) {
-        gate.createReport(new PipelineReading(2000, 0, 20, phase[1]), 40, nowMs);
+        gate.createReport(new PipelineReading(Map.of(0, 2000.0), 0, 20, phase[1]), 40, nowMs);
       }
       maxWaitsMs.add(gate.getMaxWaitMs());
     }

@@ -41,7 +41,7 @@ public final class BrokerReporter {
         shards.stream().filter(shard -> shard.leaderId() == brokerId).toList();
     PipelineReading pipeline =
         new PipelineReading(
-            (double) ledShards.stream().mapToLong(ShardStatistics::getBacklog).sum(),
+            ledShards.stream().collect(Collectors.toMap(ShardStatistics::shard, shard -> (double) shard.getBacklog())),
             ledShards.stream().mapToLong(ShardStatistics::ageMs).min().orElse(0),
             longestSaveMs,
             ledShards.stream().mapToLong(ShardStatistics::latencyP99Ms).max().orElse(0));

@@ -1,5 +1,6 @@
 package dev.headstart.broker.dispatch;
 
+import java.util.Map;
 import dev.headstart.autoscaler.admission.PipelineReading;
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.message.MessageBlockWriter;
@@ -122,7 +123,7 @@ final class SharedFleet {
     long latencyMs = broker.recentMaxLatencyMs;
     broker.recentMaxLatencyMs = 0;
     return new PipelineReading(
-        (double) (broker.endOffset - broker.scoredCount), ageMs, saveMs, latencyMs);
+        Map.of(brokerIndex, (double) (broker.endOffset - broker.scoredCount)), ageMs, saveMs, latencyMs);
   }
 
   long countReissuedTasks() {

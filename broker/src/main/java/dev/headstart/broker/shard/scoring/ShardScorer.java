@@ -100,9 +100,9 @@ public final class ShardScorer implements AutoCloseable {
     ScoreMerger merger = new ScoreMerger(state.getScoredCount(), scoreListener);
     StripeAssigner assigner =
         new StripeAssigner(shard, peers, sharingRate, merger, state.getAdmittedCount(), nowNs);
-    Lease previous = lease;
-    if (previous != null && nowNs - previous.endNs() < 0) {
-      assigner.inheritSharing(previous.fetch().leaderId(), nowNs);
+    ScoreFetch previous = findLeasedFetch();
+    if (previous != null) {
+      assigner.inheritSharing(previous.leaderId(), nowNs);
     }
     leadership = new Leadership(merger, assigner, admissionListener, state.getScoredCount());
     lease = null;
@@ -136,8 +136,7 @@ public final class ShardScorer implements AutoCloseable {
 
   /** Must be called after each applied entry. */
   public void onEntryApplied() {
-    Lease current = lease;
-    if (leadership != null || (current != null && System.nanoTime() - current.endNs() < 0)) {
+    if (leadership != null || hasLease()) {
       LockSupport.unpark(thread);
     }
   }
@@ -146,6 +145,15 @@ public final class ShardScorer implements AutoCloseable {
   public void close() {
     isClosed = true;
     LockSupport.unpark(thread);
+  }
+
+  boolean hasLease() {
+    return findLeasedFetch() != null;
+  }
+
+  private @Nullable ScoreFetch findLeasedFetch() {
+    Lease current = lease;
+    return current != null && System.nanoTime() - current.endNs() < 0 ? current.fetch() : null;
   }
 
   private void runLoop() {
@@ -200,16 +208,13 @@ public final class ShardScorer implements AutoCloseable {
   }
 
   private boolean runFollowerCycle() throws DamagedFileException {
-    Lease current = lease;
+    ScoreFetch fetch = findLeasedFetch();
     if (leadership != null) {
       return true; // The lease has ended only because this replica leads.
     }
     boolean hasProgressed = false;
     for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
-      long firstOffset =
-          current != null && System.nanoTime() - current.endNs() < 0
-              ? current.fetch().firstOffsets().get(stripe)
-              : Stripes.UNASSIGNED;
+      long firstOffset = fetch == null ? Stripes.UNASSIGNED : fetch.firstOffsets().get(stripe);
       if (firstOffset == Stripes.UNASSIGNED) {
         closeFeed(stripe);
       } else {
