@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * it does not cover a write to a frozen broker.
  *
  * <p>The timeout adapts to what the client's other requests observe. It is halved if other brokers
- * acknowledge writes while this one does not, because then the fault is this broker's. For a stream, polls of the end offsets count too. For a write
- * it is tripled while this broker acknowledges other writes, because resending to a cluster that is
- * merely busy adds to its load.
+ * acknowledge writes while this one does not, because then the fault is this broker's. For a
+ * stream, polls of the end offsets count too. For a write it is tripled while this broker
+ * acknowledges other writes, because resending to a cluster that is merely busy adds to its load.
  */
 final class Attempt implements Closeable {
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
@@ -160,7 +160,9 @@ final class Attempt implements Closeable {
     if (endpoint.hasWriteSince(nowNs - limitNs / 2)) {
       limitNs *= write ? 3 : 1;
     } else if (endpoints.hasWriteSince(nowNs - limitNs / 4)
- || (streaming && !endpoint.hasPollSince(nowNs - limitNs / 2) && endpoints.hasOtherPollSince(endpoint, nowNs - limitNs / 4))) {
+        || (streaming
+            && !endpoint.hasPollSince(nowNs - limitNs / 2)
+            && endpoints.hasOtherPollSince(endpoint, nowNs - limitNs / 4))) {
       limitNs /= 2;
     }
     if (nowNs - waitStartNs.get() >= limitNs) {

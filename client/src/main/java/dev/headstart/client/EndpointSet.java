@@ -62,7 +62,8 @@ final class EndpointSet {
   }
 
   boolean hasOtherPollSince(Endpoint excluded, long timeNs) {
-    return members.stream().anyMatch(endpoint -> !endpoint.equals(excluded) && endpoint.hasPollSince(timeNs));
+    return members.stream()
+        .anyMatch(endpoint -> !endpoint.equals(excluded) && endpoint.hasPollSince(timeNs));
   }
 
   boolean hasWriteSince(long timeNs) {

@@ -209,7 +209,9 @@ public final class AdmissionGate {
     demand.correctBacklog(backlog, nowMs);
 
     budget.addReadings(
-        reports.stream().map(AdmissionReport::pipeline).toList(), demand.getBacklogCount(), capacity.getCapacity());
+        reports.stream().map(AdmissionReport::pipeline).toList(),
+        demand.getBacklogCount(),
+        capacity.getCapacity());
     boolean overloaded =
         demand.getOfferedRate() > OVERLOAD_OF_CEILING * limiter.getCeiling()
             || reports.stream()

@@ -136,7 +136,8 @@ final class ClusterDemand {
     Map<Integer, Double> backlogByShard = new TreeMap<>();
     listReceivedReports().stream()
         .sorted(Comparator.comparingLong(ReceivedReport::getReadingMs))
-        .forEachOrdered(received -> backlogByShard.putAll(received.report().pipeline().backlogByShard()));
+        .forEachOrdered(
+            received -> backlogByShard.putAll(received.report().pipeline().backlogByShard()));
     return backlogByShard.values().stream().mapToDouble(Double::doubleValue).sum();
   }
 

@@ -1,6 +1,7 @@
 package dev.headstart.autoscaler.admission;
 
 import java.util.Map;
+
 /**
  * What one broker measures of the path from admission to a committed score.
  *
@@ -13,7 +14,9 @@ import java.util.Map;
  */
 public record PipelineReading(
     Map<Integer, Double> backlogByShard, long backlogAgeMs, long longestSaveMs, long scoringP99Ms) {
-  /** Describes the leader of shard 0, or a broker that leads nothing if {@code backlogCount} is 0. */
+  /**
+   * Describes the leader of shard 0, or a broker that leads nothing if {@code backlogCount} is 0.
+   */
   public static PipelineReading ofBacklog(double backlogCount) {
     return new PipelineReading(backlogCount == 0 ? Map.of() : Map.of(0, backlogCount), 0, 0, 0);
   }

@@ -41,7 +41,9 @@ public final class BrokerReporter {
         shards.stream().filter(shard -> shard.leaderId() == brokerId).toList();
     PipelineReading pipeline =
         new PipelineReading(
-            ledShards.stream().collect(Collectors.toMap(ShardStatistics::shard, shard -> (double) shard.getBacklog())),
+            ledShards.stream()
+                .collect(
+                    Collectors.toMap(ShardStatistics::shard, shard -> (double) shard.getBacklog())),
             ledShards.stream().mapToLong(ShardStatistics::ageMs).min().orElse(0),
             longestSaveMs,
             ledShards.stream().mapToLong(ShardStatistics::latencyP99Ms).max().orElse(0));

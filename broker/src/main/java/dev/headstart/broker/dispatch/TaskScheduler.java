@@ -191,9 +191,7 @@ public final class TaskScheduler {
 
   private int getTaskSize(WorkerSession worker) {
     return sizer.getTaskSize(
-        worker,
-        attempts.getTimedAttemptCount(),
-        (double) countQueuedMessages() / workers.getWorkerCount());
+        worker, attempts.getTimedAttemptCount(), countQueuedMessages(), workers.getWorkerCount());
   }
 
   private long countQueuedMessages() {
@@ -207,8 +205,7 @@ public final class TaskScheduler {
   private @Nullable FeedQueue findOldestFeed() {
     FeedQueue oldest = null;
     for (FeedQueue feed : feeds) {
-      if (feed.getQueuedCount() > 0
-          && (oldest == null || feed.isOlderThan(oldest))) {
+      if (feed.getQueuedCount() > 0 && (oldest == null || feed.isOlderThan(oldest))) {
         oldest = feed;
       }
     }

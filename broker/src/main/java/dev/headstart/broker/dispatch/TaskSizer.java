@@ -7,8 +7,9 @@ import dev.headstart.core.task.TaskProtocol;
  *
  * <p>Output is ordered, so each message waits for the slowest task before it. Tasks are therefore
  * short, unless that would cost capacity: they grow to {@link TaskProtocol#TASK_DURATION_MS} with
- * this dispatcher's task rate, and with the scorer's fixed cost per call. Behind a backlog they grow
- * further: its messages wait anyway, and each task costs the broker CPU time and packets.
+ * this dispatcher's task rate, and with the scorer's fixed cost per call. Behind the backlog of a
+ * large fleet they grow further: its messages wait anyway, and each task costs the broker CPU time
+ * and packets.
  *
  * <p>A worker stays busy only if its second task lasts until the first one's result has been
  * answered. So tasks grow when the network or a starved process keeps that round trip long. A
@@ -37,7 +38,13 @@ final class TaskSizer {
   private static final double MIN_TASK_DURATION_MS = 15;
 
   /** Tasks per second. By Little's law, this bounds the broker's CPU time for dispatch. */
-  private static final double MAX_TASK_RATE = 5_000;
+  private static final double MAX_TASK_RATE = 6_000;
+
+  /**
+   * Round trips of over 3 ms show a broker that is short of CPU. Otherwise long tasks only add
+   * latency.
+   */
+  private static final double SATURATED_DURATION_PER_ROUND_TRIP = 15;
 
   /** The share of a shortened task that the scorer's fixed cost per call may take. */
   private static final double MAX_OVERHEAD_SHARE = 0.05;
@@ -59,14 +66,22 @@ final class TaskSizer {
    * Returns the message count of the next task of {@code worker}.
    *
    * @param outstandingTaskCount this dispatcher's tasks on all workers
-   * @param queuedPerWorker this dispatcher's queued messages, divided by the worker count
+   * @param queuedCount this dispatcher's queued messages
    */
-  int getTaskSize(WorkerSession worker, int outstandingTaskCount, double queuedPerWorker) {
+  int getTaskSize(
+      WorkerSession worker, int outstandingTaskCount, long queuedCount, int workerCount) {
+    double backlogMs = 1000.0 * queuedCount / workerCount / worker.ratePerSecond;
+    // A saturated fleet asks for one task per worker and duration, from all dispatchers together.
+    double saturatedDurationMs =
+        Math.max(
+            TaskProtocol.TASK_DURATION_MS,
+            Math.min(
+                1000.0 * workerCount / MAX_TASK_RATE,
+                SATURATED_DURATION_PER_ROUND_TRIP * meanRoundTripMs));
     double durationMs =
         worker.scoredMessages == 0
             ? FIRST_TASK_DURATION_MS
-            : getTaskDurationMs(
-                outstandingTaskCount, 1000 * queuedPerWorker / worker.ratePerSecond);
+            : getTaskDurationMs(outstandingTaskCount, Math.min(backlogMs, saturatedDurationMs));
     long count = Math.round(worker.ratePerSecond * durationMs / 1000);
     return (int) Math.max(1, Math.min(count, MAX_TASK_MESSAGES));
   }
@@ -77,6 +92,7 @@ final class TaskSizer {
         Math.max(MIN_TASK_DURATION_MS, callOverhead.getOverheadMs() / MAX_OVERHEAD_SHARE);
     return Math.max(
         Math.min(Math.max(minDurationMs, loadDurationMs), TaskProtocol.TASK_DURATION_MS),
-        Math.min(Math.max(backlogMs, DURATION_PER_ROUND_TRIP * meanRoundTripMs), MAX_TASK_DURATION_MS));
+        Math.min(
+            Math.max(backlogMs, DURATION_PER_ROUND_TRIP * meanRoundTripMs), MAX_TASK_DURATION_MS));
   }
 }

@@ -1,6 +1,5 @@
 package dev.headstart.broker.dispatch;
 
-import java.util.Map;
 import dev.headstart.autoscaler.admission.PipelineReading;
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.message.MessageBlockWriter;
@@ -9,6 +8,7 @@ import dev.headstart.core.task.WorkerHello;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -123,7 +123,10 @@ final class SharedFleet {
     long latencyMs = broker.recentMaxLatencyMs;
     broker.recentMaxLatencyMs = 0;
     return new PipelineReading(
-        Map.of(brokerIndex, (double) (broker.endOffset - broker.scoredCount)), ageMs, saveMs, latencyMs);
+        Map.of(brokerIndex, (double) (broker.endOffset - broker.scoredCount)),
+        ageMs,
+        saveMs,
+        latencyMs);
   }
 
   long countReissuedTasks() {

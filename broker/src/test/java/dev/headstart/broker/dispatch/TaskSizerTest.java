@@ -30,11 +30,22 @@ class TaskSizerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0, 15", "0, 30, 30", "0, 1000, 50", "5000, 0, 50"})
+  @CsvSource({
+    "0, 0, 1, 15",
+    "0, 30, 1, 30",
+    "0, 1000, 300, 50",
+    "0, 1000, 600, 100",
+    "0, 70, 600, 70",
+    "0, 1000, 1000, 125",
+    "5000, 0, 1000, 50"
+  })
   void tasksGrowWithTheBacklogAndTheTaskRate(
-      int outstandingTaskCount, double queuedPerWorker, int expectedSize) {
+      int outstandingTaskCount, long queuedPerWorker, int workerCount, int expectedSize) {
     recordTasks(0);
-    assertThat(sizer.getTaskSize(worker, outstandingTaskCount, queuedPerWorker))
+    recordRoundTrips(10);
+    assertThat(
+            sizer.getTaskSize(
+                worker, outstandingTaskCount, queuedPerWorker * workerCount, workerCount))
         .isEqualTo(expectedSize);
   }
 
@@ -42,7 +53,15 @@ class TaskSizerTest {
   @CsvSource({"0.5, 15", "1.5, 30", "20, 50"})
   void tasksGrowWithTheFixedCostPerCall(double overheadMs, int expectedSize) {
     recordTasks(overheadMs);
-    assertThat(sizer.getTaskSize(worker, 0, 0)).isEqualTo(expectedSize);
+    assertThat(sizer.getTaskSize(worker, 0, 0, 1)).isEqualTo(expectedSize);
+  }
+
+  @Test
+  void tasksStayShortBehindABacklogWhileRoundTripsAreShort() {
+    recordTasks(0);
+    recordRoundTrips(3);
+
+    assertThat(sizer.getTaskSize(worker, 0, 1_000_000, 1000)).isEqualTo(50);
   }
 
   @Test
@@ -50,7 +69,13 @@ class TaskSizerTest {
     for (int index = 0; index < 500; index++) {
       sizer.recordBusyTime(worker, 50, 50);
     }
-    assertThat(sizer.getTaskSize(worker, 0, 0)).isEqualTo(50);
+    assertThat(sizer.getTaskSize(worker, 0, 0, 1)).isEqualTo(50);
+  }
+
+  private void recordRoundTrips(double roundTripMs) {
+    for (int index = 0; index < 200; index++) {
+      sizer.recordRoundTrip(roundTripMs, 1);
+    }
   }
 
   private void recordTasks(double overheadMs) {

@@ -87,7 +87,8 @@ public final class SimulatedCluster {
     if (endMs <= gatedUntilMs) {
       AdmissionReport admission =
           gate.createReport(
-              new PipelineReading(Map.of(0, backlog.messageCount()), 0, 0, backlog.oldestMessageAgeMs()),
+              new PipelineReading(
+                  Map.of(0, backlog.messageCount()), 0, 0, backlog.oldestMessageAgeMs()),
               fleet.getPools().getCount(PoolState.HOT),
               endMs);
       capacityRefusedCount = admission.getRefusedCount(Refusal.Reason.CAPACITY);

@@ -1,6 +1,5 @@
 package dev.headstart.broker.shard.leader;
 
-import dev.headstart.core.record.SegmentRecord;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.HdrHistogram.Histogram;

@@ -1,14 +1,11 @@
 package dev.headstart.broker.shard.leader;
 
-import dev.headstart.broker.shard.scoring.ShardScorer;
-import dev.headstart.broker.dispatch.Dispatcher;
-import dev.headstart.broker.dispatch.Feed;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.StateUsage;
-import dev.headstart.broker.shard.state.FileRepairer;
+import dev.headstart.broker.shard.scoring.ShardScorer;
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.ShardState;
@@ -78,7 +75,13 @@ public final class ShardLeader implements AutoCloseable {
                 LogEntry.Settings.from(config)),
             state::getScoredCount);
     this.scorer = scorer;
-    scorer.startLeading(batcher::addScores, record -> latency.addAdmission(record.getEndOffset(), (int) (record.getEndOffset() - record.getFirstOffset()), record.getClockMs()));
+    scorer.startLeading(
+        batcher::addScores,
+        record ->
+            latency.addAdmission(
+                record.getEndOffset(),
+                (int) (record.getEndOffset() - record.getFirstOffset()),
+                record.getClockMs()));
   }
 
   /** Returns the command's result after its commit. After a failure the outcome is unknown. */

@@ -1,16 +1,14 @@
 package dev.headstart.broker.shard.replica;
 
-import dev.headstart.broker.shard.state.ShardCommand;
-import dev.headstart.broker.shard.scoring.ScoreFetch;
-import dev.headstart.broker.shard.scoring.ShardPeers;
-import dev.headstart.broker.shard.ShardUnavailableException;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.leader.LatencyMeters;
 import dev.headstart.broker.shard.leader.ShardLeader;
+import dev.headstart.broker.shard.scoring.ScoreFetch;
+import dev.headstart.broker.shard.scoring.ShardPeers;
 import dev.headstart.broker.shard.segment.SegmentLog;
+import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.replication.ReplicatedGroup;
@@ -21,8 +19,10 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
@@ -37,7 +37,8 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
 
   public LocalReplicas(
       BrokerContext context,
-      Dispatcher dispatcher, ShardPeers peers,
+      Dispatcher dispatcher,
+      ShardPeers peers,
       LongSupplier oldestCommitAgeMs,
       LongSupplier clusterTimeMs) {
     StorageConfig config = context.config().storage();
@@ -98,7 +99,10 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
         .flatMap(replica -> replica.fetchScores(fetch))
         .map(CompletableFuture::completedFuture)
         .orElseGet(
-            () -> CompletableFuture.failedFuture(new ShardUnavailableException("this broker is no caught-up follower of shard " + fetch.shard())));
+            () ->
+                CompletableFuture.failedFuture(
+                    new ShardUnavailableException(
+                        "this broker is no caught-up follower of shard " + fetch.shard())));
   }
 
   @Override

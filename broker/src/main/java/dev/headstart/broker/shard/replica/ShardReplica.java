@@ -1,9 +1,5 @@
 package dev.headstart.broker.shard.replica;
 
-import dev.headstart.broker.shard.state.ShardCommand;
-import dev.headstart.broker.shard.scoring.ScoreFetch;
-import dev.headstart.broker.shard.scoring.ShardPeers;
-import dev.headstart.broker.shard.scoring.ShardScorer;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.headstart.broker.dispatch.Dispatcher;
@@ -14,9 +10,13 @@ import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.leader.LatencyMeters;
 import dev.headstart.broker.shard.leader.LatencyTracker;
 import dev.headstart.broker.shard.leader.ShardLeader;
+import dev.headstart.broker.shard.scoring.ScoreFetch;
+import dev.headstart.broker.shard.scoring.ShardPeers;
+import dev.headstart.broker.shard.scoring.ShardScorer;
 import dev.headstart.broker.shard.state.BatchCodec;
 import dev.headstart.broker.shard.state.FileRepairer;
 import dev.headstart.broker.shard.state.LogEntry;
+import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.StorageConfig;
@@ -78,7 +78,14 @@ public final class ShardReplica implements ReplicatedStateMachine {
     reader = new ReplicaReader(state, repairer, dependencies.executors());
     seriesReader =
         new SeriesReader(state, repairer, dependencies.executors(), this::getCommittedOffsets);
-    scorer = new ShardScorer(group.getId(), state, dependencies.dispatcher(), dependencies.peers(), dependencies.config().sharedDispatchRate().perSecond(), repairer);
+    scorer =
+        new ShardScorer(
+            group.getId(),
+            state,
+            dependencies.dispatcher(),
+            dependencies.peers(),
+            dependencies.config().sharedDispatchRate().perSecond(),
+            repairer);
   }
 
   @Override
@@ -165,7 +172,9 @@ public final class ShardReplica implements ReplicatedStateMachine {
 
   /** Empty unless this replica is a follower that has applied what its leader has committed. */
   Optional<List<ShardCommand.Scores>> fetchScores(ScoreFetch fetch) {
-    return leader == null && group.isCaughtUp() ? Optional.of(scorer.handleFetch(fetch)) : Optional.empty();
+    return leader == null && group.isCaughtUp()
+        ? Optional.of(scorer.handleFetch(fetch))
+        : Optional.empty();
   }
 
   boolean isOpen() {

@@ -1,7 +1,5 @@
 package dev.headstart.broker.shard.routing;
 
-import dev.headstart.broker.shard.scoring.ScoreFetch;
-import dev.headstart.broker.shard.scoring.ShardPeers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.BrokerContext;
@@ -24,6 +22,8 @@ import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ReadRequest;
+import dev.headstart.broker.shard.scoring.ScoreFetch;
+import dev.headstart.broker.shard.scoring.ShardPeers;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.ResourceStack;
@@ -58,7 +58,13 @@ public final class ShardRouter implements ShardService, AutoCloseable {
         resources.add(ClusterClock.start(context.rpc(), System::currentTimeMillis));
     replicas =
         resources.add(
-            new LocalReplicas(context, dispatcher, ShardPeers.create(context.rpc(), replication, config.replication().electionTimeout()), this::getOldestCommitAgeMs, clock::getTimeMs));
+            new LocalReplicas(
+                context,
+                dispatcher,
+                ShardPeers.create(
+                    context.rpc(), replication, config.replication().electionTimeout()),
+                this::getOldestCommitAgeMs,
+                clock::getTimeMs));
     leaders = resources.add(new ShardClient(context, replication));
     series = new SeriesRouter(leaders, clock, shardCount);
     this.reports = reports;
@@ -72,7 +78,9 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     ShardRouter router = new ShardRouter(context, replication, reports, dispatcher);
     LeaderOperation.ALL.forEach(
         operation -> operation.registerHandler(context.rpc(), router.replicas));
-    context.rpc().registerHandler(ScoreFetch.METHOD, (sender, fetch) -> router.replicas.fetchScores(fetch));
+    context
+        .rpc()
+        .registerHandler(ScoreFetch.METHOD, (sender, fetch) -> router.replicas.fetchScores(fetch));
     replication.register(GroupId.Kind.SHARD, router.replicas);
     return router;
   }

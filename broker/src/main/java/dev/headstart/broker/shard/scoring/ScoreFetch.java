@@ -17,7 +17,7 @@ import java.util.List;
 public record ScoreFetch(int shard, int leaderId, List<Long> firstOffsets) {
   public static final RpcMethod<ScoreFetch, List<Scores>> METHOD =
       RpcMethod.of(
-          230,
+          260,
           "shard-fetch-scores",
           TrafficClass.QUERY,
           Codec.ofJson(ScoreFetch.class),

@@ -29,7 +29,9 @@ final class ScoreMerger {
     }
   }
 
-  /** Returns {@code count} of {@code source}'s scores from {@code index}, at {@code firstOffset}. */
+  /**
+   * Returns {@code count} of {@code source}'s scores from {@code index}, at {@code firstOffset}.
+   */
   static Scores sliceScores(Scores source, int index, int count, long firstOffset) {
     return count == source.scores().length
         ? new Scores(firstOffset, source.scores(), source.models())
@@ -47,7 +49,8 @@ final class ScoreMerger {
       return;
     }
     int knownCount = (int) (missingOffset - scores.firstOffset());
-    Scores rest = sliceScores(scores, knownCount, scores.scores().length - knownCount, missingOffset);
+    Scores rest =
+        sliceScores(scores, knownCount, scores.scores().length - knownCount, missingOffset);
     queues.get(stripe).add(new Arrival(rest, nowNs));
     missingOffsets[stripe] = Stripes.findNextOffset(stripe, scores.getEndOffset());
     for (Arrival next; (next = queues.get(getBlockingStripe()).poll()) != null; ) {

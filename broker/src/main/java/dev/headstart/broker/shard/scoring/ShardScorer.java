@@ -20,9 +20,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Offers one replica's share of the unscored messages to its broker's dispatcher. It reads them from
- * the message log on its own thread, so new messages, a backlog on disk and the messages that an
- * earlier leader left unscored all take the same path.
+ * Offers one replica's share of the unscored messages to its broker's dispatcher. It reads them
+ * from the message log on its own thread, so new messages, a backlog on disk and the messages that
+ * an earlier leader left unscored all take the same path.
  *
  * <p>A follower dispatches the stripes of its leader's latest {@link ScoreFetch} for longer than an
  * election takes. So the workers stay busy during a failover, and the next leader gets their
@@ -187,7 +187,8 @@ public final class ShardScorer implements AutoCloseable {
 
   private boolean runLeaderCycle(Leadership current) throws DamagedFileException {
     current.assigner.runCycle(
-        state.getAdmittedCount(), state.getScoredCount(),
+        state.getAdmittedCount(),
+        state.getScoredCount(),
         stripe -> findUnofferedOffset(stripe, current.merger.getMissingOffset(stripe)),
         System.nanoTime());
     boolean hasProgressed = false;

@@ -18,10 +18,10 @@ import org.slf4j.LoggerFactory;
  * Decides for one leadership which replica dispatches each stripe, and fetches the followers'
  * scores. Confined to the {@link ShardScorer}'s thread.
  *
- * <p>The leader dispatches everything until the shard has a backlog at {@code storage.shared_dispatch_rate} or above.
- * Then each replica takes the stripe of its index, so a new leader confirms the assignment that it
- * finds. The stripe of a failed or slow follower goes to the other one, which has less work than
- * the leader.
+ * <p>The leader dispatches everything until the shard has a backlog at {@code
+ * storage.shared_dispatch_rate} or above. Then each replica takes the stripe of its index, so a new
+ * leader confirms the assignment that it finds. The stripe of a failed or slow follower goes to the
+ * other one, which has less work than the leader.
  */
 final class StripeAssigner {
   static final long FETCH_INTERVAL_NS = MILLISECONDS.toNanos(10);

@@ -36,7 +36,8 @@ final class StripeFeed implements AutoCloseable {
     this.startOffset = startOffset;
     this.listener = listener;
     nextOffset = startOffset;
-    feed = dispatcher.openFeed(0, (index, scores, models) -> addScores(new Scores(0, scores, models)));
+    feed =
+        dispatcher.openFeed(0, (index, scores, models) -> addScores(new Scores(0, scores, models)));
   }
 
   long getStartOffset() {
@@ -119,7 +120,8 @@ final class StripeFeed implements AutoCloseable {
   private synchronized void addScores(Scores task) {
     for (int index = 0; index < task.scores().length; ) {
       Range range = unscored.remove();
-      int count = (int) Math.min(task.scores().length - index, range.endOffset() - range.firstOffset());
+      int count =
+          (int) Math.min(task.scores().length - index, range.endOffset() - range.firstOffset());
       if (range.firstOffset() + count < range.endOffset()) {
         unscored.addFirst(new Range(range.firstOffset() + count, range.endOffset()));
       }

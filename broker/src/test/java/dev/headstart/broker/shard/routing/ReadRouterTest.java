@@ -1,7 +1,5 @@
 package dev.headstart.broker.shard.routing;
 
-import java.util.concurrent.CompletableFuture;
-import dev.headstart.broker.shard.scoring.ShardPeers;
 import static dev.headstart.broker.http.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +12,7 @@ import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ReadRequest;
+import dev.headstart.broker.shard.scoring.ShardPeers;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,7 +66,12 @@ class ReadRouterTest {
     LocalReplicas replicas =
         resources.add(
             new LocalReplicas(
-                context, new TextHashDispatcher(), new ShardPeers(0, shard -> List.of(0), id -> true, (id, fetch) -> new CompletableFuture<>()), () -> 0, System::currentTimeMillis));
+                context,
+                new TextHashDispatcher(),
+                new ShardPeers(
+                    0, shard -> List.of(0), id -> true, (id, fetch) -> new CompletableFuture<>()),
+                () -> 0,
+                System::currentTimeMillis));
     InMemoryReplication replication =
         resources.add(new InMemoryReplication(context.address(), 1, directory.resolve(name)));
     replication.register(GroupId.Kind.SHARD, replicas);

@@ -24,7 +24,8 @@ final class TextHashDispatcher implements Dispatcher {
   public Feed openFeed(long firstUnscoredOffset, ScoreListener listener) {
     return new Feed() {
       @Override
-      public boolean offer(long firstOffset, int count, byte[] bytes, int offset, int length, long ageMs) {
+      public boolean offer(
+          long firstOffset, int count, byte[] bytes, int offset, int length, long ageMs) {
         float[] scores = new float[(int) Math.max(0, Math.min(count, limitOffset - firstOffset))];
         MessageCursor cursor = new MessageCursor(bytes, offset, length);
         for (int i = 0; i < scores.length && cursor.next(); i++) {

@@ -144,8 +144,7 @@ class ShardScorerTest {
 
     awaitAllScores();
     assertThat(getOfferedCounts())
-        .containsExactly(
-            2L * Stripes.BLOCK_SIZE, 2L * Stripes.BLOCK_SIZE, 4L * Stripes.BLOCK_SIZE);
+        .containsExactly(2L * Stripes.BLOCK_SIZE, 2L * Stripes.BLOCK_SIZE, 4L * Stripes.BLOCK_SIZE);
   }
 
   @ParameterizedTest
