@@ -64,3 +64,10 @@ miss existing files and other launchers. `chmod 700` on whatever `--data-dir` na
 volume that belongs to root. So each start restricts the entries that Headstart creates, and the directory itself only if it has no
 others. New directories are created with mode 700, which also covers the files that Ratis creates in them. Traces and the local
 cluster's logs, which can quote a quarantined text, get mode 600.
+
+## DNS rebinding
+
+A page can point its own domain at 127.0.0.1. Its requests are then same-origin, so the check of `Sec-Fetch-Site` passes, and only `Host`
+tells them apart. Accepting only `localhost` and addresses would have broken nginx, whose default `Host` is the name of its upstream
+block. So a loopback broker without tokens also accepts names without a dot, which nobody can register, and those that are configured.
+A hostile name server on the local network can still answer for such a name; use credentials there.

@@ -51,6 +51,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
     ExchangeFactory exchanges =
         new ExchangeFactory(
             router,
+            new HostCheck(config),
             new AccessControl(config.security()),
             budget,
             (int) limits.maxBodySize().bytes());

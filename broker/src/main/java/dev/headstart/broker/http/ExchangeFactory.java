@@ -17,10 +17,15 @@ import java.util.function.Function;
 
 /** Makes every check that needs only the headers, so that a refused body is never buffered. */
 record ExchangeFactory(
-    HttpRouter router, AccessControl accessControl, InFlightBudget budget, int maxBodyBytes) {
+    HttpRouter router,
+    HostCheck hostCheck,
+    AccessControl accessControl,
+    InFlightBudget budget,
+    int maxBodyBytes) {
 
   /** Routes and authorizes {@code request}, or throws an {@link ApiException}. */
   Exchange createExchange(HttpRequest request) {
+    hostCheck.checkHost(request.headers().get(HttpHeaderNames.HOST, ""));
     String method = request.method().equals(HttpMethod.HEAD) ? "GET" : request.method().name();
     RouteMatch match;
     Map<String, List<String>> queryParameters;

@@ -47,7 +47,8 @@ public final class Broker implements AutoCloseable {
     checkBindHost(config);
     Broker broker = new Broker();
     try {
-      broker.startSubsystems(config, config.cluster().getBroker(brokerId));
+      broker.startSubsystems(
+          DescriptorBudget.limitConnections(config), config.cluster().getBroker(brokerId));
       return broker;
     } catch (IOException | RuntimeException e) {
       broker.close();

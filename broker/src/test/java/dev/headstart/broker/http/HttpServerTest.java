@@ -13,6 +13,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpServerTest {
   private static final String IN_FLIGHT = "headstart.http.in.flight.bytes";
@@ -49,6 +51,27 @@ class HttpServerTest {
   private void restartServer(String key, String value) {
     server.close();
     server = startServer(CONFIG.with(key, value));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "page.example:7400, 403",
+    "page.example., 403",
+    "127.0.0.1.page.example, 403",
+    "localhost.page.example, 403",
+    "Proxy.Example:8080, 200",
+    "127.0.0.1:7400, 200",
+    "[::ffff:127.0.0.1]:7400, 200",
+    "localhost.:7400, 200",
+    "app.localhost, 200",
+    "upstream, 200"
+  })
+  void refusesAnUnknownDomainAsHost(String host, int expectedStatus) throws Exception {
+    restartServer("node.allowed_hosts", "[proxy.example]");
+    try (RawConnection connection = server.openConnection()) {
+      connection.sendText(formatPut("/length/a", 0, "Host: " + host + "\r\n"));
+      assertThat(connection.readJsonResponse()).startsWith("HTTP/1.1 " + expectedStatus);
+    }
   }
 
   private static String formatPut(String path, int length, String extraHeaders) {

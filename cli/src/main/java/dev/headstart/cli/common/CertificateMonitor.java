@@ -34,6 +34,7 @@ final class CertificateMonitor {
     return Stream.of(
             credentials.getAuthorityCertificate(),
             credentials.getBrokerCertificate(),
+            credentials.getHttpsCertificate(),
             credentials.getAgentCertificate())
         .filter(Files::exists)
         .flatMap(

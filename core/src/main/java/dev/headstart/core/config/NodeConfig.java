@@ -1,6 +1,7 @@
 package dev.headstart.core.config;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -9,8 +10,10 @@ import java.util.Optional;
  * @param dataDirectory where the node stores everything durable
  * @param bindHost the address on which a broker listens
  * @param machineId the name of the physical machine; by default it is detected
+ * @param allowedHosts further DNS names under which a loopback broker without tokens answers
  */
-public record NodeConfig(Path dataDirectory, String bindHost, Optional<String> machineId) {
+public record NodeConfig(
+    Path dataDirectory, String bindHost, Optional<String> machineId, List<String> allowedHosts) {
   public static final NodeConfig DEFAULTS =
-      new NodeConfig(Path.of("headstart-data"), "127.0.0.1", Optional.empty());
+      new NodeConfig(Path.of("headstart-data"), "127.0.0.1", Optional.empty(), List.of());
 }
