@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "worker",
     description =
-        "Runs one worker on an instance that an agent's provisioner.launch command created.")
+        "Runs one worker on an instance that an agent's provisioner created.")
 final class WorkerNodeCommand implements Runnable {
   @Mixin ConfigOptions configOptions = new ConfigOptions();
 
@@ -30,7 +30,7 @@ final class WorkerNodeCommand implements Runnable {
             .orElseThrow(
                 () ->
                     new InvalidInputException(
-                        "--instance-id must be AGENT_ID.WORKER_ID, found '" + instanceId + "'"));
+                        "--instance-id must be AGENT_NAME--WORKER_ID, found '" + instanceId + "'"));
     RemoteWorker.run(id, WorkerSettings.fromConfig(configOptions.loadConfig()));
   }
 }

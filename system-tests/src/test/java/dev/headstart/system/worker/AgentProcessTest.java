@@ -4,6 +4,7 @@ import static dev.headstart.system.worker.WorkerTestbed.readState;
 import static dev.headstart.system.worker.WorkerTestbed.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.core.Json;
 import dev.headstart.core.config.ConfigLoader;
@@ -13,6 +14,7 @@ import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.control.WorkerTarget;
 import dev.headstart.core.io.JdkExecutables;
+import dev.headstart.worker.agent.Agent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -166,6 +168,21 @@ class AgentProcessTest {
     assertThat(directory.resolve("agent/history.jsonl")).content().contains("assignment_timeout");
   }
 
+  @Test
+  void needsNoSuspendCommandWithoutAWarmPool() throws IOException {
+    HeadstartConfig config =
+        configureCommands(WORKER_LAUNCHER).with("provisioner", "{suspend: [], resume: []}");
+    assertThatThrownBy(
+            () -> Agent.start(config.with("node.data_directory", directory + "/refused")))
+        .hasMessageContaining("unless autoscaler.max_warm_workers is 0");
+
+    try (WorkerTestbed testbed =
+        new WorkerTestbed(directory, config.with("autoscaler.max_warm_workers", "0"))) {
+      testbed.sendCommand(1, 0, 1, WorkerTarget.HOT);
+      assertScoresMessages(testbed);
+    }
+  }
+
   private static void assertScoresMessages(WorkerTestbed testbed) {
     FeedLoad load = new FeedLoad(testbed.getNodes().get(1), (offset, scores, models) -> {});
     load.offerTexts(Collections.nCopies(200, "goal"));
@@ -196,7 +213,7 @@ class AgentProcessTest {
   }
 
   private long readPid(String workerId) throws IOException {
-    Path file = directory.resolve("a." + workerId + ".pid");
+    Path file = directory.resolve("a--" + workerId + ".pid");
     waitUntil(file + " is written", () -> file.toFile().length() > 0);
     return Long.parseLong(Files.readString(file).strip());
   }

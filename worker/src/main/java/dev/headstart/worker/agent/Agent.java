@@ -11,13 +11,19 @@ import dev.headstart.core.net.Transport;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.worker.process.BrokerLinks;
 import dev.headstart.worker.process.WorkerStatus;
-import dev.headstart.worker.provision.CommandProvisioner;
+import dev.headstart.worker.provision.InstanceProvisioner;
 import dev.headstart.worker.provision.ProcessProvisioner;
 import dev.headstart.worker.provision.WorkerDriver;
 import dev.headstart.worker.provision.WorkerListener;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.ProvisionerConfig;
+import dev.headstart.worker.provision.CommandProvider;
+import dev.headstart.worker.provision.PodProvider;
+import dev.headstart.worker.provision.InstanceProvider;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,10 +59,12 @@ public final class Agent implements AutoCloseable {
 
     BrokerLinks brokers =
         resources.add(new BrokerLinks(Transport.createForAgent(config.security())));
-    boolean remote = config.provisioner().hasCommands();
+    InstanceProvider provider = createProvider(config, agentId);
+    boolean remote = provider != null;
     WorkerDriver driver =
-        remote
-            ? new CommandProvisioner(agentId, config.provisioner(), brokers, new CoreListener())
+        provider != null
+            ? new InstanceProvisioner(
+                agentId, config.provisioner(), provider, brokers, new CoreListener())
             : new ProcessProvisioner(config, brokers::getBrokers, new CoreListener());
     core =
         new AgentCore(
@@ -94,6 +102,23 @@ public final class Agent implements AutoCloseable {
   @Override
   public void close() {
     resources.close();
+  }
+
+  /** Returns null if the workers are child processes. */
+  private static @Nullable InstanceProvider createProvider(HeadstartConfig config, String agentId)
+      throws IOException {
+    ProvisionerConfig provisioner = config.provisioner();
+    if (provisioner.kubernetes().podTemplate().isPresent()) {
+      return new PodProvider(agentId, provisioner.kubernetes(), provisioner.timeout());
+    }
+    if (!provisioner.hasCommands()) {
+      return null;
+    }
+    if (provisioner.suspend().isEmpty() && config.autoscaler().maxWarmWorkers() > 0) {
+      throw new InvalidInputException(
+          "provisioner.suspend and provisioner.resume are required unless autoscaler.max_warm_workers is 0");
+    }
+    return new CommandProvider(provisioner);
   }
 
   private void runCycle(long nowMs) {

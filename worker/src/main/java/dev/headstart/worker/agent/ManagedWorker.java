@@ -237,7 +237,7 @@ final class ManagedWorker {
     // A cloud's call may return while the machine is still stopping.
     if (call.hasSucceeded() && call.getAgeMs(nowMs) >= tier.suspendMs()) {
       enterState(WorkerState.WARM, "suspended", nowMs);
-      mayBeStopping = true;
+      mayBeStopping = driver.stopsSuspendedWorkers();
       advanceWarm(nowMs);
     } else if (call.hasCall()) {
       if (target == null) {
@@ -268,7 +268,7 @@ final class ManagedWorker {
     } else if (listings.isMissing()) {
       // Only a resume shows whether a suspended machine still exists.
       resume(getEmulatedResumeDelay(), "unlisted", nowMs);
-    } else if (lastStatusMs - stateSinceMs >= UNAVAILABLE_AFTER_MS) {
+    } else if (mayBeStopping && lastStatusMs - stateSinceMs >= UNAVAILABLE_AFTER_MS) {
       enterState(WorkerState.SUSPENDING, "still_running", nowMs);
       suspend(nowMs);
     }

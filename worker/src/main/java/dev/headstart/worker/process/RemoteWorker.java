@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker that an operator's command started, and that reaches its agent through the brokers. The
+ * A worker that runs on a provider's instance, and that reaches its agent through the brokers. The
  * agent answers every status. The worker exits after about two minutes of unanswered ones; counting
  * them, rather than time, excludes the time for which the machine was suspended.
  *
@@ -73,7 +73,7 @@ public final class RemoteWorker implements AgentChannel {
   @Override
   public void writeLine(String line) {
     unansweredStatuses.incrementAndGet();
-    byte[] payload = new RelayMessage(id.format(), id.agentId(), line).encode();
+    byte[] payload = new RelayMessage(id.format(), id.agentName(), line).encode();
     connections.get().forEach(connection -> connection.send(TaskProtocol.RELAY, payload));
   }
 

@@ -18,11 +18,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one {@link OperatorCommand} on batches of instance ids, and retries each id until it
+ * Runs one call of an {@link InstanceProvider} on batches of instance ids, and retries each id until it
  * succeeds or its request is cancelled. Thread-safe; callers queue at most two requests per
  * instance.
  *
- * <p>An exit code does not say whether one instance or the whole provider failed a batch. So the
+ * <p>A failure does not say whether one instance or the whole provider failed a batch. So the
  * size of retried batches halves after each failure, which isolates a bad instance, and doubles
  * after consecutive successes, which recovers quickly from an outage. The backoff grows only while
  * single ids fail. First attempts never wait for retries or share a batch with them.
@@ -32,6 +32,10 @@ final class CommandBatcher implements AutoCloseable {
   private static final long LINGER_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MAX_BACKOFF_NS = TimeUnit.SECONDS.toNanos(4);
+
+  interface BatchCall {
+    void run(List<String> instanceIds) throws IOException, InterruptedException;
+  }
 
   /** One instance's part in the calls of a command. */
   final class Request {
@@ -55,7 +59,7 @@ final class CommandBatcher implements AutoCloseable {
     }
   }
 
-  private final OperatorCommand command;
+  private final BatchCall command;
   private final int batchSize;
   private final ExecutorService threads;
   private final List<Request> firstAttempts = new ArrayList<>();
@@ -70,12 +74,12 @@ final class CommandBatcher implements AutoCloseable {
   private int retryBatchSize = 1;
   private boolean lastCallSucceeded;
 
-  CommandBatcher(OperatorCommand command, int batchSize, int maxConcurrentCalls) {
+  CommandBatcher(BatchCall command, int batchSize, int maxConcurrentCalls) {
     this.command = command;
     this.batchSize = batchSize;
     threads =
         Executors.newFixedThreadPool(
-            maxConcurrentCalls, new DefaultThreadFactory(command.verb(), true));
+            maxConcurrentCalls, new DefaultThreadFactory("provisioner", true));
     for (int index = 0; index < maxConcurrentCalls; index++) {
       threads.execute(this::runBatches);
     }
@@ -116,7 +120,7 @@ final class CommandBatcher implements AutoCloseable {
           scheduleRetry(
               batch,
               new CallFailure(
-                  String.valueOf(e.getMessage()), e instanceof OperatorCommand.ThrottledException));
+                  String.valueOf(e.getMessage()), e instanceof ThrottledException));
         }
         call.complete(null);
       }

@@ -28,15 +28,6 @@ record OperatorCommand(
   private static final ExecutorService READERS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("command-output", true));
 
-  /** The command asked to be retried later. */
-  static final class ThrottledException extends IOException {
-    private static final long serialVersionUID = 1L;
-
-    ThrottledException(String message) {
-      super(message);
-    }
-  }
-
   /** Returns the standard output of a successful run. Kills the process tree on a timeout. */
   String run(List<String> arguments) throws IOException, InterruptedException {
     ProcessBuilder builder =

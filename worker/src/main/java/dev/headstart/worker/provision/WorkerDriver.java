@@ -9,6 +9,11 @@ public interface WorkerDriver extends Provisioner {
   /** Sends {@code directive} without blocking. It may be lost. */
   void sendDirective(String workerId, WorkerDirective directive);
 
+  /** Returns false if a suspended worker is an idle process that keeps sending its status. */
+  default boolean stopsSuspendedWorkers() {
+    return true;
+  }
+
   /** Returns the last failure of the worker's unfinished launch, suspension or resume. */
   default Optional<CallFailure> findCallFailure(String workerId) {
     return Optional.empty();

@@ -31,7 +31,7 @@ class RemoteWorkerTest {
             () -> List.of(connection),
             () -> wallClockMs.addAndGet(clockStepMs));
 
-    worker.receiveMessage(new RelayMessage("a", "a.w1", "directive 1 true"));
+    worker.receiveMessage(new RelayMessage("a", "a--w1", "directive 1 true"));
 
     assertThat(worker.readLine()).isEqualTo("directive 1 true");
     assertThat(calls).isEqualTo(Collections.nCopies(expectedCloseCount, "close"));

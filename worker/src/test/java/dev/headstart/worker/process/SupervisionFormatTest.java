@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,10 +30,21 @@ class SupervisionFormatTest {
     assertThat(WorkerDirective.parse(output)).isEmpty();
   }
 
+  @Property(seed = "4", tries = 300)
+  void instanceIdIsAnRfc1035Label(
+      @ForAll @Chars({'a', 'Z', '7', '-', '.', '_'}) @StringLength(min = 1, max = 64) String agentId) {
+    InstanceId id =
+        new InstanceId(InstanceId.formatAgentName(agentId), "w99000001-9999999999-4095-fffff");
+
+    assertThat(id.format()).matches("[a-z]([-a-z0-9]{0,61}[a-z0-9])?");
+    assertThat(InstanceId.parse(id.format())).contains(id);
+    assertThat(InstanceId.formatAgentName(agentId + "_")).isNotEqualTo(id.agentName());
+  }
+
   @Test
-  void instanceIdSplitsAtTheLastDot() {
-    assertThat(InstanceId.parse("eu.west.w-1")).contains(new InstanceId("eu.west", "w-1"));
-    assertThat(List.of("w1", ".w1", "a.", "a.-rf", "a.x/y"))
+  void instanceIdKeepsAValidAgentId() {
+    assertThat(InstanceId.formatAgentName("eu-west-1")).isEqualTo("eu-west-1");
+    assertThat(List.of("w1", "--w1", "a--", "a---rf", "a--x/y", "a.w1"))
         .allMatch(text -> InstanceId.parse(text).isEmpty());
   }
 

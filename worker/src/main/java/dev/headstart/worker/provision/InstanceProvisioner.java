@@ -14,7 +14,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -29,17 +28,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Provisions workers through the operator's own commands, so that cloud machines can be the pools.
- * Each verb and tier has its own queue, so throttled launches never delay a termination.
+ * Provisions workers on the instances of an {@link InstanceProvider}, and reaches them through the
+ * brokers. Each verb and tier has its own queue, so throttled launches never delay a termination.
  * Thread-safe.
  */
-public final class CommandProvisioner implements WorkerDriver {
-  private static final Logger LOG = LoggerFactory.getLogger(CommandProvisioner.class);
+public final class InstanceProvisioner implements WorkerDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(InstanceProvisioner.class);
 
-  private final String agentId;
+  private final String agentName;
   private final ProvisionerConfig config;
+  private final InstanceProvider provider;
   private final BrokerLinks brokers;
-  private final Map<OperatorCommand, CommandBatcher> batchers = new ConcurrentHashMap<>();
+  private final WorkerListener listener;
+  private final Map<String, CommandBatcher> batchers = new ConcurrentHashMap<>();
   private final CommandBatcher launches;
 
   private final CommandBatcher terminations;
@@ -49,30 +50,32 @@ public final class CommandProvisioner implements WorkerDriver {
   /** The latest request of each worker that is not yet terminated. */
   private final Map<String, CommandBatcher.Request> latestRequests = new ConcurrentHashMap<>();
 
-  /** Throws {@link InvalidInputException} if the list command fails other than by throttling. */
-  public CommandProvisioner(
-      String agentId, ProvisionerConfig config, BrokerLinks brokers, WorkerListener listener) {
-    this.agentId = agentId;
+  /** Throws {@link InvalidInputException} if listing the instances fails other than by throttling. */
+  public InstanceProvisioner(
+      String agentId, ProvisionerConfig config, InstanceProvider provider, BrokerLinks brokers, WorkerListener listener) {
+    agentName = InstanceId.formatAgentName(agentId);
+    this.provider = provider;
     this.config = config;
     this.brokers = brokers;
+    this.listener = listener;
     try {
       listWorkers();
-    } catch (OperatorCommand.ThrottledException e) {
+    } catch (ThrottledException e) {
       LOG.warn("{}", e.getMessage());
     } catch (IOException e) {
       throw new InvalidInputException("cannot list the instances: " + e.getMessage(), e);
     }
-    launches = getBatcher("launch", config.launch(), Map.of());
-    terminations = getBatcher("terminate", config.terminate(), Map.of());
+    launches = getBatcher("launch", provider::launchInstances);
+    terminations = getBatcher("terminate", provider::terminateInstances);
     brokers.addConnectListener(
         connection ->
-            connection.send(TaskProtocol.RELAY, new RelayMessage(agentId, "", "").encode()));
+            connection.send(TaskProtocol.RELAY, new RelayMessage(agentName, "", "").encode()));
     brokers
         .getHandlers()
         .onMessage(
             TaskProtocol.RELAY,
             (connection, payload) ->
-                receiveStatus(connection, RelayMessage.decode(payload), listener));
+                receiveStatus(connection, RelayMessage.decode(payload)));
   }
 
   @Override
@@ -83,13 +86,13 @@ public final class CommandProvisioner implements WorkerDriver {
   @Override
   public CompletableFuture<Void> suspend(String workerId, TierSettings tier) {
     return submitOperation(
-        getBatcher("suspend", config.suspend(), createEnvironment(tier)), workerId);
+        getBatcher("suspend " + tier, ids -> provider.suspendInstances(ids, tier)), workerId);
   }
 
   @Override
   public CompletableFuture<Void> resume(String workerId, TierSettings tier) {
     return submitOperation(
-        getBatcher("resume", config.resume(), createEnvironment(tier)), workerId);
+        getBatcher("resume " + tier, ids -> provider.resumeInstances(ids, tier)), workerId);
   }
 
   /** A launch that is still running could create the instance later, so it is terminated twice. */
@@ -116,6 +119,11 @@ public final class CommandProvisioner implements WorkerDriver {
   }
 
   @Override
+  public boolean stopsSuspendedWorkers() {
+    return provider.stopsSuspendedWorkers();
+  }
+
+  @Override
   public CompletableFuture<Set<String>> list() {
     return CompletableFuture.supplyAsync(
         () -> {
@@ -133,7 +141,7 @@ public final class CommandProvisioner implements WorkerDriver {
   public void sendDirective(String workerId, WorkerDirective directive) {
     brokers.broadcastMessage(
         TaskProtocol.RELAY,
-        new RelayMessage(agentId, formatInstanceId(workerId), directive.format()).encode());
+        new RelayMessage(agentName, formatInstanceId(workerId), directive.format()).encode());
   }
 
   @Override
@@ -148,32 +156,37 @@ public final class CommandProvisioner implements WorkerDriver {
     } catch (CompletionException e) {
       LOG.error(
           "Instances of agent {} may remain until it starts again: {}",
-          agentId,
+          agentName,
           latestRequests.keySet());
     }
     batchers.values().forEach(CommandBatcher::close);
     listings.shutdownNow();
   }
 
-  private void receiveStatus(Connection connection, RelayMessage message, WorkerListener listener) {
+  private void receiveStatus(Connection connection, RelayMessage message) {
     parseWorkerId(message.sender())
         .filter(latestRequests::containsKey)
         .ifPresent(
             workerId -> {
               // The empty answer tells the worker that its agent is alive.
               connection.send(
-                  TaskProtocol.RELAY, new RelayMessage(agentId, message.sender(), "").encode());
+                  TaskProtocol.RELAY, new RelayMessage(agentName, message.sender(), "").encode());
               WorkerStatus.parse(message.line())
                   .ifPresent(status -> listener.onStatus(workerId, status));
             });
   }
 
+  private void recordExit(String instanceId, int exitCode) {
+    String workerId = parseWorkerId(instanceId).orElseThrow();
+    findRequest(workerId).ifPresent(request -> request.completion.cancel(false));
+    latestRequests.remove(workerId);
+    listener.onExit(workerId, exitCode);
+  }
+
   private Set<String> listWorkers() throws IOException {
     try {
-      return new OperatorCommand("list", config.list(), Map.of(), config.timeout())
-          .run(List.of())
-          .lines()
-          .flatMap(line -> parseWorkerId(line.strip()).stream())
+      return provider.listInstances(this::recordExit).stream()
+          .flatMap(instanceId -> parseWorkerId(instanceId).stream())
           .collect(Collectors.toSet());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -191,28 +204,18 @@ public final class CommandProvisioner implements WorkerDriver {
     return Optional.ofNullable(latestRequests.get(workerId));
   }
 
-  private CommandBatcher getBatcher(
-      String verb, List<String> words, Map<String, String> environment) {
+  private CommandBatcher getBatcher(String key, CommandBatcher.BatchCall call) {
     return batchers.computeIfAbsent(
-        new OperatorCommand(verb, words, environment, config.timeout()),
-        command -> new CommandBatcher(command, config.batchSize(), config.maxConcurrentCalls()));
-  }
-
-  private static Map<String, String> createEnvironment(TierSettings tier) {
-    return Map.of(
-        "HEADSTART_TIER",
-        tier.name(),
-        "HEADSTART_TIER_KIND",
-        tier.kind().name().toLowerCase(Locale.ROOT));
+        key, unused -> new CommandBatcher(call, config.batchSize(), config.maxConcurrentCalls()));
   }
 
   private String formatInstanceId(String workerId) {
-    return new InstanceId(agentId, workerId).format();
+    return new InstanceId(agentName, workerId).format();
   }
 
   private Optional<String> parseWorkerId(String instanceId) {
     return InstanceId.parse(instanceId)
-        .filter(id -> id.agentId().equals(agentId))
+        .filter(id -> id.agentName().equals(agentName))
         .map(InstanceId::workerId);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.KubernetesConfig;
 import dev.headstart.core.config.ProvisionerConfig;
 import dev.headstart.core.config.SecurityConfig;
 import dev.headstart.core.config.WarmTier;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
-class CommandProvisionerTest implements WorkerListener {
+class InstanceProvisionerTest implements WorkerListener {
   @TempDir Path directory;
   private final ResourceStack resources = new ResourceStack();
 
@@ -40,7 +41,7 @@ class CommandProvisionerTest implements WorkerListener {
 
   @Test
   void batchesInstancesAndRetriesThrottledCalls() throws Exception {
-    CommandProvisioner provisioner =
+    InstanceProvisioner provisioner =
         createProvisioner(
             "launch) [ $(wc -l <calls) -gt 5 ] || exit 75; printf '%s\\n' \"$@\" >>instances", 30);
     List<String> workerIds = IntStream.range(0, 10).mapToObj(index -> "w" + index).toList();
@@ -50,13 +51,13 @@ class CommandProvisionerTest implements WorkerListener {
         .extracting(call -> call.split(" ", -1).length - 1)
         .containsExactly(4, 4, 2);
     assertThat(readLines("instances"))
-        .containsExactlyInAnyOrderElementsOf(workerIds.stream().map(id -> "a." + id).toList());
+        .containsExactlyInAnyOrderElementsOf(workerIds.stream().map(id -> "a--" + id).toList());
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, OperatorCommand.EXIT_THROTTLED})
   void retriesABadInstanceWithoutBlockingItsBatch(int exitCode) throws IOException {
-    CommandProvisioner provisioner =
+    InstanceProvisioner provisioner =
         createProvisioner(
             "resume) case \"$*\" in *bad*) [ -f stopped ] || { echo still stopping >&2; exit "
                 + exitCode
@@ -79,7 +80,7 @@ class CommandProvisionerTest implements WorkerListener {
 
   @Test
   void returnsToFullBatchesAfterAnOutage() throws IOException {
-    CommandProvisioner provisioner =
+    InstanceProvisioner provisioner =
         createProvisioner("resume) [ $# = 1 ] || [ -f sizes ] || exit 1; echo $# >>sizes", 30);
     IntStream.range(0, 20)
         .mapToObj(index -> provisioner.resume("w" + index, TierSettings.DEFAULT))
@@ -90,38 +91,38 @@ class CommandProvisionerTest implements WorkerListener {
 
   @Test
   void batchesEachTierApartAndNamesItInTheEnvironment() throws IOException {
-    CommandProvisioner provisioner =
+    InstanceProvisioner provisioner =
         createProvisioner("suspend) echo $HEADSTART_TIER $HEADSTART_TIER_KIND $* >>tiers", 30);
     CompletableFuture.allOf(
             provisioner.suspend("w1", TierSettings.DEFAULT),
             provisioner.suspend("w2", new TierSettings("off", WarmTier.Kind.STOPPED, 0, 0, 0)))
         .join();
     assertThat(readLines("tiers"))
-        .containsExactlyInAnyOrder("warm hibernated a.w1", "off stopped a.w2");
+        .containsExactlyInAnyOrder("warm hibernated a--w1", "off stopped a--w2");
   }
 
   @Test
   void listsOnlyItsOwnInstances() {
-    CommandProvisioner provisioner =
-        createProvisioner("list) printf 'a.w1\\r\\n\\n a.w2 \\na.b.w3\\nb.w4\\ndatabase\\n'", 30);
+    InstanceProvisioner provisioner =
+        createProvisioner("list) printf 'a--w1\\r\\n\\n a--w2 \\na-b--w3\\nb--w4\\ndatabase\\n'", 30);
 
     assertThat(provisioner.list().join()).containsExactlyInAnyOrder("w1", "w2");
   }
 
   @Test
   void terminatesDuringAndAfterARunningLaunch() throws Exception {
-    CommandProvisioner provisioner =
+    InstanceProvisioner provisioner =
         createProvisioner(
             "launch) until grep -q terminate calls; do sleep 0.05; done; echo created >>calls", 30);
     CompletableFuture<Void> launch = provisioner.launch("w1");
-    while (!readLines("calls").contains("launch a.w1")) {
+    while (!readLines("calls").contains("launch a--w1")) {
       Thread.sleep(10);
     }
     provisioner.terminate("w1").join();
 
     assertThat(launch).isCancelled();
     assertThat(readLines("calls"))
-        .containsExactly("list", "launch a.w1", "terminate a.w1", "created", "terminate a.w1");
+        .containsExactly("list", "launch a--w1", "terminate a--w1", "created", "terminate a--w1");
   }
 
   @Test
@@ -129,7 +130,7 @@ class CommandProvisionerTest implements WorkerListener {
     createProvisioner("launch) true", 30).launch("w1").join();
     resources.close();
 
-    assertThat(readLines("calls")).containsExactly("list", "launch a.w1", "terminate a.w1");
+    assertThat(readLines("calls")).containsExactly("list", "launch a--w1", "terminate a--w1");
   }
 
   @Test
@@ -149,7 +150,7 @@ class CommandProvisionerTest implements WorkerListener {
   public void onExit(String workerId, int exitCode) {}
 
   /** Every verb appends its call to a file; {@code verbCase} is one case of a shell script. */
-  private CommandProvisioner createProvisioner(String verbCase, int timeoutSeconds) {
+  private InstanceProvisioner createProvisioner(String verbCase, int timeoutSeconds) {
     String script =
         "cd \"$0\"; echo \"$*\" >>calls; verb=$1; shift; case $verb in " + verbCase + ";; esac";
     Function<String, List<String>> command =
@@ -163,11 +164,13 @@ class CommandProvisionerTest implements WorkerListener {
             command.apply("list"),
             Duration.ofSeconds(timeoutSeconds),
             4,
-            1);
+            1,
+            KubernetesConfig.DEFAULTS);
     return resources.add(
-        new CommandProvisioner(
+        new InstanceProvisioner(
             "a",
             config,
+            new CommandProvider(config),
             resources.add(new BrokerLinks(Transport.createForAgent(SecurityConfig.DEFAULTS))),
             this));
   }
