@@ -15,6 +15,7 @@
     <module>scorer</module>
     <module>autoscaler</module>
     <module>client</module>
+    <module>kafka-connect</module>
     <module>worker</module>
     <module>broker</module>
     <module>workload</module>
@@ -27,6 +28,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
     <micrometer.version>1.18.0</micrometer.version>
     <ratis.version>3.3.1</ratis.version>
     <!-- Tests with this JUnit tag run only in the long-tests profile. -->

@@ -13,7 +13,6 @@
 
   <properties>
     <jmh.version>1.37</jmh.version>
-    <kafka.version>4.4.0</kafka.version>
   </properties>
 
   <dependencies>
@@ -35,6 +34,11 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka_2.13</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>connect-runtime</artifactId>
       <version>${kafka.version}</version>
     </dependency>
     <dependency>

@@ -32,6 +32,13 @@
       <artifactId>headstart-workload</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Only orders the build: the archive has the plugin's directory. -->
+    <dependency>
+      <groupId>dev.headstart</groupId>
+      <artifactId>headstart-kafka-connect</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>

@@ -18,6 +18,7 @@ paths:
       parameters:
         - {name: producer, in: path, required: true, schema: {type: string}, example: kiosk-1}
         - {name: sequence, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}, example: 1}
+        - {name: reported, in: query, description: /v1/demand has already counted these messages., schema: {type: boolean, default: false}}
         - {name: Content-Encoding, in: header, schema: {enum: [identity, gzip]}}
       requestBody:
         description: One message per line. The Content-Type header is ignored.
@@ -32,6 +33,26 @@ paths:
         "413": {$ref: "#/components/responses/Problem", description: "This delivery saved nothing; detail names the limit."}
         "429": {$ref: "#/components/responses/RetryLater", description: "This delivery saved nothing. To give the batch up, cancel its sequence with an empty body."}
         "503": {$ref: "#/components/responses/RetryLater", description: The outcome is unknown. Resend the same bytes.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/demand:
+    post:
+      operationId: postDemand
+      summary: Show the detectors a sample of messages that wait in the producer's queue
+      security: [{produce: []}]
+      parameters:
+        - {name: count, in: query, required: true, description: The number of messages that the sample stands for., schema: {type: integer, minimum: 0, maximum: 1000000}, example: 10}
+      requestBody:
+        content:
+          application/x-ndjson:
+            schema: {$ref: "#/components/schemas/Message"}
+            example: {match: m1, text: what a goal}
+      responses:
+        "200":
+          description: Nothing was saved.
+          content:
+            application/json:
+              schema: {type: object, required: [sampled], properties: {sampled: {type: integer}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/events:

@@ -30,6 +30,10 @@
       </excludes>
     </fileSet>
     <fileSet>
+      <directory>${project.basedir}/../kafka-connect/target/plugin</directory>
+      <outputDirectory>kafka-connect</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>src/main/resources/jvm</directory>
       <outputDirectory>conf/jvm</outputDirectory>
     </fileSet>

@@ -9,6 +9,7 @@ import dev.headstart.benchmarks.cluster.RetentionCommand;
 import dev.headstart.benchmarks.cluster.SimulatorCommand;
 import dev.headstart.benchmarks.control.ControllerCommand;
 import dev.headstart.benchmarks.dispatch.DispatchCommand;
+import dev.headstart.benchmarks.kafka.ConnectCommand;
 import dev.headstart.benchmarks.kafka.KafkaCommand;
 import dev.headstart.benchmarks.stage.StagesCommand;
 import dev.headstart.cli.Main;
@@ -29,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       ReadersCommand.class,
       FollowersCommand.class,
       KafkaCommand.class,
+      ConnectCommand.class,
       FailoverCommand.class,
       RetentionCommand.class,
       SimulatorCommand.class,

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchSender {
   private static final ContentType JSON_LINES = ContentType.create("application/x-ndjson");
-  private static final long DEFAULT_RETRY_AFTER_MS = 1000;
 
   /** What to do about a 429. */
   public enum RefusalPolicy {
@@ -126,7 +125,7 @@ public final class BatchSender {
 
   private static void delayRetry(Failover failover, Response refusal) throws IOException {
     failover.delayRetry(
-        Math.max(1, refusal.getField("retry_after_ms").asLong(DEFAULT_RETRY_AFTER_MS)),
+        refusal.toException().getRetryAfterMs(),
         String.valueOf(refusal.toException().getMessage()));
   }
 

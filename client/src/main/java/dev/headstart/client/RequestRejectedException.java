@@ -1,6 +1,7 @@
 package dev.headstart.client;
 
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** A broker answered with a status that a retry cannot change, such as 400, 401 or 410. */
@@ -10,16 +11,20 @@ public final class RequestRejectedException extends IOException {
   private final int status;
   private final String detail;
   private final transient Set<Integer> lineNumbers;
+  private final long latestSequence;
+  private final long retryAfterMs;
 
   RequestRejectedException(int status, String detail) {
-    this(status, detail, Set.of());
+    this(status, detail, Set.of(), -1, 0);
   }
 
-  RequestRejectedException(int status, String detail, Set<Integer> lineNumbers) {
+  RequestRejectedException(int status, String detail, Set<Integer> lineNumbers, long latestSequence, long retryAfterMs) {
     super(detail + " (HTTP " + status + ")");
     this.status = status;
     this.detail = detail;
     this.lineNumbers = lineNumbers;
+    this.latestSequence = latestSequence;
+    this.retryAfterMs = retryAfterMs;
   }
 
   public int getStatus() {
@@ -39,5 +44,15 @@ public final class RequestRejectedException extends IOException {
   /** Returns the lines of a batch, from 1, that the broker named as the cause. */
   public Set<Integer> getLineNumbers() {
     return lineNumbers;
+  }
+
+  /** Returns the producer's latest sequence, if this is a batch's 409. */
+  public OptionalLong findLatestSequence() {
+    return latestSequence < 0 ? OptionalLong.empty() : OptionalLong.of(latestSequence);
+  }
+
+  /** Returns the delay that a 429 asks for. */
+  public long getRetryAfterMs() {
+    return Math.max(1, retryAfterMs);
   }
 }

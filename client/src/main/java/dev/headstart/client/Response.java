@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
 final class Response {
   static final ObjectMapper MAPPER = new ObjectMapper();
 
+  private static final long DEFAULT_RETRY_AFTER_MS = 1000;
+
   final int status;
   final byte[] body;
 
@@ -45,6 +47,8 @@ final class Response {
     return new RequestRejectedException(
         status,
         getField("detail").asText("the response is not from a Headstart broker"),
-        lineNumbers);
+        lineNumbers,
+        getField("latest_sequence").asLong(-1),
+        getField("retry_after_ms").asLong(DEFAULT_RETRY_AFTER_MS));
   }
 }

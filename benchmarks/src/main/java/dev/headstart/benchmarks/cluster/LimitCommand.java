@@ -72,7 +72,7 @@ public final class LimitCommand implements Callable<Integer> {
   /**
    * A fixed fleet, no admission limit in reach, and a retention that keeps the disk from filling.
    */
-  static HeadstartConfig createConfig() {
+  public static HeadstartConfig createConfig() {
     return HeadstartConfig.DEFAULTS
         .with("worker.scorer", "paced")
         .with("worker.scorer_options", "{wait_ms: 0}")

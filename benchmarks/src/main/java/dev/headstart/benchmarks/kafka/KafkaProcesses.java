@@ -30,6 +30,7 @@ final class KafkaProcesses implements AutoCloseable {
       ClusterConfig.createLoopbackBrokers(
           LoopbackPorts.findFirstPort(ClusterConfig.REPLICA_COUNT), ClusterConfig.REPLICA_COUNT);
   private final List<Process> processes = new CopyOnWriteArrayList<>();
+  private final List<ProcessBuilder> builders = new ArrayList<>();
   private final KafkaOptions options;
   private final Path dataDirectory;
   private final Path logDirectory;
@@ -92,6 +93,15 @@ final class KafkaProcesses implements AutoCloseable {
     }
     stages.forEach(process -> process.onExit().join());
     stages.clear();
+    builders.subList(brokers.size(), builders.size()).clear();
+  }
+
+  void killBroker(int index) {
+    processes.get(index).destroyForcibly().onExit().join();
+  }
+
+  void restartBroker(int index) throws IOException {
+    processes.set(index, builders.get(index).start());
   }
 
   void requireAllAlive() throws IOException {
@@ -130,8 +140,9 @@ final class KafkaProcesses implements AutoCloseable {
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(logDirectory.resolve(name + ".log").toFile());
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logDirectory.resolve(name + ".log").toFile()));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builders.add(builder);
     processes.add(builder.start());
   }
 }

@@ -70,14 +70,14 @@ final class BatchWriter {
             });
   }
 
-  /** Completes when every message of {@code batch} is on the disks of two replicas. */
-  CompletableFuture<Void> saveBatch(BatchId id, ParsedBatch batch) {
+  /** Completes when every message of {@code batch} is on the disks of two replicas. With {@code isReported}, the detectors already know the batch through {@link DemandRoute}. */
+  CompletableFuture<Void> saveBatch(BatchId id, ParsedBatch batch, boolean isReported) {
     boolean isLarge = gate.isLargeBatch(batch);
     if (batch.getMessageCount() == 0
         || isSequenceUsed(id.sequence(), shards.findLatestBatchLocally(id.producer()))) {
       return registerAndAppend(id, batch.compressBlocks(), isLarge);
     }
-    if (recentBatches.recordAttempt(id.producer(), id.sequence())) {
+    if (!isReported && recentBatches.recordAttempt(id.producer(), id.sequence())) {
       gate.sampleBatch(batch);
     }
     Optional<Refusal> refusal = admitBatch(batch, isLarge);

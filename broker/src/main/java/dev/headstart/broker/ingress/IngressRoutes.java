@@ -12,6 +12,7 @@ import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.LimitsConfig;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
@@ -44,6 +45,7 @@ public final class IngressRoutes implements RouteHandler {
         new IngressRoutes(limits, shards.getShardCount(), new BatchWriter(shards, gate, meters));
     router.addRoute(
         "PUT", "/v1/producers/{producer}/batches/{sequence}", AccessRole.PRODUCE, routes);
+    router.addRoute("POST", "/v1/demand", AccessRole.PRODUCE, new DemandRoute(limits, gate));
   }
 
   @Override
@@ -55,7 +57,7 @@ public final class IngressRoutes implements RouteHandler {
     estimator.recordBatch(request, batch.getMessageCountsByMatch());
     BatchId id = new BatchId(producer, sequence, BODY_HASH.hash(body, 0, body.length, 0));
     ApiResponse acknowledgement = ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()));
-    return writer.saveBatch(id, batch).thenApply(saved -> acknowledgement);
+    return writer.saveBatch(id, batch, request.getQueryParameter("reported").equals(Optional.of("true"))).thenApply(saved -> acknowledgement);
   }
 
   @Override

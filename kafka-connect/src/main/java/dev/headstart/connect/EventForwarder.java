@@ -1,0 +1,67 @@
+package dev.headstart.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.headstart.client.RequestRejectedException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Sends one partition's match events. An event without an {@code id} gets one from its offset, so
+ * that a repetition has no effect. One without {@code time_ms} gets the record's timestamp, so that
+ * an old event opens no alert.
+ */
+record EventForwarder(String producerId, PartitionBuffer buffer, ClusterConnection connection, DeadLetterQueue deadLetters)
+    implements TaskThreads.Loop {
+  private static final ObjectMapper MAPPER = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  @Override
+  public void run() throws IOException, InterruptedException, ExecutionException {
+    while (true) {
+      List<PartitionBuffer.Entry> entries = buffer.peekEntries(1, 1, Duration.ofMinutes(1));
+      if (!entries.isEmpty()) {
+        deadLetters.writeRecords(entries, sendEvent(entries.get(0)));
+        buffer.removeSavedEntries(1);
+      }
+    }
+  }
+
+  /** Returns the error of an invalid event, at index 0. */
+  private Map<Integer, String> sendEvent(PartitionBuffer.Entry entry) throws IOException, InterruptedException {
+    ObjectNode event;
+    try {
+      if (!(MAPPER.readTree(entry.json()) instanceof ObjectNode object)) {
+        return Map.of(0, "expected a JSON object");
+      }
+      event = object;
+    } catch (IOException e) {
+      return Map.of(0, "invalid JSON: " + e.getMessage());
+    }
+    if (!event.hasNonNull("id")) {
+      // The timestamp distinguishes the records of a recreated topic.
+      event.put("id", producerId + ":" + entry.getOffset() + ":" + entry.record().timestamp());
+    }
+    if (!event.hasNonNull("time_ms")) {
+      event.put("time_ms", entry.record().timestamp());
+    }
+    while (true) {
+      try {
+        connection.sendRequest("POST", "/v1/events", event.toString().getBytes(UTF_8));
+        return Map.of();
+      } catch (RequestRejectedException e) {
+        if (e.getStatus() == 400 || e.getStatus() == 413) {
+          return Map.of(0, e.getDetail());
+        } else if (e.getStatus() != 429) {
+          throw e;
+        }
+        Thread.sleep(e.getRetryAfterMs());
+      }
+    }
+  }
+}

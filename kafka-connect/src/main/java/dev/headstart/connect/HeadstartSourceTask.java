@@ -1,0 +1,72 @@
+package dev.headstart.connect;
+
+import dev.headstart.client.HeadstartClient;
+import dev.headstart.client.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.source.SourceTask;
+
+/**
+ * Reads its share of the shards and matches on background threads. Connect commits the records of
+ * one poll and their source offsets in one transaction, and fences earlier tasks.
+ */
+@SuppressWarnings("NullAway.Init") // Connect calls start() first.
+public final class HeadstartSourceTask extends SourceTask {
+  private static final int QUEUE_CAPACITY = 64;
+
+  private final TaskThreads threads = new TaskThreads();
+  private final BlockingQueue<List<SourceRecord>> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
+  private ClusterConnection connection;
+
+  @Override
+  public void start(Map<String, String> properties) {
+    AbstractConfig settings = new AbstractConfig(HeadstartSourceConnector.SETTINGS, properties, false);
+    int taskIndex = Integer.parseInt(properties.get(HeadstartSourceConnector.TASK_INDEX));
+    int taskCount = Integer.parseInt(properties.get(HeadstartSourceConnector.TASK_COUNT));
+    IntPredicate isOwned = hash -> Math.floorMod(hash, taskCount) == taskIndex;
+    connection = new ClusterConnection(settings, Role.CONSUME);
+    if (settings.getString(HeadstartSourceConnector.SCORES_TOPIC) != null) {
+      ScoreReader reader = new ScoreReader(settings, connection, context.offsetStorageReader(), queue);
+      var unused =
+          threads.startLoop(
+              "listing the shards",
+              () ->
+                  connection.retryCall(HeadstartClient::fetchEndOffsets).keySet().stream()
+                      .filter(isOwned::test)
+                      .forEach(shard -> {var unusedLoop = threads.startLoop("shard " + shard, () -> reader.readShard(shard));}));
+    }
+  }
+
+  @Override
+  public List<SourceRecord> poll() throws InterruptedException {
+    threads.throwIfFailed();
+    List<SourceRecord> records = new ArrayList<>();
+    List<SourceRecord> first = queue.poll(100, TimeUnit.MILLISECONDS);
+    if (first != null) {
+      List<List<SourceRecord>> chunks = new ArrayList<>(List.of(first));
+      queue.drainTo(chunks);
+      chunks.forEach(records::addAll);
+    }
+    return records;
+  }
+
+  @Override
+  public void stop() {
+    threads.close();
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  @Override
+  public String version() {
+    return ClusterConnection.PLUGIN_VERSION;
+  }
+}

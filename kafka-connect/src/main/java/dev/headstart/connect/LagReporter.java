@@ -1,0 +1,119 @@
+package dev.headstart.connect;
+
+import dev.headstart.client.RequestRejectedException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shows the detectors the newest records and the arrival rate of each lagging partition, which they
+ * would otherwise see only after the backlog. It reads them with a consumer of its own.
+ */
+final class LagReporter {
+  private static final Logger LOG = LoggerFactory.getLogger(LagReporter.class);
+  private static final Duration INTERVAL = Duration.ofMillis(100);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final int SAMPLE_SIZE = 50;
+
+  private final ClusterConnection connection;
+  private final Map<String, Object> consumerSettings =
+      new HashMap<>(
+          Map.of(
+              "isolation.level", "read_committed",
+              "auto.offset.reset", "earliest",
+              "allow.auto.create.topics", false,
+              "fetch.max.wait.ms", 10,
+              "max.partition.fetch.bytes", 64 << 10));
+  private final Map<TopicPartition, DemandLedger> ledgers = new ConcurrentHashMap<>();
+
+  /** The latest sample of each lagging partition. Confined to the reporting thread. */
+  private final Map<TopicPartition, List<byte[]>> samples = new HashMap<>();
+
+  LagReporter(ClusterConnection connection, Map<String, Object> consumerOverrides) {
+    this.connection = connection;
+    consumerSettings.putAll(consumerOverrides);
+  }
+
+  DemandLedger addPartition(TopicPartition partition) {
+    return ledgers.computeIfAbsent(partition, unused -> new DemandLedger());
+  }
+
+  void removePartition(TopicPartition partition) {
+    ledgers.remove(partition);
+  }
+
+  void reportLag() throws InterruptedException {
+    Consumer<byte[], byte[]> consumer =
+        new KafkaConsumer<>(consumerSettings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    try {
+      while (true) {
+        long startNs = System.nanoTime();
+        try {
+          reportPartitions(consumer, Map.copyOf(ledgers));
+        } catch (RetriableException | RequestRejectedException e) {
+          LOG.warn("Cannot report the lag of {}: {}", ledgers.keySet(), e.getMessage());
+        }
+        TimeUnit.NANOSECONDS.sleep(Math.max(1, startNs + INTERVAL.toNanos() - System.nanoTime()));
+      }
+    } finally {
+      // An interrupted thread cannot close a consumer.
+      var unused = Thread.interrupted();
+      consumer.close();
+    }
+  }
+
+  private void reportPartitions(Consumer<byte[], byte[]> consumer, Map<TopicPartition, DemandLedger> assigned)
+      throws RequestRejectedException, InterruptedException {
+    if (!consumer.assignment().equals(assigned.keySet())) {
+      consumer.assign(assigned.keySet());
+      consumer.pause(assigned.keySet());
+    }
+    Map<TopicPartition, Long> endOffsets = consumer.endOffsets(assigned.keySet(), REQUEST_TIMEOUT);
+    long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    Map<TopicPartition, Long> demandCounts = new HashMap<>();
+    endOffsets.forEach(
+        (partition, endOffset) -> {
+          long count = Objects.requireNonNull(assigned.get(partition)).recordEndOffset(endOffset, nowMs);
+          if (count > 0) {
+            demandCounts.put(partition, count);
+            consumer.seek(partition, Math.max(0, endOffset - SAMPLE_SIZE));
+          }
+        });
+    readSamples(consumer, demandCounts.keySet());
+    for (Map.Entry<TopicPartition, List<byte[]>> sample : samples.entrySet()) {
+      String target = "/v1/demand?count=" + demandCounts.get(sample.getKey());
+      new BatchBody(sample.getValue()).sendValidLines(body -> connection.sendRequest("POST", target, body));
+    }
+  }
+
+  /** A partition whose fetch is late keeps its previous sample. */
+  private void readSamples(Consumer<byte[], byte[]> consumer, Set<TopicPartition> partitions) {
+    samples.keySet().retainAll(partitions);
+    consumer.resume(partitions);
+    long deadlineNs = System.nanoTime() + INTERVAL.toNanos();
+    while (!consumer.paused().containsAll(partitions) && System.nanoTime() < deadlineNs) {
+      var records = consumer.poll(Duration.ofMillis(10));
+      consumer.pause(records.partitions());
+      for (TopicPartition partition : records.partitions()) {
+        List<byte[]> values = new ArrayList<>();
+        records.records(partition).stream().limit(SAMPLE_SIZE)
+            .forEach(record -> values.add(Objects.requireNonNullElse(record.value(), new byte[0])));
+        samples.put(partition, values);
+      }
+    }
+    consumer.pause(partitions);
+  }
+}

@@ -1,0 +1,194 @@
+package dev.headstart.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.headstart.client.RequestRejectedException;
+import dev.headstart.connect.PartitionBuffer.Entry;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves one partition's messages exactly once, and in order.
+ *
+ * <p>The partition is one producer, and a batch's sequence is its first offset plus one. A broker
+ * registers one body for each sequence. So when several tasks continue from the same offset, one
+ * batch wins, and no task needs fencing. A task sends a sequence only after it has completed the
+ * previous batch, so everything before the producer's latest sequence is saved.
+ *
+ * <p>The latest batch may be partly saved, and only the same body completes it. A task that gets
+ * 409 finds that body by trying each possible length. To keep those few, a length has at most three
+ * significant bits. See journal/kafka-connect.md.
+ */
+final class MessageForwarder implements TaskThreads.Loop {
+  static final int MAX_BATCH_COUNT = 16_384;
+  static final int MAX_BATCH_BYTES = 4 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(MessageForwarder.class);
+  private static final int MIN_REFUSED_BATCH_COUNT = 64;
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
+
+  interface RequestSender {
+    void sendRequest(String method, String target, byte[] body) throws RequestRejectedException, InterruptedException;
+  }
+
+  private final String producerId;
+  private final PartitionBuffer buffer;
+  private final DemandLedger demand;
+  private final RequestSender sender;
+  private final DeadLetterQueue deadLetters;
+  private int maxCount = 512;
+
+  MessageForwarder(String producerId, PartitionBuffer buffer, DemandLedger demand, RequestSender sender, DeadLetterQueue deadLetters) {
+    this.producerId = producerId;
+    this.buffer = buffer;
+    this.demand = demand;
+    this.sender = sender;
+    this.deadLetters = deadLetters;
+  }
+
+  @Override
+  public void run() throws RequestRejectedException, InterruptedException, ExecutionException {
+    while (true) {
+      List<Entry> batch = selectBatch(buffer.peekEntries(1, maxCount, WAIT_TIMEOUT));
+      if (batch.isEmpty()) {
+        continue;
+      }
+      try {
+        saveNewBatch(batch);
+      } catch (RequestRejectedException e) {
+        buffer.setRefused(false);
+        completeRegisteredBatch(getSequence(batch), e.findLatestSequence().orElseThrow(() -> e));
+      }
+    }
+  }
+
+  /** Saves {@code batch}, or changes {@code maxCount} for the next attempt at its sequence. */
+  private void saveNewBatch(List<Entry> batch) throws RequestRejectedException, InterruptedException, ExecutionException {
+    try {
+      saveBatch(batch, createBody(batch));
+      maxCount = Math.min(MAX_BATCH_COUNT, Math.max(maxCount, 2 * batch.size()));
+    } catch (RequestRejectedException e) {
+      if (e.getStatus() == 429) {
+        buffer.setRefused(true);
+        maxCount = Math.max(MIN_REFUSED_BATCH_COUNT, batch.size() / 2);
+        Thread.sleep(e.getRetryAfterMs());
+        return;
+      }
+      int firstLine = e.getLineNumbers().stream().min(Integer::compare).orElse(0);
+      if (e.getStatus() != 413) {
+        throw e;
+      } else if (batch.size() > 1) {
+        // A limit depends on the cluster's state, so a successor could not tell which lines to
+        // exclude. A rejected record therefore becomes a batch of its own.
+        maxCount = Math.max(1, firstLine > 0 ? firstLine - 1 : batch.size() / 2);
+      } else if (firstLine > 0 || batch.get(0).json().length > MAX_BATCH_BYTES) {
+        // After a conflict, the next attempt gets the same 409.
+        tryBody(batch, createExcludedBody(batch, e.getDetail()));
+      } else {
+        throw e;
+      }
+    }
+    buffer.setRefused(false);
+  }
+
+  private void completeRegisteredBatch(long ownSequence, long latestSequence) throws RequestRejectedException, InterruptedException, ExecutionException {
+    long sequence = ownSequence;
+    for (long latest = latestSequence; ; ) {
+      if (latest > sequence) {
+        LOG.info("{} continues at offset {}, which another task has reached", producerId, latest - 1);
+        sequence = latest;
+        buffer.skipToOffset(sequence - 1);
+      }
+      try {
+        searchRegisteredBody(sequence);
+        return;
+      } catch (RequestRejectedException e) {
+        latest = e.findLatestSequence().orElseThrow(() -> e);
+      }
+    }
+  }
+
+  /** Throws a 409 only if another task has registered a later sequence. */
+  private void searchRegisteredBody(long sequence) throws RequestRejectedException, InterruptedException, ExecutionException {
+    for (int count = 1; count <= MAX_BATCH_COUNT; count += getLengthStep(count)) {
+      List<Entry> batch = buffer.peekEntries(count, count, WAIT_TIMEOUT);
+      while (batch.size() < count && !buffer.needsPause()) {
+        LOG.warn("{} waits for {} records from offset {}, to complete a saved batch", producerId, count, sequence - 1);
+        batch = buffer.peekEntries(count, count, WAIT_TIMEOUT);
+      }
+      if (selectBatch(batch).size() < count || getSequence(batch) != sequence) {
+        break;
+      }
+      if (tryBody(batch, createBody(batch))
+          || (count == 1 && tryBody(batch, createExcludedBody(batch, "the record exceeded a limit of the cluster")))) {
+        return;
+      }
+    }
+    throw new ConnectException(
+        "the records from offset %d differ from the batch that producer %s saved there: the topic was recreated or compacted, or a transformation changed; change %s to continue from the committed offset"
+            .formatted(sequence - 1, producerId, HeadstartSinkConnector.PRODUCER_PREFIX));
+  }
+
+  /** Returns false if the batch's sequence is registered with another body. */
+  private boolean tryBody(List<Entry> batch, BatchBody body) throws RequestRejectedException, InterruptedException, ExecutionException {
+    while (true) {
+      try {
+        saveBatch(batch, body);
+        return true;
+      } catch (RequestRejectedException e) {
+        if (e.getStatus() == 413 || e.findLatestSequence().orElse(-1) == getSequence(batch)) {
+          return false;
+        } else if (e.getStatus() != 429) {
+          throw e;
+        }
+        Thread.sleep(e.getRetryAfterMs());
+      }
+    }
+  }
+
+  /** The dead letters precede the next batch, after which no task reads these records again. */
+  private void saveBatch(List<Entry> batch, BatchBody body) throws RequestRejectedException, InterruptedException, ExecutionException {
+    String target =
+        "/v1/producers/" + URLEncoder.encode(producerId, UTF_8).replace("+", "%20") + "/batches/" + getSequence(batch);
+    boolean reported = demand.recordBatch(batch.get(0).getOffset(), batch.get(batch.size() - 1).getOffset() + 1);
+    body.sendValidLines(lines -> sender.sendRequest("PUT", reported ? target + "?reported=true" : target, lines));
+    deadLetters.writeRecords(batch, body.getErrorsByIndex());
+    buffer.removeSavedEntries(batch.size());
+  }
+
+  /** Returns the longest prefix that has a possible length and fits {@link #MAX_BATCH_BYTES}. */
+  private static List<Entry> selectBatch(List<Entry> entries) {
+    int count = 0;
+    for (long byteCount = 0; count < entries.size(); count++) {
+      byteCount += entries.get(count).json().length + 1;
+      if (count > 0 && byteCount > MAX_BATCH_BYTES) {
+        break;
+      }
+    }
+    return entries.subList(0, count - count % getLengthStep(count));
+  }
+
+  /** Returns the distance between the possible lengths around {@code count}. */
+  private static int getLengthStep(int count) {
+    return Math.max(1, Integer.highestOneBit(count) / 4);
+  }
+
+  private static long getSequence(List<Entry> batch) {
+    return batch.get(0).getOffset() + 1;
+  }
+
+  private static BatchBody createBody(List<Entry> batch) {
+    return new BatchBody(batch.stream().map(Entry::json).toList());
+  }
+
+  private static BatchBody createExcludedBody(List<Entry> singleEntry, String error) {
+    BatchBody body = createBody(singleEntry);
+    body.excludeLine(0, error);
+    return body;
+  }
+}

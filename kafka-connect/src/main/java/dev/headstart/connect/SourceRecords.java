@@ -1,0 +1,34 @@
+package dev.headstart.connect;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.util.Map;
+import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Creates Kafka records whose key and value are JSON bytes, with the HTTP API's field names. */
+final class SourceRecords {
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .defaultPropertyInclusion(JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
+          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+          .build();
+
+  /** Kafka keeps the records of one key in one partition, and so in order. */
+  record RecordKey(String match, @Nullable String player) {}
+
+  private SourceRecords() {}
+
+  static SourceRecord createRecord(
+      Map<String, ?> sourcePartition, Map<String, ?> sourceOffset, String topic, RecordKey key, Object value)
+      throws JsonProcessingException {
+    return new SourceRecord(
+        sourcePartition, sourceOffset, topic, Schema.BYTES_SCHEMA, MAPPER.writeValueAsBytes(key), Schema.BYTES_SCHEMA, MAPPER.writeValueAsBytes(value));
+  }
+}
