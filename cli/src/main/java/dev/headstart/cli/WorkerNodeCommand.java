@@ -11,8 +11,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "worker",
-    description =
-        "Runs one worker on an instance that an agent's provisioner created.")
+    description = "Runs one worker on an instance that an agent's provisioner created.")
 final class WorkerNodeCommand implements Runnable {
   @Mixin ConfigOptions configOptions = new ConfigOptions();
 

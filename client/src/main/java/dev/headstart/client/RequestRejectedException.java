@@ -18,7 +18,8 @@ public final class RequestRejectedException extends IOException {
     this(status, detail, Set.of(), -1, 0);
   }
 
-  RequestRejectedException(int status, String detail, Set<Integer> lineNumbers, long latestSequence, long retryAfterMs) {
+  RequestRejectedException(
+      int status, String detail, Set<Integer> lineNumbers, long latestSequence, long retryAfterMs) {
     super(detail + " (HTTP " + status + ")");
     this.status = status;
     this.detail = detail;

@@ -49,7 +49,9 @@ final class BatchBody {
       } catch (RequestRejectedException e) {
         int previousCount = errorsByIndex.size();
         if (e.getStatus() == 400) {
-          e.getLineNumbers().forEach(line -> excludeLine(line - 1, e.getDetail().replaceFirst("^line \\d+: ", "")));
+          e.getLineNumbers()
+              .forEach(
+                  line -> excludeLine(line - 1, e.getDetail().replaceFirst("^line \\d+: ", "")));
         }
         if (errorsByIndex.size() == previousCount) {
           throw e;

@@ -16,7 +16,6 @@ import java.util.Objects;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
-import org.apache.kafka.common.config.ConfigDef.Type;
 import org.apache.kafka.common.config.ConfigException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,10 +61,18 @@ final class ClusterConnection implements AutoCloseable {
 
   static ConfigDef defineSettings() {
     return new ConfigDef()
-        .define(URLS, Type.LIST, Importance.HIGH, "The brokers' URLs.")
-        .define(CREDENTIALS, Type.STRING, null, Importance.HIGH,
+        .define(URLS, ConfigDef.Type.LIST, Importance.HIGH, "The brokers' URLs.")
+        .define(
+            CREDENTIALS,
+            ConfigDef.Type.STRING,
+            null,
+            Importance.HIGH,
             "The 'produce' directory of 'headstart credentials' for a sink, and 'consume' for a source.")
-        .define(DISCOVERY, Type.BOOLEAN, true, Importance.LOW,
+        .define(
+            DISCOVERY,
+            ConfigDef.Type.BOOLEAN,
+            true,
+            Importance.LOW,
             "Whether to also use the brokers that the cluster lists.");
   }
 

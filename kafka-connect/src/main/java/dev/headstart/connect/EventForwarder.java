@@ -17,9 +17,14 @@ import java.util.concurrent.ExecutionException;
  * that a repetition has no effect. One without {@code time_ms} gets the record's timestamp, so that
  * an old event opens no alert.
  */
-record EventForwarder(String producerId, PartitionBuffer buffer, ClusterConnection connection, DeadLetterQueue deadLetters)
+record EventForwarder(
+    String producerId,
+    PartitionBuffer buffer,
+    ClusterConnection connection,
+    DeadLetterQueue deadLetters)
     implements TaskThreads.Loop {
-  private static final ObjectMapper MAPPER = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   @Override
   public void run() throws IOException, InterruptedException, ExecutionException {
@@ -33,7 +38,8 @@ record EventForwarder(String producerId, PartitionBuffer buffer, ClusterConnecti
   }
 
   /** Returns the error of an invalid event, at index 0. */
-  private Map<Integer, String> sendEvent(PartitionBuffer.Entry entry) throws IOException, InterruptedException {
+  private Map<Integer, String> sendEvent(PartitionBuffer.Entry entry)
+      throws IOException, InterruptedException {
     ObjectNode event;
     try {
       if (!(MAPPER.readTree(entry.json()) instanceof ObjectNode object)) {

@@ -7,7 +7,6 @@ import java.util.Map;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
-import org.apache.kafka.common.config.ConfigDef.Type;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.sink.SinkConnector;
 
@@ -18,18 +17,30 @@ public final class HeadstartSinkConnector extends SinkConnector {
   static final String LAG_CONSUMER_PREFIX = "headstart.lag.consumer.";
   static final ConfigDef SETTINGS =
       ClusterConnection.defineSettings()
-          .define(LAG_CONSUMER_PREFIX + "bootstrap.servers", Type.STRING, Importance.HIGH,
+          .define(
+              LAG_CONSUMER_PREFIX + "bootstrap.servers",
+              ConfigDef.Type.STRING,
+              Importance.HIGH,
               "The Kafka cluster of 'topics', from which a second consumer samples the newest records of a lagging partition. Other consumer settings take the same prefix.")
-          .define(EVENT_TOPICS, Type.LIST, List.of(), Importance.MEDIUM,
+          .define(
+              EVENT_TOPICS,
+              ConfigDef.Type.LIST,
+              List.of(),
+              Importance.MEDIUM,
               "Those of 'topics' that hold match events instead of messages.")
-          .define(PRODUCER_PREFIX, Type.STRING, null, Importance.LOW,
+          .define(
+              PRODUCER_PREFIX,
+              ConfigDef.Type.STRING,
+              null,
+              Importance.LOW,
               "Starts each partition's producer id; by default the connector's name. Change it to send offsets again.");
 
   private Map<String, String> properties = Map.of();
 
   @Override
   public void start(Map<String, String> connectorProperties) {
-    new ClusterConnection(new AbstractConfig(SETTINGS, connectorProperties, false), Role.PRODUCE).close();
+    new ClusterConnection(new AbstractConfig(SETTINGS, connectorProperties, false), Role.PRODUCE)
+        .close();
     properties = connectorProperties;
   }
 

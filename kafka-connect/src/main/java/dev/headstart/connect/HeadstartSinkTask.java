@@ -41,7 +41,8 @@ public final class HeadstartSinkTask extends SinkTask {
 
   @Override
   public void start(Map<String, String> properties) {
-    AbstractConfig settings = new AbstractConfig(HeadstartSinkConnector.SETTINGS, properties, false);
+    AbstractConfig settings =
+        new AbstractConfig(HeadstartSinkConnector.SETTINGS, properties, false);
     eventTopics = settings.getList(HeadstartSinkConnector.EVENT_TOPICS);
     producerPrefix =
         Objects.requireNonNullElse(
@@ -49,7 +50,8 @@ public final class HeadstartSinkTask extends SinkTask {
     deadLetters = new DeadLetterQueue(context.errantRecordReporter());
     connection = new ClusterConnection(settings, Role.PRODUCE);
     lagReporter =
-        new LagReporter(connection, settings.originalsWithPrefix(HeadstartSinkConnector.LAG_CONSUMER_PREFIX));
+        new LagReporter(
+            connection, settings.originalsWithPrefix(HeadstartSinkConnector.LAG_CONSUMER_PREFIX));
     var unused = threads.startLoop("the lag consumer", lagReporter::reportLag);
   }
 
@@ -64,8 +66,14 @@ public final class HeadstartSinkTask extends SinkTask {
       TaskThreads.Loop forwarder =
           eventTopics.contains(partition.topic())
               ? new EventForwarder(producerId, buffer, connection, deadLetters)
-              : new MessageForwarder(producerId, buffer, lagReporter.addPartition(partition), connection::sendRequest, deadLetters);
-      assignments.put(partition, new Assignment(buffer, threads.startLoop(partition.toString(), forwarder)));
+              : new MessageForwarder(
+                  producerId,
+                  buffer,
+                  lagReporter.addPartition(partition),
+                  connection::sendRequest,
+                  deadLetters);
+      assignments.put(
+          partition, new Assignment(buffer, threads.startLoop(partition.toString(), forwarder)));
     }
   }
 
@@ -78,7 +86,9 @@ public final class HeadstartSinkTask extends SinkTask {
       while (end < all.size() && getPartition(all.get(end)).equals(partition)) {
         end++;
       }
-      Objects.requireNonNull(assignments.get(partition)).buffer().addRecords(all.subList(start, end));
+      Objects.requireNonNull(assignments.get(partition))
+          .buffer()
+          .addRecords(all.subList(start, end));
     }
     assignments.forEach((partition, assignment) -> controlConsumer(partition, assignment.buffer()));
     if (System.nanoTime() - lastCommitNs >= COMMIT_INTERVAL_NS) {
@@ -90,12 +100,16 @@ public final class HeadstartSinkTask extends SinkTask {
 
   /** Each offset is the end of a saved batch, as {@link MessageForwarder} requires. */
   @Override
-  public Map<TopicPartition, OffsetAndMetadata> preCommit(Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
+  public Map<TopicPartition, OffsetAndMetadata> preCommit(
+      Map<TopicPartition, OffsetAndMetadata> consumedOffsets) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     assignments.forEach(
         (partition, assignment) -> {
           if (consumedOffsets.containsKey(partition)) {
-            assignment.buffer().findSavedOffset().ifPresent(offset -> offsets.put(partition, new OffsetAndMetadata(offset)));
+            assignment
+                .buffer()
+                .findSavedOffset()
+                .ifPresent(offset -> offsets.put(partition, new OffsetAndMetadata(offset)));
           }
         });
     return offsets;

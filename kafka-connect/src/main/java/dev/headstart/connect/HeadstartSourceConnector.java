@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
-import org.apache.kafka.common.config.ConfigDef.Type;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
@@ -24,10 +23,26 @@ public final class HeadstartSourceConnector extends SourceConnector {
   static final String TASK_COUNT = "headstart.task.count";
   static final ConfigDef SETTINGS =
       ClusterConnection.defineSettings()
-          .define(SCORES_TOPIC, Type.STRING, null, Importance.HIGH, "The topic of the scored records.")
-          .define(SERIES_TOPIC, Type.STRING, null, Importance.HIGH, "The topic of every match's one-second rows.")
-          .define(SERIES_BY_PLAYER, Type.BOOLEAN, false, Importance.MEDIUM, "Whether each player has rows, instead of each match.")
-          .define(START_POSITION, Type.STRING, "earliest", ConfigDef.ValidString.in("earliest", "latest"), Importance.MEDIUM,
+          .define(
+              SCORES_TOPIC, ConfigDef.Type.STRING, null, Importance.HIGH, "The topic of the scored records.")
+          .define(
+              SERIES_TOPIC,
+              ConfigDef.Type.STRING,
+              null,
+              Importance.HIGH,
+              "The topic of every match's one-second rows.")
+          .define(
+              SERIES_BY_PLAYER,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.MEDIUM,
+              "Whether each player has rows, instead of each match.")
+          .define(
+              START_POSITION,
+              ConfigDef.Type.STRING,
+              "earliest",
+              ConfigDef.ValidString.in("earliest", "latest"),
+              Importance.MEDIUM,
               "Where the scores of a shard without a stored offset start.");
 
   private Map<String, String> properties = Map.of();

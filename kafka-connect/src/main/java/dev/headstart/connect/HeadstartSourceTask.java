@@ -27,20 +27,26 @@ public final class HeadstartSourceTask extends SourceTask {
 
   @Override
   public void start(Map<String, String> properties) {
-    AbstractConfig settings = new AbstractConfig(HeadstartSourceConnector.SETTINGS, properties, false);
+    AbstractConfig settings =
+        new AbstractConfig(HeadstartSourceConnector.SETTINGS, properties, false);
     int taskIndex = Integer.parseInt(properties.get(HeadstartSourceConnector.TASK_INDEX));
     int taskCount = Integer.parseInt(properties.get(HeadstartSourceConnector.TASK_COUNT));
     IntPredicate isOwned = hash -> Math.floorMod(hash, taskCount) == taskIndex;
     connection = new ClusterConnection(settings, Role.CONSUME);
     if (settings.getString(HeadstartSourceConnector.SCORES_TOPIC) != null) {
-      ScoreReader reader = new ScoreReader(settings, connection, context.offsetStorageReader(), queue);
+      ScoreReader reader =
+          new ScoreReader(settings, connection, context.offsetStorageReader(), queue);
       var unused =
           threads.startLoop(
               "listing the shards",
               () ->
                   connection.retryCall(HeadstartClient::fetchEndOffsets).keySet().stream()
                       .filter(isOwned::test)
-                      .forEach(shard -> {var unusedLoop = threads.startLoop("shard " + shard, () -> reader.readShard(shard));}));
+                      .forEach(
+                          shard -> {
+                            var unusedLoop =
+                                threads.startLoop("shard " + shard, () -> reader.readShard(shard));
+                          }));
     }
   }
 

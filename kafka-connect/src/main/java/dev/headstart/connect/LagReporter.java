@@ -32,11 +32,16 @@ final class LagReporter {
   private final Map<String, Object> consumerSettings =
       new HashMap<>(
           Map.of(
-              "isolation.level", "read_committed",
-              "auto.offset.reset", "earliest",
-              "allow.auto.create.topics", false,
-              "fetch.max.wait.ms", 10,
-              "max.partition.fetch.bytes", 64 << 10));
+              "isolation.level",
+              "read_committed",
+              "auto.offset.reset",
+              "earliest",
+              "allow.auto.create.topics",
+              false,
+              "fetch.max.wait.ms",
+              10,
+              "max.partition.fetch.bytes",
+              64 << 10));
   private final Map<TopicPartition, DemandLedger> ledgers = new ConcurrentHashMap<>();
 
   /** The latest sample of each lagging partition. Confined to the reporting thread. */
@@ -57,7 +62,8 @@ final class LagReporter {
 
   void reportLag() throws InterruptedException {
     Consumer<byte[], byte[]> consumer =
-        new KafkaConsumer<>(consumerSettings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        new KafkaConsumer<>(
+            consumerSettings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     try {
       while (true) {
         long startNs = System.nanoTime();
@@ -75,7 +81,8 @@ final class LagReporter {
     }
   }
 
-  private void reportPartitions(Consumer<byte[], byte[]> consumer, Map<TopicPartition, DemandLedger> assigned)
+  private void reportPartitions(
+      Consumer<byte[], byte[]> consumer, Map<TopicPartition, DemandLedger> assigned)
       throws RequestRejectedException, InterruptedException {
     if (!consumer.assignment().equals(assigned.keySet())) {
       consumer.assign(assigned.keySet());
@@ -86,7 +93,8 @@ final class LagReporter {
     Map<TopicPartition, Long> demandCounts = new HashMap<>();
     endOffsets.forEach(
         (partition, endOffset) -> {
-          long count = Objects.requireNonNull(assigned.get(partition)).recordEndOffset(endOffset, nowMs);
+          long count =
+              Objects.requireNonNull(assigned.get(partition)).recordEndOffset(endOffset, nowMs);
           if (count > 0) {
             demandCounts.put(partition, count);
             consumer.seek(partition, Math.max(0, endOffset - SAMPLE_SIZE));
@@ -95,7 +103,8 @@ final class LagReporter {
     readSamples(consumer, demandCounts.keySet());
     for (Map.Entry<TopicPartition, List<byte[]>> sample : samples.entrySet()) {
       String target = "/v1/demand?count=" + demandCounts.get(sample.getKey());
-      new BatchBody(sample.getValue()).sendValidLines(body -> connection.sendRequest("POST", target, body));
+      new BatchBody(sample.getValue())
+          .sendValidLines(body -> connection.sendRequest("POST", target, body));
     }
   }
 
@@ -109,7 +118,8 @@ final class LagReporter {
       consumer.pause(records.partitions());
       for (TopicPartition partition : records.partitions()) {
         List<byte[]> values = new ArrayList<>();
-        records.records(partition).stream().limit(SAMPLE_SIZE)
+        records.records(partition).stream()
+            .limit(SAMPLE_SIZE)
             .forEach(record -> values.add(Objects.requireNonNullElse(record.value(), new byte[0])));
         samples.put(partition, values);
       }

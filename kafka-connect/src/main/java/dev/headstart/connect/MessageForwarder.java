@@ -33,7 +33,8 @@ final class MessageForwarder implements TaskThreads.Loop {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
 
   interface RequestSender {
-    void sendRequest(String method, String target, byte[] body) throws RequestRejectedException, InterruptedException;
+    void sendRequest(String method, String target, byte[] body)
+        throws RequestRejectedException, InterruptedException;
   }
 
   private final String producerId;
@@ -43,7 +44,12 @@ final class MessageForwarder implements TaskThreads.Loop {
   private final DeadLetterQueue deadLetters;
   private int maxCount = 512;
 
-  MessageForwarder(String producerId, PartitionBuffer buffer, DemandLedger demand, RequestSender sender, DeadLetterQueue deadLetters) {
+  MessageForwarder(
+      String producerId,
+      PartitionBuffer buffer,
+      DemandLedger demand,
+      RequestSender sender,
+      DeadLetterQueue deadLetters) {
     this.producerId = producerId;
     this.buffer = buffer;
     this.demand = demand;
@@ -68,7 +74,8 @@ final class MessageForwarder implements TaskThreads.Loop {
   }
 
   /** Saves {@code batch}, or changes {@code maxCount} for the next attempt at its sequence. */
-  private void saveNewBatch(List<Entry> batch) throws RequestRejectedException, InterruptedException, ExecutionException {
+  private void saveNewBatch(List<Entry> batch)
+      throws RequestRejectedException, InterruptedException, ExecutionException {
     try {
       saveBatch(batch, createBody(batch));
       maxCount = Math.min(MAX_BATCH_COUNT, Math.max(maxCount, 2 * batch.size()));
@@ -96,11 +103,13 @@ final class MessageForwarder implements TaskThreads.Loop {
     buffer.setRefused(false);
   }
 
-  private void completeRegisteredBatch(long ownSequence, long latestSequence) throws RequestRejectedException, InterruptedException, ExecutionException {
+  private void completeRegisteredBatch(long ownSequence, long latestSequence)
+      throws RequestRejectedException, InterruptedException, ExecutionException {
     long sequence = ownSequence;
     for (long latest = latestSequence; ; ) {
       if (latest > sequence) {
-        LOG.info("{} continues at offset {}, which another task has reached", producerId, latest - 1);
+        LOG.info(
+            "{} continues at offset {}, which another task has reached", producerId, latest - 1);
         sequence = latest;
         buffer.skipToOffset(sequence - 1);
       }
@@ -114,18 +123,26 @@ final class MessageForwarder implements TaskThreads.Loop {
   }
 
   /** Throws a 409 only if another task has registered a later sequence. */
-  private void searchRegisteredBody(long sequence) throws RequestRejectedException, InterruptedException, ExecutionException {
+  private void searchRegisteredBody(long sequence)
+      throws RequestRejectedException, InterruptedException, ExecutionException {
     for (int count = 1; count <= MAX_BATCH_COUNT; count += getLengthStep(count)) {
       List<Entry> batch = buffer.peekEntries(count, count, WAIT_TIMEOUT);
       while (batch.size() < count && !buffer.needsPause()) {
-        LOG.warn("{} waits for {} records from offset {}, to complete a saved batch", producerId, count, sequence - 1);
+        LOG.warn(
+            "{} waits for {} records from offset {}, to complete a saved batch",
+            producerId,
+            count,
+            sequence - 1);
         batch = buffer.peekEntries(count, count, WAIT_TIMEOUT);
       }
       if (selectBatch(batch).size() < count || getSequence(batch) != sequence) {
         break;
       }
       if (tryBody(batch, createBody(batch))
-          || (count == 1 && tryBody(batch, createExcludedBody(batch, "the record exceeded a limit of the cluster")))) {
+          || (count == 1
+              && tryBody(
+                  batch,
+                  createExcludedBody(batch, "the record exceeded a limit of the cluster")))) {
         return;
       }
     }
@@ -135,7 +152,8 @@ final class MessageForwarder implements TaskThreads.Loop {
   }
 
   /** Returns false if the batch's sequence is registered with another body. */
-  private boolean tryBody(List<Entry> batch, BatchBody body) throws RequestRejectedException, InterruptedException, ExecutionException {
+  private boolean tryBody(List<Entry> batch, BatchBody body)
+      throws RequestRejectedException, InterruptedException, ExecutionException {
     while (true) {
       try {
         saveBatch(batch, body);
@@ -152,11 +170,17 @@ final class MessageForwarder implements TaskThreads.Loop {
   }
 
   /** The dead letters precede the next batch, after which no task reads these records again. */
-  private void saveBatch(List<Entry> batch, BatchBody body) throws RequestRejectedException, InterruptedException, ExecutionException {
+  private void saveBatch(List<Entry> batch, BatchBody body)
+      throws RequestRejectedException, InterruptedException, ExecutionException {
     String target =
-        "/v1/producers/" + URLEncoder.encode(producerId, UTF_8).replace("+", "%20") + "/batches/" + getSequence(batch);
-    boolean reported = demand.recordBatch(batch.get(0).getOffset(), batch.get(batch.size() - 1).getOffset() + 1);
-    body.sendValidLines(lines -> sender.sendRequest("PUT", reported ? target + "?reported=true" : target, lines));
+        "/v1/producers/"
+            + URLEncoder.encode(producerId, UTF_8).replace("+", "%20")
+            + "/batches/"
+            + getSequence(batch);
+    boolean reported =
+        demand.recordBatch(batch.get(0).getOffset(), batch.get(batch.size() - 1).getOffset() + 1);
+    body.sendValidLines(
+        lines -> sender.sendRequest("PUT", reported ? target + "?reported=true" : target, lines));
     deadLetters.writeRecords(batch, body.getErrorsByIndex());
     buffer.removeSavedEntries(batch.size());
   }

@@ -40,7 +40,12 @@ final class PartitionBuffer {
       if (record.originalKafkaOffset() <= lastOffset) {
         throw new ConnectException(
             "%s-%d has offset %d, but Headstart has its records up to offset %d; if the topic was recreated, change %s"
-                .formatted(record.originalTopic(), record.originalKafkaPartition(), record.originalKafkaOffset(), lastOffset, HeadstartSinkConnector.PRODUCER_PREFIX));
+                .formatted(
+                    record.originalTopic(),
+                    record.originalKafkaPartition(),
+                    record.originalKafkaOffset(),
+                    lastOffset,
+                    HeadstartSinkConnector.PRODUCER_PREFIX));
       }
       lastOffset = record.originalKafkaOffset();
       Entry entry = new Entry(record, getJson(record));
@@ -50,8 +55,11 @@ final class PartitionBuffer {
     notifyAll();
   }
 
-  /** Waits for {@code minCount} entries, and returns the first ones; fewer after {@code timeout}. */
-  synchronized List<Entry> peekEntries(int minCount, int maxCount, Duration timeout) throws InterruptedException {
+  /**
+   * Waits for {@code minCount} entries, and returns the first ones; fewer after {@code timeout}.
+   */
+  synchronized List<Entry> peekEntries(int minCount, int maxCount, Duration timeout)
+      throws InterruptedException {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     while (entries.size() < minCount && !isFull() && System.nanoTime() < deadlineNs) {
       TimeUnit.NANOSECONDS.timedWait(this, deadlineNs - System.nanoTime());
@@ -107,7 +115,8 @@ final class PartitionBuffer {
       return text.getBytes(UTF_8);
     }
     throw new ConnectException(
-        "a record's value must be JSON text, found " + value.getClass().getName()
+        "a record's value must be JSON text, found "
+            + value.getClass().getName()
             + "; set value.converter to org.apache.kafka.connect.converters.ByteArrayConverter");
   }
 }

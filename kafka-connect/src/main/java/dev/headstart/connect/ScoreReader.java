@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -19,7 +20,10 @@ import org.apache.kafka.connect.storage.OffsetStorageReader;
 
 /** Queues each shard's scored records, from its stored source offset. Thread-safe. */
 record ScoreReader(
-    AbstractConfig settings, ClusterConnection connection, OffsetStorageReader offsets, BlockingQueue<List<SourceRecord>> queue) {
+    AbstractConfig settings,
+    ClusterConnection connection,
+    OffsetStorageReader offsets,
+    BlockingQueue<List<SourceRecord>> queue) {
   private static final String NEXT_OFFSET = "next_offset";
   private static final int MAX_CHUNK_SIZE = 1024;
 
@@ -37,13 +41,15 @@ record ScoreReader(
       throws IOException, InterruptedException {
     String topic = settings.getString(HeadstartSourceConnector.SCORES_TOPIC);
     Map<String, Integer> sourcePartition = Map.of("shard", shard);
-    try (ScoreConsumer consumer = client.openConsumer(Subscription.startFrom(position.get()).withShards(List.of(shard)))) {
+    try (ScoreConsumer consumer =
+        client.openConsumer(Subscription.startFrom(Objects.requireNonNull(position.get())).withShards(List.of(shard)))) {
       while (!Thread.interrupted()) {
         position.set(consumer.formatPosition());
         List<ScoredMessage> messages = consumer.pollMessages();
         for (int start = 0; start < messages.size(); start += MAX_CHUNK_SIZE) {
           List<SourceRecord> chunk = new ArrayList<>();
-          for (ScoredMessage message : messages.subList(start, Math.min(messages.size(), start + MAX_CHUNK_SIZE))) {
+          for (ScoredMessage message :
+              messages.subList(start, Math.min(messages.size(), start + MAX_CHUNK_SIZE))) {
             chunk.add(
                 SourceRecords.createRecord(
                     sourcePartition,

@@ -16,7 +16,9 @@ final class SourceRecords {
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .defaultPropertyInclusion(JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
+          .defaultPropertyInclusion(
+              JsonInclude.Value.construct(
+                  JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
           .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
           .build();
 
@@ -26,9 +28,19 @@ final class SourceRecords {
   private SourceRecords() {}
 
   static SourceRecord createRecord(
-      Map<String, ?> sourcePartition, Map<String, ?> sourceOffset, String topic, RecordKey key, Object value)
+      Map<String, ?> sourcePartition,
+      Map<String, ?> sourceOffset,
+      String topic,
+      RecordKey key,
+      Object value)
       throws JsonProcessingException {
     return new SourceRecord(
-        sourcePartition, sourceOffset, topic, Schema.BYTES_SCHEMA, MAPPER.writeValueAsBytes(key), Schema.BYTES_SCHEMA, MAPPER.writeValueAsBytes(value));
+        sourcePartition,
+        sourceOffset,
+        topic,
+        Schema.BYTES_SCHEMA,
+        MAPPER.writeValueAsBytes(key),
+        Schema.BYTES_SCHEMA,
+        MAPPER.writeValueAsBytes(value));
   }
 }

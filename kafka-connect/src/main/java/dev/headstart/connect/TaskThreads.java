@@ -24,7 +24,9 @@ final class TaskThreads implements AutoCloseable {
           });
   private volatile @Nullable ConnectException failure;
 
-  /** Runs {@code loop} until it returns or is interrupted. {@code name} starts its error message. */
+  /**
+   * Runs {@code loop} until it returns or is interrupted. {@code name} starts its error message.
+   */
   Future<?> startLoop(String name, Loop loop) {
     return threads.submit(
         () -> {

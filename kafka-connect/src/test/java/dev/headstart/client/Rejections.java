@@ -6,7 +6,8 @@ import java.util.Set;
 public final class Rejections {
   private Rejections() {}
 
-  public static RequestRejectedException create(int status, Set<Integer> lineNumbers, long latestSequence) {
+  public static RequestRejectedException create(
+      int status, Set<Integer> lineNumbers, long latestSequence) {
     return new RequestRejectedException(status, "rejected", lineNumbers, latestSequence, 0);
   }
 }

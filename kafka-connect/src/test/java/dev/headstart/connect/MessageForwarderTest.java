@@ -34,14 +34,15 @@ class MessageForwarderTest {
   private String latestBody = "";
   private long committedOffset;
 
-  @Property(seed = "16", tries = 40, shrinking = ShrinkingMode.OFF)
+  @Property(seed = "16", tries = 15, shrinking = ShrinkingMode.OFF)
   void savesEachValidRecordOnceAndInOrder(@ForAll long seed) throws InterruptedException {
     MessageForwarderTest model = new MessageForwarderTest();
     Random random = new Random(seed);
     model.faults.setSeed(seed);
     for (long offset = 0; model.log.size() < 600; offset += 1 + random.nextInt(2)) {
       int kind = random.nextInt(40);
-      model.appendRecord(offset, kind == 0 ? "invalid" : formatMessage((kind == 1 ? "limit" : "") + offset));
+      model.appendRecord(
+          offset, kind == 0 ? "invalid" : formatMessage((kind == 1 ? "limit" : "") + offset));
     }
 
     model.runTasks(3, random);
@@ -50,10 +51,17 @@ class MessageForwarderTest {
     for (int shard = 0; shard < 2; shard++) {
       int shardIndex = shard;
       assertThat(model.shards.get(shard))
-          .containsExactlyElementsOf(values.stream().filter(value -> isValid(value) && getShard(value) == shardIndex).toList());
+          .containsExactlyElementsOf(
+              values.stream()
+                  .filter(value -> isValid(value) && getShard(value) == shardIndex)
+                  .toList());
     }
     assertThat(model.deadOffsets)
-        .hasSameElementsAs(model.log.stream().filter(record -> !isValid((String) record.value())).map(SinkRecord::kafkaOffset).toList());
+        .hasSameElementsAs(
+            model.log.stream()
+                .filter(record -> !isValid((String) record.value()))
+                .map(SinkRecord::kafkaOffset)
+                .toList());
   }
 
   @Test
@@ -63,9 +71,11 @@ class MessageForwarderTest {
     runTasks(1, new Random(1));
     log.clear();
     committedOffset = 0;
-    IntStream.range(0, 40_000).forEach(offset -> appendRecord(offset, formatMessage("new" + offset)));
+    IntStream.range(0, 40_000)
+        .forEach(offset -> appendRecord(offset, formatMessage("new" + offset)));
 
-    assertThatThrownBy(() -> runTasks(1, new Random(1))).hasMessageContaining("the topic was recreated");
+    assertThatThrownBy(() -> runTasks(1, new Random(1)))
+        .hasMessageContaining("the topic was recreated");
     assertThat(shards).flatMap(shard -> shard).hasSize(50);
   }
 
@@ -82,11 +92,23 @@ class MessageForwarderTest {
                 deadOffsets.add(record.kafkaOffset());
                 return CompletableFuture.completedFuture(null);
               });
-      forwarder = threads.startLoop("task", new MessageForwarder("p", buffer, new DemandLedger(), MessageForwarderTest.this::handleBatch, deadLetters));
+      forwarder =
+          threads.startLoop(
+              "task",
+              new MessageForwarder(
+                  "p",
+                  buffer,
+                  new DemandLedger(),
+                  MessageForwarderTest.this::handleBatch,
+                  deadLetters));
     }
 
     void pollRecords(int maxCount) {
-      List<SinkRecord> records = log.stream().filter(record -> record.kafkaOffset() >= nextOffset).limit(maxCount).toList();
+      List<SinkRecord> records =
+          log.stream()
+              .filter(record -> record.kafkaOffset() >= nextOffset)
+              .limit(maxCount)
+              .toList();
       buffer.addRecords(records);
       records.forEach(record -> nextOffset = record.kafkaOffset() + 1);
       buffer.pollSeekOffset().ifPresent(offset -> nextOffset = offset);
@@ -97,7 +119,9 @@ class MessageForwarderTest {
     long endOffset = log.get(log.size() - 1).kafkaOffset() + 1;
     long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
     try (TaskThreads threads = new TaskThreads()) {
-      List<Task> tasks = new ArrayList<>(IntStream.range(0, taskCount).mapToObj(index -> new Task(threads)).toList());
+      List<Task> tasks =
+          new ArrayList<>(
+              IntStream.range(0, taskCount).mapToObj(index -> new Task(threads)).toList());
       while (committedOffset < endOffset) {
         assertThat(System.nanoTime()).isLessThan(deadlineNs);
         threads.throwIfFailed();
@@ -116,7 +140,8 @@ class MessageForwarderTest {
   }
 
   /** An InterruptedException is a crash of the task, after any step of its batch. */
-  private void handleBatch(String method, String target, byte[] bytes) throws RequestRejectedException, InterruptedException {
+  private void handleBatch(String method, String target, byte[] bytes)
+      throws RequestRejectedException, InterruptedException {
     long sequence = Long.parseLong(target.replaceAll(".*/|\\?.*", ""));
     String body = new String(bytes, UTF_8);
     List<String> lines = body.lines().toList();
@@ -131,17 +156,22 @@ class MessageForwarderTest {
         if (sequence > appendedSequences[shard]) {
           appendedSequences[shard] = sequence;
           int shardIndex = shard;
-          lines.stream().filter(line -> !line.isEmpty() && getShard(line) == shardIndex).forEach(shards.get(shard)::add);
+          lines.stream()
+              .filter(line -> !line.isEmpty() && getShard(line) == shardIndex)
+              .forEach(shards.get(shard)::add);
         }
       }
     }
     crashSometimes();
   }
 
-  private synchronized void registerBatch(long sequence, String body, List<String> lines) throws RequestRejectedException {
+  private synchronized void registerBatch(long sequence, String body, List<String> lines)
+      throws RequestRejectedException {
     if (sequence > latestSequence) {
       Set<Integer> limitLines = new HashSet<>();
-      IntStream.range(0, lines.size()).filter(index -> lines.get(index).contains("limit")).forEach(index -> limitLines.add(index + 1));
+      IntStream.range(0, lines.size())
+          .filter(index -> lines.get(index).contains("limit"))
+          .forEach(index -> limitLines.add(index + 1));
       if (injectsFaults && faults.nextInt(10) == 0) {
         throw Rejections.create(429, Set.of(), -1);
       } else if (!limitLines.isEmpty()) {

@@ -42,7 +42,8 @@ public final class ExternalPrograms implements AutoCloseable {
   }
 
   /** Returns the command line of {@code headstart}, on this JVM's class path. */
-  public static List<String> createHeadstartCommand(List<String> jvmOptions, List<String> arguments) {
+  public static List<String> createHeadstartCommand(
+      List<String> jvmOptions, List<String> arguments) {
     return Stream.of(
             List.of(JdkExecutables.resolvePath("java"), "-XX:TieredStopAtLevel=1"),
             jvmOptions,

@@ -2,6 +2,9 @@ package dev.headstart.benchmarks.kafka;
 
 import static java.util.stream.Collectors.joining;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import org.slf4j.LoggerFactory;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.headstart.cli.local.LocalCluster;
@@ -44,11 +47,14 @@ final class ConnectCluster implements AutoCloseable {
   private final Path checkout;
   private final int firstPort = LoopbackPorts.findFirstPort(3);
   private final Map<Integer, Process> workers = new ConcurrentHashMap<>();
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   ConnectCluster(Path dataDirectory, Path logDirectory) throws IOException, URISyntaxException {
+    ((Logger) LoggerFactory.getLogger("org.apache.kafka")).setLevel(Level.ERROR);
     this.logDirectory = logDirectory;
-    classesDirectory = Path.of(ConnectCluster.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    classesDirectory =
+        Path.of(ConnectCluster.class.getProtectionDomain().getCodeSource().getLocation().toURI());
     checkout = classesDirectory.resolve("../../..").normalize();
     if (!Files.isDirectory(checkout.resolve("kafka-connect/target/plugin"))) {
       throw new IOException("the plugin is not built; run mvn package");
@@ -60,14 +66,25 @@ final class ConnectCluster implements AutoCloseable {
   }
 
   void createTopics(int partitionCount) throws ExecutionException, InterruptedException {
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrapServers(), "default.api.timeout.ms", (int) TIMEOUT.toMillis()))) {
+    try (Admin admin =
+        Admin.create(
+            Map.of(
+                "bootstrap.servers",
+                kafka.getBootstrapServers(),
+                "default.api.timeout.ms",
+                (int) TIMEOUT.toMillis()))) {
       while (admin.describeCluster().nodes().get().size() < 3) {
         Thread.sleep(100);
       }
       admin
           .createTopics(
               Stream.of("messages", "events", "scores", "series", "dead-letters")
-                  .map(topic -> new NewTopic(topic, List.of("messages", "scores").contains(topic) ? partitionCount : 1, (short) 3))
+                  .map(
+                      topic ->
+                          new NewTopic(
+                              topic,
+                              List.of("messages", "scores").contains(topic) ? partitionCount : 1,
+                              (short) 3))
                   .toList())
           .all()
           .get();
@@ -99,7 +116,10 @@ final class ConnectCluster implements AutoCloseable {
             consumer.session.timeout.ms=4000
             consumer.heartbeat.interval.ms=500
             """
-                .formatted(kafka.getBootstrapServers(), firstPort + index, checkout.resolve("kafka-connect/target/plugin")));
+                .formatted(
+                    kafka.getBootstrapServers(),
+                    firstPort + index,
+                    checkout.resolve("kafka-connect/target/plugin")));
     Path logging =
         Files.writeString(
             logDirectory.resolve("connect-logback.xml"),
@@ -113,16 +133,23 @@ final class ConnectCluster implements AutoCloseable {
             </configuration>
             """);
     ProcessBuilder builder =
-        new ProcessBuilder(JdkExecutables.resolvePath("java"), "-Dlogback.configurationFile=" + logging)
+        new ProcessBuilder(
+                JdkExecutables.resolvePath("java"), "-Dlogback.configurationFile=" + logging)
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(logDirectory.resolve("connect-" + index + ".log").toFile()));
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(
+                    logDirectory.resolve("connect-" + index + ".log").toFile()));
     builder.command().addAll(jvmOptions);
     builder.command().addAll(List.of(ConnectWorkerMain.class.getName(), properties.toString()));
-    builder.environment().put(
-        "CLASSPATH",
-        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-            .filter(entry -> !Path.of(entry).startsWith(checkout) && !entry.contains("httpcomponents"))
-            .collect(joining(File.pathSeparator, "", File.pathSeparator + classesDirectory)));
+    builder
+        .environment()
+        .put(
+            "CLASSPATH",
+            Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .filter(
+                    entry ->
+                        !Path.of(entry).startsWith(checkout) && !entry.contains("httpcomponents"))
+                .collect(joining(File.pathSeparator, "", File.pathSeparator + classesDirectory)));
     workers.put(index, builder.start());
   }
 
@@ -131,13 +158,27 @@ final class ConnectCluster implements AutoCloseable {
   }
 
   /** Creates or changes {@link #SINK} or {@link #SOURCE}. */
-  void configureConnector(String name, LocalCluster headstart, int taskCount) throws IOException, InterruptedException {
-    ObjectNode config = (ObjectNode) Json.MAPPER.readTree(checkout.resolve("deploy/kafka-connect/" + name + ".json").toFile());
+  void configureConnector(String name, LocalCluster headstart, int taskCount)
+      throws IOException, InterruptedException {
+    ObjectNode config =
+        (ObjectNode)
+            Json.MAPPER.readTree(
+                checkout.resolve("deploy/kafka-connect/" + name + ".json").toFile());
     config.put("tasks.max", taskCount);
-    config.put("headstart.urls", headstart.getUrls().stream().map(URI::toString).collect(joining(",")));
+    config.put(
+        "headstart.urls", headstart.getUrls().stream().map(URI::toString).collect(joining(",")));
     config.remove("headstart.credentials.directory");
-    headstart.getConfig().security().credentialsDirectory()
-        .ifPresent(directory -> config.put("headstart.credentials.directory", directory.resolveSibling(name.equals(SINK) ? "produce" : "consume").toString()));
+    headstart
+        .getConfig()
+        .security()
+        .credentialsDirectory()
+        .ifPresent(
+            directory ->
+                config.put(
+                    "headstart.credentials.directory",
+                    directory
+                        .resolveSibling(name.equals(SINK) ? "produce" : "consume")
+                        .toString()));
     if (name.equals(SINK)) {
       config.put("headstart.lag.consumer.bootstrap.servers", kafka.getBootstrapServers());
     }
@@ -146,7 +187,10 @@ final class ConnectCluster implements AutoCloseable {
 
   /** Returns the status of each task of both connectors. */
   List<JsonNode> listTasks() throws IOException, InterruptedException {
-    return sendRequest("GET", "/connectors?expand=status", null).valueStream().flatMap(connector -> connector.at("/status/tasks").valueStream()).toList();
+    return sendRequest("GET", "/connectors?expand=status", null)
+        .valueStream()
+        .flatMap(connector -> connector.at("/status/tasks").valueStream())
+        .toList();
   }
 
   int getWorkerIndex(JsonNode taskStatus) {
@@ -160,15 +204,20 @@ final class ConnectCluster implements AutoCloseable {
   }
 
   /** Tries each worker in turn until one succeeds. */
-  private JsonNode sendRequest(String method, String target, @Nullable JsonNode body) throws IOException, InterruptedException {
+  private JsonNode sendRequest(String method, String target, @Nullable JsonNode body)
+      throws IOException, InterruptedException {
     String failure = "";
     long startNs = System.nanoTime();
     for (int attempt = 0; System.nanoTime() - startNs < TIMEOUT.toNanos(); attempt++) {
       try {
         HttpResponse<String> response =
             http.send(
-                HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + (firstPort + attempt % workers.size()) + target))
-                    .method(method, HttpRequest.BodyPublishers.ofString(body == null ? "" : body.toString()))
+                HttpRequest.newBuilder(
+                        URI.create(
+                            "http://127.0.0.1:" + (firstPort + attempt % workers.size()) + target))
+                    .method(
+                        method,
+                        HttpRequest.BodyPublishers.ofString(body == null ? "" : body.toString()))
                     .header("Content-Type", "application/json")
                     .timeout(Duration.ofSeconds(body == null ? 1 : 30))
                     .build(),

@@ -23,19 +23,27 @@ public final class ConnectCommand implements Callable<Integer> {
 
   @Mixin ClusterOptions options = new ClusterOptions();
 
-  @Option(names = "--rates", paramLabel = "N", split = ",", defaultValue = "40000,300000,600000",
+  @Option(
+      names = "--rates",
+      paramLabel = "N",
+      split = ",",
+      defaultValue = "40000,300000,600000",
       description = "Messages per second, one step each (default: ${DEFAULT-VALUE}).")
   List<Integer> rates = List.of();
 
   @Option(names = "--step-seconds", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int stepSeconds = 15;
 
-  @Option(names = "--hot-share", paramLabel = "X", description = "The share of one key (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--hot-share",
+      paramLabel = "X",
+      description = "The share of one key (default: ${DEFAULT-VALUE}).")
   double hotShare;
 
   @Override
   public Integer call() throws Exception {
-    try (BenchmarkCluster headstart = BenchmarkCluster.start(LimitCommand.createConfig(), options)) {
+    try (BenchmarkCluster headstart =
+        BenchmarkCluster.start(LimitCommand.createConfig(), options)) {
       Path directory = headstart.getNodes().getConfig().node().dataDirectory();
       List<String> texts = TextsOption.readTexts(options.texts.prepareFile(directory));
       try (ConnectCluster connect = new ConnectCluster(directory, options.outputDirectory)) {
@@ -56,7 +64,8 @@ public final class ConnectCommand implements Callable<Integer> {
     return 0;
   }
 
-  private String runStep(ConnectCluster connect, TopicLoad load, TopicAudit audit, int rate) throws IOException, InterruptedException {
+  private String runStep(ConnectCluster connect, TopicLoad load, TopicAudit audit, int rate)
+      throws IOException, InterruptedException {
     long startNs = System.nanoTime();
     Duration startCpu = readCpuTime(connect);
     long messageCount = (long) rate * stepSeconds;
@@ -65,7 +74,10 @@ public final class ConnectCommand implements Callable<Integer> {
     long sentNs = System.nanoTime();
     while (audit.getReceivedCount() < endCount) {
       if (System.nanoTime() - sentNs > DRAIN_TIMEOUT.toNanos()) {
-        throw new IOException((endCount - audit.getReceivedCount()) + " messages are missing; tasks: " + connect.listTasks());
+        throw new IOException(
+            (endCount - audit.getReceivedCount())
+                + " messages are missing; tasks: "
+                + connect.listTasks());
       }
       Thread.sleep(10);
     }

@@ -48,7 +48,9 @@ public final class KafkaNodeMain {
   private static void startBroker(String propertiesFile) throws IOException {
     int status =
         StorageTool.execute(
-            new String[] {"format", "--cluster-id", CLUSTER_ID, "--ignore-formatted", "--config", propertiesFile},
+            new String[] {
+              "format", "--cluster-id", CLUSTER_ID, "--ignore-formatted", "--config", propertiesFile
+            },
             System.out);
     if (status != 0) {
       throw new IOException("formatting the storage of " + propertiesFile + " returned " + status);

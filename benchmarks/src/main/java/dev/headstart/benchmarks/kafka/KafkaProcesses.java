@@ -140,7 +140,8 @@ final class KafkaProcesses implements AutoCloseable {
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(logDirectory.resolve(name + ".log").toFile()));
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(logDirectory.resolve(name + ".log").toFile()));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     builders.add(builder);
     processes.add(builder.start());

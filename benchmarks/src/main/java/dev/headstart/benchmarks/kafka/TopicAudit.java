@@ -35,7 +35,9 @@ final class TopicAudit implements AutoCloseable {
     this.bootstrapServers = bootstrapServers;
     for (int index = 0; index < partitionCount; index++) {
       Map<String, Long> lastIdsByKey = new HashMap<>();
-      followPartition(new TopicPartition("scores", index), json -> checkScore(Json.decode(json, Score.class), lastIdsByKey));
+      followPartition(
+          new TopicPartition("scores", index),
+          json -> checkScore(Json.decode(json, Score.class), lastIdsByKey));
     }
   }
 
@@ -45,12 +47,22 @@ final class TopicAudit implements AutoCloseable {
         () -> {
           try (KafkaConsumer<byte[], byte[]> consumer =
               new KafkaConsumer<>(
-                  Map.of("bootstrap.servers", bootstrapServers, "isolation.level", "read_committed", "auto.offset.reset", "earliest", "max.poll.records", 10_000),
+                  Map.of(
+                      "bootstrap.servers",
+                      bootstrapServers,
+                      "isolation.level",
+                      "read_committed",
+                      "auto.offset.reset",
+                      "earliest",
+                      "max.poll.records",
+                      10_000),
                   new ByteArrayDeserializer(),
                   new ByteArrayDeserializer())) {
             consumer.assign(List.of(partition));
             while (!closed) {
-              consumer.poll(Duration.ofMillis(100)).forEach(record -> listener.accept(record.value()));
+              consumer
+                  .poll(Duration.ofMillis(100))
+                  .forEach(record -> listener.accept(record.value()));
             }
           } catch (RuntimeException e) {
             violation.compareAndSet(null, e.toString());
@@ -80,7 +92,8 @@ final class TopicAudit implements AutoCloseable {
   private void checkScore(Score score, Map<String, Long> lastIdsByKey) {
     long expectedId = lastIdsByKey.merge(score.match() + "/" + score.player(), 1L, Long::sum);
     if (score.id() != expectedId || score.keySequence() != expectedId) {
-      throw new IllegalStateException("expected id and key_sequence " + expectedId + ", found " + score);
+      throw new IllegalStateException(
+          "expected id and key_sequence " + expectedId + ", found " + score);
     }
     latenciesMs.recordValue(Math.max(0, System.currentTimeMillis() - score.timeMs()));
     receivedCount.increment();

@@ -35,7 +35,15 @@ final class TopicLoad implements AutoCloseable {
     setTexts(texts);
     producer =
         new KafkaProducer<>(
-            Map.of("bootstrap.servers", bootstrapServers, "batch.size", 262_144, "compression.type", "lz4", "metadata.max.age.ms", 2000),
+            Map.of(
+                "bootstrap.servers",
+                bootstrapServers,
+                "batch.size",
+                262_144,
+                "compression.type",
+                "lz4",
+                "metadata.max.age.ms",
+                2000),
             new ByteArraySerializer(),
             new ByteArraySerializer());
   }
@@ -61,15 +69,25 @@ final class TopicLoad implements AutoCloseable {
       sendRecord(
           "messages",
           match + "/" + player,
-          "{\"match\":\"" + match + "\",\"player\":\"" + player + "\",\"id\":" + ++countsByPlayer[player]
-              + ",\"time_ms\":" + scheduledMs + ",\"text\":" + texts.get(random.nextInt(texts.size())) + "}");
+          "{\"match\":\""
+              + match
+              + "\",\"player\":\""
+              + player
+              + "\",\"id\":"
+              + ++countsByPlayer[player]
+              + ",\"time_ms\":"
+              + scheduledMs
+              + ",\"text\":"
+              + texts.get(random.nextInt(texts.size()))
+              + "}");
       sentCount.incrementAndGet();
     }
     producer.flush();
   }
 
   void sendRecord(String topic, String key, String value) {
-    var unused = producer.send(new ProducerRecord<>(topic, key.getBytes(UTF_8), value.getBytes(UTF_8)));
+    var unused =
+        producer.send(new ProducerRecord<>(topic, key.getBytes(UTF_8), value.getBytes(UTF_8)));
   }
 
   @Override

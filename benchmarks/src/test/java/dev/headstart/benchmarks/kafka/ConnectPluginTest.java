@@ -55,7 +55,10 @@ class ConnectPluginTest {
 
   @BeforeAll
   void startClusters(@TempDir Path directory) throws Exception {
-    Path logDirectory = Files.createTempDirectory(Files.createDirectories(Path.of("target", "clusters")), "connect-").toAbsolutePath();
+    Path logDirectory =
+        Files.createTempDirectory(
+                Files.createDirectories(Path.of("target", "clusters")), "connect-")
+            .toAbsolutePath();
     connect = resources.add(new ConnectCluster(directory, logDirectory));
     CredentialsGenerator credentials = new CredentialsGenerator(directory.resolve("credentials"));
     credentials.generateCredentials(List.of("127.0.0.1"));
@@ -64,7 +67,9 @@ class ConnectPluginTest {
             LocalCluster.configureFreePorts(LocalProfile.createCappedFleetConfig(3, 1000), 3)
                 .with("worker.scorer", "paced")
                 .with("autoscaler.min_workers", "3")
-                .with("security.credentials_directory", credentials.getCredentials("broker").directory().toString())
+                .with(
+                    "security.credentials_directory",
+                    credentials.getCredentials("broker").directory().toString())
                 .with("node.data_directory", logDirectory.toString()));
     resources.add(headstart::closeAndDeleteData);
     headstart.startStoppedNodes();
@@ -75,8 +80,11 @@ class ConnectPluginTest {
     connect.configureConnector(ConnectCluster.SINK, headstart, 2);
     connect.configureConnector(ConnectCluster.SOURCE, headstart, 2);
     audit = resources.add(new TopicAudit(connect.kafka.getBootstrapServers(), PARTITION_COUNT));
-    audit.followPartition(new TopicPartition("dead-letters", 0), value -> deadLetters.add(new String(value, UTF_8)));
-    audit.followPartition(new TopicPartition("series", 0), value -> seriesRows.add(Json.decode(value, JsonNode.class)));
+    audit.followPartition(
+        new TopicPartition("dead-letters", 0), value -> deadLetters.add(new String(value, UTF_8)));
+    audit.followPartition(
+        new TopicPartition("series", 0),
+        value -> seriesRows.add(Json.decode(value, JsonNode.class)));
   }
 
   @AfterAll
@@ -87,10 +95,17 @@ class ConnectPluginTest {
   @Test
   @Order(1)
   void deliversEachMessageOnceAndInOrderThroughFaults() throws Exception {
-    List<String> invalidValues = List.of("not JSON", "{\"match\": \"m1\"}", " ", "{\"match\": \"m1\", \"text\": \"" + "x".repeat(70_000) + "\"}");
+    List<String> invalidValues =
+        List.of(
+            "not JSON",
+            "{\"match\": \"m1\"}",
+            " ",
+            "{\"match\": \"m1\", \"text\": \"" + "x".repeat(70_000) + "\"}");
     AtomicBoolean done = new AtomicBoolean();
     try (TopicLoad load = createLoad("m1")) {
-      CompletableFuture<Void> sending = CompletableFuture.runAsync(() -> load.sendMessages(500, done::get), task -> new Thread(task).start());
+      CompletableFuture<Void> sending =
+          CompletableFuture.runAsync(
+              () -> load.sendMessages(500, done::get), task -> new Thread(task).start());
       resources.add(() -> done.set(true));
       waitForTasks("both workers have tasks", workers -> workers.containsAll(List.of(0, 1)));
       waitForCatchUp("the start", load);
@@ -124,8 +139,13 @@ class ConnectPluginTest {
             .isEqualTo(audit.getReceivedCount())
             .isEqualTo(load.getSentCount());
       }
-      assertThat(deadLetters).hasSameElementsAs(invalidValues).filteredOn("{\"match\": \"m1\"}"::equals).hasSizeGreaterThanOrEqualTo(2);
-      assertThat(probe.fetchStatus().orElseThrow().events()).extracting(ClusterStatus.Event::event).containsExactly("kickoff");
+      assertThat(deadLetters)
+          .hasSameElementsAs(invalidValues)
+          .filteredOn("{\"match\": \"m1\"}"::equals)
+          .hasSizeGreaterThanOrEqualTo(2);
+      assertThat(probe.fetchStatus().orElseThrow().events())
+          .extracting(ClusterStatus.Event::event)
+          .containsExactly("kickoff");
       // SERIES
     }
   }
@@ -138,9 +158,17 @@ class ConnectPluginTest {
     try (TopicLoad load = createLoad("m2")) {
       resources.add(() -> done.set(true));
       // The ceiling is 2,850/s, so the lag grows by 2.5 s each second.
-      CompletableFuture<Void> sending = CompletableFuture.runAsync(() -> load.sendMessages(10_000, done::get), task -> new Thread(task).start());
+      CompletableFuture<Void> sending =
+          CompletableFuture.runAsync(
+              () -> load.sendMessages(10_000, done::get), task -> new Thread(task).start());
       waitUntil("120,000 messages are sent", () -> load.getSentCount() >= 120_000);
-      waitUntil("the demand is the input rate", () -> probe.fetchStatus().filter(status -> status.load().offeredRate() >= 10_000).isPresent());
+      waitUntil(
+          "the demand is the input rate",
+          () ->
+              probe
+                  .fetchStatus()
+                  .filter(status -> status.load().offeredRate() >= 10_000)
+                  .isPresent());
       assertThat(probe.fetchStatus().orElseThrow().load().offeredRate()).isLessThan(25_000);
       assertThat(isKeywordSignalFiring()).isFalse();
 
@@ -148,8 +176,12 @@ class ConnectPluginTest {
       load.setTexts(createTexts("golazo "));
       waitUntil("the keyword signal fires", this::isKeywordSignalFiring);
       load.sendRecord("events", "m2", "{\"match\": \"m2\", \"event\": \"goal\"}");
-      waitUntil("the event arrives", () -> probe.fetchStatus().filter(status -> status.events().size() == 2).isPresent());
-      assertThat(audit.getReceivedCount() - scoredBefore).isPositive().isLessThan(sentBeforeWarning / 2);
+      waitUntil(
+          "the event arrives",
+          () -> probe.fetchStatus().filter(status -> status.events().size() == 2).isPresent());
+      assertThat(audit.getReceivedCount() - scoredBefore)
+          .isPositive()
+          .isLessThan(sentBeforeWarning / 2);
       done.set(true);
       sending.join();
     }
@@ -169,7 +201,12 @@ class ConnectPluginTest {
   private static List<String> createTexts(String prefix) {
     Random random = new Random(1);
     return IntStream.range(0, 5000)
-        .mapToObj(index -> random.ints(6, 1000, 3000).mapToObj(word -> "w" + Integer.toString(word, 36)).collect(Collectors.joining(" ", prefix, "")))
+        .mapToObj(
+            index ->
+                random
+                    .ints(6, 1000, 3000)
+                    .mapToObj(word -> "w" + Integer.toString(word, 36))
+                    .collect(Collectors.joining(" ", prefix, "")))
         .toList();
   }
 
@@ -178,12 +215,14 @@ class ConnectPluginTest {
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
   }
 
-  private void waitForTasks(String description, Predicate<List<Integer>> workerCondition) throws Exception {
+  private void waitForTasks(String description, Predicate<List<Integer>> workerCondition)
+      throws Exception {
     waitUntil(
         description,
         () -> {
           List<JsonNode> tasks = connect.listTasks();
-          return tasks.size() == 4 && workerCondition.test(tasks.stream().map(connect::getWorkerIndex).toList());
+          return tasks.size() == 4
+              && workerCondition.test(tasks.stream().map(connect::getWorkerIndex).toList());
         });
   }
 
@@ -191,7 +230,9 @@ class ConnectPluginTest {
   private void waitForCatchUp(String cause, TopicLoad load) throws Exception {
     long startNs = System.nanoTime();
     long minCount = load.getSentCount() + 1000;
-    waitUntil("the output has caught up after " + cause, () -> audit.getReceivedCount() >= Math.max(minCount, load.getSentCount() - 1000));
+    waitUntil(
+        "the output has caught up after " + cause,
+        () -> audit.getReceivedCount() >= Math.max(minCount, load.getSentCount() - 1000));
     System.out.printf("Caught up %.1f s after %s%n", (System.nanoTime() - startNs) / 1e9, cause);
   }
 
@@ -199,7 +240,8 @@ class ConnectPluginTest {
     long startNs = System.nanoTime();
     while (!condition.call()) {
       if (System.nanoTime() - startNs > TIMEOUT.toNanos()) {
-        throw new AssertionError("timed out waiting until " + description + "; tasks: " + connect.listTasks());
+        throw new AssertionError(
+            "timed out waiting until " + description + "; tasks: " + connect.listTasks());
       }
       Thread.sleep(100);
     }

@@ -70,7 +70,10 @@ final class BatchWriter {
             });
   }
 
-  /** Completes when every message of {@code batch} is on the disks of two replicas. With {@code isReported}, the detectors already know the batch through {@link DemandRoute}. */
+  /**
+   * Completes when every message of {@code batch} is on the disks of two replicas. With {@code
+   * isReported}, the detectors already know the batch through {@link DemandRoute}.
+   */
   CompletableFuture<Void> saveBatch(BatchId id, ParsedBatch batch, boolean isReported) {
     boolean isLarge = gate.isLargeBatch(batch);
     if (batch.getMessageCount() == 0

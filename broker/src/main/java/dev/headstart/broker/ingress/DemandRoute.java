@@ -20,7 +20,9 @@ record DemandRoute(LimitsConfig limits, IngressGate gate) implements RouteHandle
     long count =
         ApiRequest.parseWholeNumber(
             "count",
-            request.getQueryParameter("count").orElseThrow(() -> new ApiException(400, "parameter \"count\" is required")));
+            request
+                .getQueryParameter("count")
+                .orElseThrow(() -> new ApiException(400, "parameter \"count\" is required")));
     if (count > MAX_COUNT) {
       throw new ApiException(400, "count must be at most " + MAX_COUNT + ", found " + count);
     }
@@ -30,7 +32,10 @@ record DemandRoute(LimitsConfig limits, IngressGate gate) implements RouteHandle
     if (count > sampleCount) {
       sample
           .getMessageCountsByMatch()
-          .forEach((match, matchCount) -> gate.sampleCount(match, (double) matchCount * (count - sampleCount) / sampleCount));
+          .forEach(
+              (match, matchCount) ->
+                  gate.sampleCount(
+                      match, (double) matchCount * (count - sampleCount) / sampleCount));
     }
     return CompletableFuture.completedFuture(ApiResponse.ofJson(Map.of("sampled", sampleCount)));
   }

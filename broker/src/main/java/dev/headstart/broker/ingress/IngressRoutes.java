@@ -57,7 +57,9 @@ public final class IngressRoutes implements RouteHandler {
     estimator.recordBatch(request, batch.getMessageCountsByMatch());
     BatchId id = new BatchId(producer, sequence, BODY_HASH.hash(body, 0, body.length, 0));
     ApiResponse acknowledgement = ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()));
-    return writer.saveBatch(id, batch, request.getQueryParameter("reported").equals(Optional.of("true"))).thenApply(saved -> acknowledgement);
+    return writer
+        .saveBatch(id, batch, request.getQueryParameter("reported").equals(Optional.of("true")))
+        .thenApply(saved -> acknowledgement);
   }
 
   @Override

@@ -7,9 +7,9 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * The {@code provisioner} section of an agent. Without commands or a pod template, workers are the agent's child
- * processes. Each command is a program and its arguments, and runs without a shell; all but {@code
- * list} get instance ids as further arguments and must be idempotent.
+ * The {@code provisioner} section of an agent. Without commands or a pod template, workers are the
+ * agent's child processes. Each command is a program and its arguments, and runs without a shell;
+ * all but {@code list} get instance ids as further arguments and must be idempotent.
  *
  * @param launch creates instances that each run {@code headstart worker}
  * @param suspend suspends instances, keeping their memory; optional without a warm pool
@@ -32,13 +32,27 @@ public record ProvisionerConfig(
     KubernetesConfig kubernetes) {
   public static final ProvisionerConfig DEFAULTS =
       new ProvisionerConfig(
-          List.of(), List.of(), List.of(), List.of(), List.of(), Duration.ofSeconds(30), 100, 8, KubernetesConfig.DEFAULTS);
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          Duration.ofSeconds(30),
+          100,
+          8,
+          KubernetesConfig.DEFAULTS);
 
   public ProvisionerConfig {
     String requirement = "must be set if and only if launch is set";
     require(suspend.isEmpty() || !launch.isEmpty(), "suspend", "needs launch");
-    require(resume.isEmpty() == suspend.isEmpty(), "resume", "must be set if and only if suspend is set");
-    require(launch.isEmpty() || kubernetes.podTemplate().isEmpty(), "launch", "must not be set together with kubernetes.pod_template");
+    require(
+        resume.isEmpty() == suspend.isEmpty(),
+        "resume",
+        "must be set if and only if suspend is set");
+    require(
+        launch.isEmpty() || kubernetes.podTemplate().isEmpty(),
+        "launch",
+        "must not be set together with kubernetes.pod_template");
     require(terminate.isEmpty() == launch.isEmpty(), "terminate", requirement);
     require(list.isEmpty() == launch.isEmpty(), "list", requirement);
     requirePositive(timeout, "timeout");

@@ -65,7 +65,8 @@ class HelmChartTest {
     }
     for (String namespace : List.of("headstart", WORKER_NAMESPACE)) {
       controlPlane.runKubectl("create", "namespace", namespace);
-      controlPlane.runKubectl("label", "namespace", namespace, "pod-security.kubernetes.io/enforce=restricted");
+      controlPlane.runKubectl(
+          "label", "namespace", namespace, "pod-security.kubernetes.io/enforce=restricted");
     }
     Files.writeString(
         directory.resolve("values.yaml"),
@@ -84,22 +85,48 @@ class HelmChartTest {
             .formatted(port, controlPlane.url));
     String chart = Path.of("../deploy/helm/headstart").toAbsolutePath().toString();
     controlPlane
-        .runClient("helm", "install", "headstart", chart, "--namespace=headstart", "--values=values.yaml")
+        .runClient(
+            "helm", "install", "headstart", chart, "--namespace=headstart", "--values=values.yaml")
         .requireOutput();
     Files.writeString(
         directory.resolve("headstart.yaml"),
-        controlPlane.runKubectl("-n", "headstart", "get", "configmap", "headstart", "-o", "jsonpath={.data.headstart\\.yaml}"));
+        controlPlane.runKubectl(
+            "-n",
+            "headstart",
+            "get",
+            "configmap",
+            "headstart",
+            "-o",
+            "jsonpath={.data.headstart\\.yaml}"));
     // The test's own client and probes connect by address.
     String addresses =
-        IntStream.rangeClosed(1, ADDRESS_COUNT).mapToObj(index -> ADDRESS_PREFIX + index).collect(Collectors.joining(","));
+        IntStream.rangeClosed(1, ADDRESS_COUNT)
+            .mapToObj(index -> ADDRESS_PREFIX + index)
+            .collect(Collectors.joining(","));
     programs
         .runCommand(
             Map.of(),
-            ExternalPrograms.createHeadstartCommand(List.of(), List.of("credentials", "--config=headstart.yaml", "--host=" + addresses)))
+            ExternalPrograms.createHeadstartCommand(
+                List.of(),
+                List.of("credentials", "--config=headstart.yaml", "--host=" + addresses)))
         .requireOutput();
     kubelet.trustAuthority(directory.resolve("headstart-credentials/admin/ca.pem"));
-    controlPlane.runKubectl("-n", "headstart", "create", "secret", "generic", "headstart-broker", "--from-file=headstart-credentials/broker");
-    controlPlane.runKubectl("-n", WORKER_NAMESPACE, "create", "secret", "generic", "headstart-agent", "--from-file=headstart-credentials/agent");
+    controlPlane.runKubectl(
+        "-n",
+        "headstart",
+        "create",
+        "secret",
+        "generic",
+        "headstart-broker",
+        "--from-file=headstart-credentials/broker");
+    controlPlane.runKubectl(
+        "-n",
+        WORKER_NAMESPACE,
+        "create",
+        "secret",
+        "generic",
+        "headstart-agent",
+        "--from-file=headstart-credentials/agent");
   }
 
   @BeforeEach
@@ -123,7 +150,9 @@ class HelmChartTest {
 
   @Test
   void recoversWhenEveryBrokerPodRestartsAtAnotherAddress() throws Exception {
-    assertThat(listPods("broker")).extracting(pod -> pod.at("/spec/nodeName").asText()).doesNotHaveDuplicates();
+    assertThat(listPods("broker"))
+        .extracting(pod -> pod.at("/spec/nodeName").asText())
+        .doesNotHaveDuplicates();
     sendAndVerifyMessages(500);
     restartAllBrokers(index -> index + 4);
     sendAndVerifyMessages(500);
@@ -135,22 +164,30 @@ class HelmChartTest {
   @Test
   void resizesWarmPodsAndResumesTheSameProcesses() throws Exception {
     sendKickoff();
-    waitForStatus("the reserve is warm", status -> status.fleet().reserveComplete() && status.workers().warm() >= 2);
+    waitForStatus(
+        "the reserve is warm",
+        status -> status.fleet().reserveComplete() && status.workers().warm() >= 2);
     waitUntil("two pods are resized", () -> listWorkersWithCpu("50m").size() >= 2);
-    List<Process> warmProcesses = listWorkersWithCpu("50m").stream().map(kubelet::getProcess).toList();
+    List<Process> warmProcesses =
+        listWorkersWithCpu("50m").stream().map(kubelet::getProcess).toList();
 
     waitUntil(
         "load resumes a warm pod, which gets its CPU again",
         () -> {
           sendAndVerifyMessages(5000);
-          return listWorkersWithCpu("1").stream().map(kubelet::getProcess).anyMatch(warmProcesses::contains);
+          return listWorkersWithCpu("1").stream()
+              .map(kubelet::getProcess)
+              .anyMatch(warmProcesses::contains);
         });
-    waitForStatus("a warm worker is hot", status -> status.workers().hot() > 2 && status.fleet().resumes() > 0);
+    waitForStatus(
+        "a warm worker is hot",
+        status -> status.workers().hot() > 2 && status.fleet().resumes() > 0);
   }
 
   @Test
   void replacesCrashedWorkersAndDeletesTheirPods() throws Exception {
-    List<JsonNode> crashedPods = listPods("worker").stream().filter(HelmChartTest::isReady).toList();
+    List<JsonNode> crashedPods =
+        listPods("worker").stream().filter(HelmChartTest::isReady).toList();
     assertThat(crashedPods).isNotEmpty();
     crashedPods.forEach(pod -> kubelet.getProcess(pod).destroyForcibly());
 
@@ -207,7 +244,8 @@ class HelmChartTest {
       try (Producer producer = client.createProducer()) {
         for (int index = 0; index < count; index++) {
           sentTexts.add("message " + sentTexts.size());
-          var unused = producer.sendMessage(Message.of("m1", "p9", sentTexts.get(sentTexts.size() - 1)));
+          var unused =
+              producer.sendMessage(Message.of("m1", "p9", sentTexts.get(sentTexts.size() - 1)));
         }
       }
       List<String> texts = new ArrayList<>();
@@ -221,13 +259,21 @@ class HelmChartTest {
 
   private void sendKickoff() throws IOException {
     try (HeadstartClient client = connectClient()) {
-      client.requestJson(Role.PRODUCE, "POST", "/v1/events", Json.encode(Map.of("match", "m1", "event", "kickoff")), TestCluster.TIMEOUT);
+      client.requestJson(
+          Role.PRODUCE,
+          "POST",
+          "/v1/events",
+          Json.encode(Map.of("match", "m1", "event", "kickoff")),
+          TestCluster.TIMEOUT);
     }
   }
 
-  private void waitForStatus(String description, Predicate<ClusterStatus> condition) throws Exception {
+  private void waitForStatus(String description, Predicate<ClusterStatus> condition)
+      throws Exception {
     try (HeadstartClient client = connectClient()) {
-      waitUntil(description, () -> condition.test(Json.decode(client.getJson("/v1/status"), ClusterStatus.class)));
+      waitUntil(
+          description,
+          () -> condition.test(Json.decode(client.getJson("/v1/status"), ClusterStatus.class)));
     }
   }
 
@@ -246,14 +292,23 @@ class HelmChartTest {
     String name = "headstart-broker-" + index;
     Files.write(
         directory.resolve("eviction.json"),
-        Json.encode(Map.of("apiVersion", "policy/v1", "kind", "Eviction", "metadata", Map.of("name", name))));
+        Json.encode(
+            Map.of(
+                "apiVersion", "policy/v1", "kind", "Eviction", "metadata", Map.of("name", name))));
     return controlPlane.runClient(
-        "kubectl", "create", "--raw=/api/v1/namespaces/headstart/pods/" + name + "/eviction", "--filename=eviction.json");
+        "kubectl",
+        "create",
+        "--raw=/api/v1/namespaces/headstart/pods/" + name + "/eviction",
+        "--filename=eviction.json");
   }
 
   private boolean canAgent(String verb, String resource, String namespace) throws IOException {
     String account = "system:serviceaccount:" + WORKER_NAMESPACE + ":headstart-agent";
-    return controlPlane.runClient("kubectl", "auth", "can-i", verb, resource, "-n", namespace, "--as=" + account).exitCode() == 0;
+    return controlPlane
+            .runClient(
+                "kubectl", "auth", "can-i", verb, resource, "-n", namespace, "--as=" + account)
+            .exitCode()
+        == 0;
   }
 
   private List<JsonNode> listPods(String component) throws IOException {
@@ -280,6 +335,9 @@ class HelmChartTest {
     return !pod.path("metadata").has("deletionTimestamp")
         && pod.at("/status/conditions")
             .valueStream()
-            .anyMatch(condition -> condition.path("type").asText().equals("Ready") && condition.path("status").asText().equals("True"));
+            .anyMatch(
+                condition ->
+                    condition.path("type").asText().equals("Ready")
+                        && condition.path("status").asText().equals("True"));
   }
 }

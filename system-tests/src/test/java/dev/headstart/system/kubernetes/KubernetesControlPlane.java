@@ -79,21 +79,25 @@ final class KubernetesControlPlane {
         "--token-auth-file=tokens.csv",
         "--authorization-mode=RBAC",
         "--disable-admission-plugins=TaintNodesByCondition");
-    waitUntil("the API server is ready", () -> runClient("kubectl", "get", "--raw=/readyz").exitCode() == 0);
+    waitUntil(
+        "the API server is ready",
+        () -> runClient("kubectl", "get", "--raw=/readyz").exitCode() == 0);
     startServer(
         "kube-controller-manager",
         "--kubeconfig=kubeconfig",
         "--secure-port=0",
         "--leader-elect=false",
         "--controllers=statefulset,serviceaccount,persistentvolume-binder,disruption");
-    startServer("kube-scheduler", "--kubeconfig=kubeconfig", "--secure-port=0", "--leader-elect=false");
+    startServer(
+        "kube-scheduler", "--kubeconfig=kubeconfig", "--secure-port=0", "--leader-elect=false");
   }
 
   /** Runs kubectl or helm as the administrator. */
   ExternalPrograms.Result runClient(String program, String... arguments) throws IOException {
     return programs.runCommand(
         Map.of(),
-        Stream.concat(Stream.of(program, "--kubeconfig=kubeconfig"), Stream.of(arguments)).toList());
+        Stream.concat(Stream.of(program, "--kubeconfig=kubeconfig"), Stream.of(arguments))
+            .toList());
   }
 
   String runKubectl(String... arguments) throws IOException {

@@ -28,8 +28,8 @@ import java.util.regex.Pattern;
 /**
  * The kubelet of every node, and the cluster's DNS. It runs each scheduled pod as a {@code
  * headstart} process with its own loopback address. A volume is a directory, whose path replaces
- * the mount path in the arguments. Names resolve through a hosts file (EndpointSlices
- * refuse loopback addresses). It applies no image, security context or resource limit.
+ * the mount path in the arguments. Names resolve through a hosts file (EndpointSlices refuse
+ * loopback addresses). It applies no image, security context or resource limit.
  */
 final class ProcessKubelet implements AutoCloseable {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\((\\w+)\\)");
@@ -138,7 +138,9 @@ final class ProcessKubelet implements AutoCloseable {
     if (pod.path("metadata").has("deletionTimestamp")) {
       if (!alive) {
         controlPlane.sendObject(
-            "DELETE", path, "{\"gracePeriodSeconds\": 0, \"preconditions\": {\"uid\": \"" + uid + "\"}}");
+            "DELETE",
+            path,
+            "{\"gracePeriodSeconds\": 0, \"preconditions\": {\"uid\": \"" + uid + "\"}}");
       } else if (running.killTimeNs == Long.MAX_VALUE) {
         long graceS = pod.at("/metadata/deletionGracePeriodSeconds").asLong();
         running.killTimeNs = System.nanoTime() + Duration.ofSeconds(graceS).toNanos();
@@ -217,11 +219,14 @@ final class ProcessKubelet implements AutoCloseable {
       String fieldPath = variable.at("/valueFrom/fieldRef/fieldPath").asText();
       environment.put(
           variable.path("name").asText(),
-          fieldPath.isEmpty() ? variable.path("value").asText() : readField(pod, fieldPath, address));
+          fieldPath.isEmpty()
+              ? variable.path("value").asText()
+              : readField(pod, fieldPath, address));
     }
     List<String> arguments = new ArrayList<>();
     for (JsonNode argument : container.path("args")) {
-      String text = VARIABLE.matcher(argument.asText()).replaceAll(name -> environment.get(name.group(1)));
+      String text =
+          VARIABLE.matcher(argument.asText()).replaceAll(name -> environment.get(name.group(1)));
       arguments.add(
           directoriesByMountPath.entrySet().stream()
               .filter(mount -> text.contains("=" + mount.getKey()))
@@ -244,7 +249,9 @@ final class ProcessKubelet implements AutoCloseable {
     if (label.matches()) {
       return pod.at("/metadata/labels").path(label.group(1)).asText();
     }
-    return fieldPath.equals("status.podIP") ? address : pod.at("/" + fieldPath.replace('.', '/')).asText();
+    return fieldPath.equals("status.podIP")
+        ? address
+        : pod.at("/" + fieldPath.replace('.', '/')).asText();
   }
 
   private Path createVolume(JsonNode pod, JsonNode volume) throws IOException {
@@ -257,7 +264,8 @@ final class ProcessKubelet implements AutoCloseable {
     if (volume.has("projected")) {
       String account = pod.at("/spec/serviceAccountName").asText();
       JsonNode token =
-          controlPlane.sendObject("POST", namespacePath + "/serviceaccounts/" + account + "/token", "{}");
+          controlPlane.sendObject(
+              "POST", namespacePath + "/serviceaccounts/" + account + "/token", "{}");
       Files.writeString(root.resolve("token"), token.at("/status/token").asText());
       Files.write(root.resolve("ca.crt"), Files.readAllBytes(controlPlane.authorityFile));
     } else if (volume.has("secret") || volume.has("configMap")) {

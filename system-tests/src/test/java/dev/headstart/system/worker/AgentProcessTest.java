@@ -4,7 +4,6 @@ import static dev.headstart.system.worker.WorkerTestbed.readState;
 import static dev.headstart.system.worker.WorkerTestbed.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.core.Json;
 import dev.headstart.core.config.ConfigLoader;

@@ -71,7 +71,9 @@ class Ec2ExampleTest {
           FeedLoad load = new FeedLoad(testbed.getNodes().get(1), (offset, scores, models) -> {});
           load.offerTexts(Collections.nCopies(200, "goal"));
           load.waitUntilScored();
-          assertThat(suspended).hasSize(2).allMatch(worker -> worker.isAlive() == (kind == WarmTier.Kind.HIBERNATED));
+          assertThat(suspended)
+              .hasSize(2)
+              .allMatch(worker -> worker.isAlive() == (kind == WarmTier.Kind.HIBERNATED));
         }
       }
       assertThat(ec2.countMachines("terminated")).isEqualTo(2);
@@ -89,7 +91,9 @@ class Ec2ExampleTest {
         assertThat(ec2.getErrorCodes()).isSubsetOf(Set.of("RequestLimitExceeded"));
         CommandProvider provider = new CommandProvider(createConfig(ec2).provisioner());
         waitUntil("630 machines are listed", () -> listInstances(provider).size() == 630);
-        assertThat(testbed.getReport().workers()).hasSize(630).allMatch(worker -> worker.state() == WorkerState.STARTING);
+        assertThat(testbed.getReport().workers())
+            .hasSize(630)
+            .allMatch(worker -> worker.state() == WorkerState.STARTING);
       }
       assertThat(ec2.countMachines("running")).isZero();
     }
@@ -108,7 +112,9 @@ class Ec2ExampleTest {
       assertThat(ec2.countMachines("running")).isEqualTo(6);
 
       ec2.setMachinesHidden(false);
-      waitUntil("the duplicates are terminated", () -> listInstances(provider).equals(instanceIds) && ec2.countMachines("running") == 3);
+      waitUntil(
+          "the duplicates are terminated",
+          () -> listInstances(provider).equals(instanceIds) && ec2.countMachines("running") == 3);
       provider.launchInstances(instanceIds);
       assertThat(ec2.countMachines("running")).isEqualTo(3);
     }
@@ -140,7 +146,9 @@ class Ec2ExampleTest {
     String words = Json.MAPPER.writeValueAsString(prefix);
     String yaml =
         Files.readString(EXAMPLE.resolve("headstart.yaml"))
-            .replace("[/opt/headstart/examples/ec2/provisioner.py", words.substring(0, words.length() - 1));
+            .replace(
+                "[/opt/headstart/examples/ec2/provisioner.py",
+                words.substring(0, words.length() - 1));
     assertThat(yaml).doesNotContain("/opt/headstart");
     return ConfigLoader.parseYaml(yaml, HeadstartConfig.DEFAULTS).with("worker.scorer", "paced");
   }
@@ -151,20 +159,24 @@ class Ec2ExampleTest {
       worker.destroyForcibly().onExit().join();
     } else if (worker != null && worker.isAlive()) {
       String signal = event.equals("hibernate") ? "STOP" : "CONT";
-      programs.runCommand(Map.of(), List.of("sh", "-c", "kill -s " + signal + " " + worker.pid())).requireOutput();
+      programs
+          .runCommand(Map.of(), List.of("sh", "-c", "kill -s " + signal + " " + worker.pid()))
+          .requireOutput();
     } else {
       List<String> arguments = new ArrayList<>(List.of("worker", "--config=headstart.yaml"));
       arguments.add("--instance-id=" + runUserData(machine));
       workersByMachineId.put(
           machine.id,
-          programs.startProcess(machine.id, Map.of(), ExternalPrograms.createHeadstartCommand(List.of(), arguments)));
+          programs.startProcess(
+              machine.id, Map.of(), ExternalPrograms.createHeadstartCommand(List.of(), arguments)));
     }
   }
 
   /** Returns the instance name of the unit that the user data enables. */
   private String runUserData(MockEc2.Machine machine) throws IOException {
     String script =
-        "alias cloud-init='echo %d; :' systemctl=echo\n%s".formatted(machine.launchIndex, machine.userData);
+        "alias cloud-init='echo %d; :' systemctl=echo\n%s"
+            .formatted(machine.launchIndex, machine.userData);
     String output = programs.runCommand(Map.of(), List.of("sh", "-c", script)).requireOutput();
     assertThat(output).startsWith("enable --now").contains("headstart-worker@");
     return output.substring(output.indexOf('@') + 1).strip();

@@ -143,7 +143,9 @@ final class MockEc2 implements AutoCloseable {
     } catch (ApiError e) {
       errorCodes.add(e.getMessage());
       status = e.getMessage().equals("RequestLimitExceeded") ? 503 : 400;
-      body = "<Response><Errors><Error><Code>%s</Code><Message/></Error></Errors></Response>".formatted(e.getMessage());
+      body =
+          "<Response><Errors><Error><Code>%s</Code><Message/></Error></Errors></Response>"
+              .formatted(e.getMessage());
     } catch (Exception e) {
       errorCodes.add(e.toString());
       throw new IOException(e);
@@ -166,8 +168,11 @@ final class MockEc2 implements AutoCloseable {
     List<Machine> targets = readList(form, "InstanceId.%d").stream().map(machines::get).toList();
     boolean hibernate = "true".equals(form.get("Hibernate"));
     for (Machine machine : targets) {
-      require(!hibernate || hasElapsed(machine.launchNs, MIN_HIBERNATION_AGE), "UnsupportedOperation");
-      require(!action.equals("StartInstances") || !getState(machine).equals("stopping"), "IncorrectInstanceState");
+      require(
+          !hibernate || hasElapsed(machine.launchNs, MIN_HIBERNATION_AGE), "UnsupportedOperation");
+      require(
+          !action.equals("StartInstances") || !getState(machine).equals("stopping"),
+          "IncorrectInstanceState");
     }
     machineBuckets.get(action).takeTokens(targets.size());
     for (Machine machine : targets) {
@@ -212,13 +217,16 @@ final class MockEc2 implements AutoCloseable {
   }
 
   private String describeMachines(Map<String, String> form) throws ApiError {
-    require(readList(form, "Filter.%d.Name").equals(List.of("tag-key", "instance-state-name")), "InvalidParameterValue");
+    require(
+        readList(form, "Filter.%d.Name").equals(List.of("tag-key", "instance-state-name")),
+        "InvalidParameterValue");
     List<String> keys = readList(form, "Filter.1.Value.%d");
     List<String> states = readList(form, "Filter.2.Value.%d");
     require(keys.size() + states.size() <= 200, "FilterLimitExceeded");
     StringBuilder items = new StringBuilder();
     for (Machine machine : machines.values()) {
-      if (!machinesHidden && hasElapsed(machine.launchNs, VISIBILITY_DELAY)
+      if (!machinesHidden
+          && hasElapsed(machine.launchNs, VISIBILITY_DELAY)
           && states.contains(getState(machine))
           && (keys.contains("headstart/*") || keys.stream().anyMatch(machine.tags::containsKey))) {
         items.append(
@@ -228,15 +236,25 @@ final class MockEc2 implements AutoCloseable {
                     machine.launchIndex,
                     getState(machine),
                     machine.tags.entrySet().stream()
-                        .map(tag -> "<item><key>" + tag.getKey() + "</key><value>" + tag.getValue() + "</value></item>")
+                        .map(
+                            tag ->
+                                "<item><key>"
+                                    + tag.getKey()
+                                    + "</key><value>"
+                                    + tag.getValue()
+                                    + "</value></item>")
                         .collect(Collectors.joining())));
       }
     }
-    return "<reservationSet><item><instancesSet>" + items + "</instancesSet></item></reservationSet>";
+    return "<reservationSet><item><instancesSet>"
+        + items
+        + "</instancesSet></item></reservationSet>";
   }
 
   private static String getState(Machine machine) {
-    return machine.state.equals("stopped") && !hasElapsed(machine.stopNs, STOP_DURATION) ? "stopping" : machine.state;
+    return machine.state.equals("stopped") && !hasElapsed(machine.stopNs, STOP_DURATION)
+        ? "stopping"
+        : machine.state;
   }
 
   private static boolean hasElapsed(long startNs, Duration duration) {

@@ -18,14 +18,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one call of an {@link InstanceProvider} on batches of instance ids, and retries each id until it
- * succeeds or its request is cancelled. Thread-safe; callers queue at most two requests per
- * instance.
+ * Runs one call of an {@link InstanceProvider} on batches of instance ids, and retries each id
+ * until it succeeds or its request is cancelled. Thread-safe; callers queue at most two requests
+ * per instance.
  *
- * <p>A failure does not say whether one instance or the whole provider failed a batch. So the
- * size of retried batches halves after each failure, which isolates a bad instance, and doubles
- * after consecutive successes, which recovers quickly from an outage. The backoff grows only while
- * single ids fail. First attempts never wait for retries or share a batch with them.
+ * <p>A failure does not say whether one instance or the whole provider failed a batch. So the size
+ * of retried batches halves after each failure, which isolates a bad instance, and doubles after
+ * consecutive successes, which recovers quickly from an outage. The backoff grows only while single
+ * ids fail. First attempts never wait for retries or share a batch with them.
  */
 final class CommandBatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CommandBatcher.class);
@@ -119,8 +119,7 @@ final class CommandBatcher implements AutoCloseable {
           LOG.warn("A call for {} instances failed: {}", batch.size(), e.getMessage());
           scheduleRetry(
               batch,
-              new CallFailure(
-                  String.valueOf(e.getMessage()), e instanceof ThrottledException));
+              new CallFailure(String.valueOf(e.getMessage()), e instanceof ThrottledException));
         }
         call.complete(null);
       }

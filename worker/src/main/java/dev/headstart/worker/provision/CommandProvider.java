@@ -4,9 +4,9 @@ import dev.headstart.core.config.ProvisionerConfig;
 import dev.headstart.core.control.TierSettings;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 
 /** Manages instances through the operator's own commands. Thread-safe. */
 public record CommandProvider(ProvisionerConfig config) implements InstanceProvider {
@@ -41,7 +41,8 @@ public record CommandProvider(ProvisionerConfig config) implements InstanceProvi
   }
 
   @Override
-  public List<String> listInstances(ObjIntConsumer<String> exitListener) throws IOException, InterruptedException {
+  public List<String> listInstances(ObjIntConsumer<String> exitListener)
+      throws IOException, InterruptedException {
     return runCommand("list", config.list(), Map.of(), List.of())
         .lines()
         .map(String::strip)

@@ -21,9 +21,13 @@ public interface InstanceProvider {
   /** Succeeds for an instance that does not exist. */
   void terminateInstances(List<String> instanceIds) throws IOException, InterruptedException;
 
-  /** Includes suspended instances, and may include those of other agents. An omission is only
-   * a hint. A provider that knows of an instance's end passes its id and exit code to {@code exitListener}. */
-  List<String> listInstances(ObjIntConsumer<String> exitListener) throws IOException, InterruptedException;
+  /**
+   * Includes suspended instances, and may include those of other agents. An omission is only a
+   * hint. A provider that knows of an instance's end passes its id and exit code to {@code
+   * exitListener}.
+   */
+  List<String> listInstances(ObjIntConsumer<String> exitListener)
+      throws IOException, InterruptedException;
 
   /** See {@link WorkerDriver#stopsSuspendedWorkers}. */
   boolean stopsSuspendedWorkers();

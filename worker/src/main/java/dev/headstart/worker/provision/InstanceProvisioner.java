@@ -50,9 +50,15 @@ public final class InstanceProvisioner implements WorkerDriver {
   /** The latest request of each worker that is not yet terminated. */
   private final Map<String, CommandBatcher.Request> latestRequests = new ConcurrentHashMap<>();
 
-  /** Throws {@link InvalidInputException} if listing the instances fails other than by throttling. */
+  /**
+   * Throws {@link InvalidInputException} if listing the instances fails other than by throttling.
+   */
   public InstanceProvisioner(
-      String agentId, ProvisionerConfig config, InstanceProvider provider, BrokerLinks brokers, WorkerListener listener) {
+      String agentId,
+      ProvisionerConfig config,
+      InstanceProvider provider,
+      BrokerLinks brokers,
+      WorkerListener listener) {
     agentName = InstanceId.formatAgentName(agentId);
     this.provider = provider;
     this.config = config;
@@ -74,8 +80,7 @@ public final class InstanceProvisioner implements WorkerDriver {
         .getHandlers()
         .onMessage(
             TaskProtocol.RELAY,
-            (connection, payload) ->
-                receiveStatus(connection, RelayMessage.decode(payload)));
+            (connection, payload) -> receiveStatus(connection, RelayMessage.decode(payload)));
   }
 
   @Override

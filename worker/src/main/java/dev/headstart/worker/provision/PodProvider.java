@@ -14,14 +14,14 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.function.ObjIntConsumer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.ObjIntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +37,8 @@ public final class PodProvider implements InstanceProvider {
   private static final String AGENT_LABEL = "headstart.dev/agent";
   private static final String CPU_POINTER = "/spec/containers/0/resources/requests/cpu";
   private static final String CONTAINER_NAME_POINTER = "/spec/containers/0/name";
-  private static final String EXIT_CODE_POINTER = "/status/containerStatuses/0/state/terminated/exitCode";
+  private static final String EXIT_CODE_POINTER =
+      "/status/containerStatuses/0/state/terminated/exitCode";
   private static final int EXIT_KILLED = 137;
 
   /** Limits the connections that one call opens. */
@@ -57,8 +58,7 @@ public final class PodProvider implements InstanceProvider {
   private final Map<String, String> expectedCpuByPod = new ConcurrentHashMap<>();
 
   public PodProvider(String agentId, KubernetesConfig config, Duration timeout) throws IOException {
-    api =
-        new KubernetesApi(URI.create(config.apiUrl()), config.serviceAccountDirectory(), timeout);
+    api = new KubernetesApi(URI.create(config.apiUrl()), config.serviceAccountDirectory(), timeout);
     agentName = InstanceId.formatAgentName(agentId);
     template = readTemplate(config.podTemplate().orElseThrow());
     template.withObject("/metadata/labels").put(AGENT_LABEL, agentName);
@@ -74,7 +74,8 @@ public final class PodProvider implements InstanceProvider {
           ObjectNode pod = template.deepCopy();
           pod.withObject("/metadata").put("name", podName);
           return api.sendRequest("POST", podsPath, pod, 409)
-.thenRun(() -> expectedCpuByPod.putIfAbsent(podName, template.at(CPU_POINTER).asText()));
+              .thenRun(
+                  () -> expectedCpuByPod.putIfAbsent(podName, template.at(CPU_POINTER).asText()));
         });
   }
 
@@ -97,12 +98,14 @@ public final class PodProvider implements InstanceProvider {
   @Override
   public void terminateInstances(List<String> podNames) throws IOException, InterruptedException {
     podNames.forEach(expectedCpuByPod::remove);
-    sendRequests(podNames, podName -> api.sendRequest("DELETE", podsPath + "/" + podName, null, 404));
+    sendRequests(
+        podNames, podName -> api.sendRequest("DELETE", podsPath + "/" + podName, null, 404));
   }
 
   /** A list is consistent, so a created pod that it omits has ended. Exited pods are deleted. */
   @Override
-  public List<String> listInstances(ObjIntConsumer<String> exitListener) throws IOException, InterruptedException {
+  public List<String> listInstances(ObjIntConsumer<String> exitListener)
+      throws IOException, InterruptedException {
     String target = podsPath + "?labelSelector=" + AGENT_LABEL + "%3D" + agentName;
     List<String> livePods = new ArrayList<>();
     List<String> exitedPods = new ArrayList<>();

@@ -32,7 +32,8 @@ class SupervisionFormatTest {
 
   @Property(seed = "4", tries = 300)
   void instanceIdIsAnRfc1035Label(
-      @ForAll @Chars({'a', 'Z', '7', '-', '.', '_'}) @StringLength(min = 1, max = 64) String agentId) {
+      @ForAll @Chars({'a', 'Z', '7', '-', '.', '_'}) @StringLength(min = 1, max = 64)
+          String agentId) {
     InstanceId id =
         new InstanceId(InstanceId.formatAgentName(agentId), "w99000001-9999999999-4095-fffff");
 

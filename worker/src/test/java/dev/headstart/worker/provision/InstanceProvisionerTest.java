@@ -104,7 +104,8 @@ class InstanceProvisionerTest implements WorkerListener {
   @Test
   void listsOnlyItsOwnInstances() {
     InstanceProvisioner provisioner =
-        createProvisioner("list) printf 'a--w1\\r\\n\\n a--w2 \\na-b--w3\\nb--w4\\ndatabase\\n'", 30);
+        createProvisioner(
+            "list) printf 'a--w1\\r\\n\\n a--w2 \\na-b--w3\\nb--w4\\ndatabase\\n'", 30);
 
     assertThat(provisioner.list().join()).containsExactlyInAnyOrder("w1", "w2");
   }
