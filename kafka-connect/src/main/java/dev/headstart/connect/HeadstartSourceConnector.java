@@ -24,7 +24,11 @@ public final class HeadstartSourceConnector extends SourceConnector {
   static final ConfigDef SETTINGS =
       ClusterConnection.defineSettings()
           .define(
-              SCORES_TOPIC, ConfigDef.Type.STRING, null, Importance.HIGH, "The topic of the scored records.")
+              SCORES_TOPIC,
+              ConfigDef.Type.STRING,
+              null,
+              Importance.HIGH,
+              "The topic of the scored records.")
           .define(
               SERIES_TOPIC,
               ConfigDef.Type.STRING,

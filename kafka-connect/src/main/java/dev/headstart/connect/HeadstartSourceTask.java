@@ -48,6 +48,11 @@ public final class HeadstartSourceTask extends SourceTask {
                                 threads.startLoop("shard " + shard, () -> reader.readShard(shard));
                           }));
     }
+    if (settings.getString(HeadstartSourceConnector.SERIES_TOPIC) != null) {
+      SeriesReader reader =
+          new SeriesReader(settings, connection, context.offsetStorageReader(), queue);
+      var unused = threads.startLoop("the series", () -> reader.readMatches(isOwned));
+    }
   }
 
   @Override

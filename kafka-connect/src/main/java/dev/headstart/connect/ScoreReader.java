@@ -42,7 +42,9 @@ record ScoreReader(
     String topic = settings.getString(HeadstartSourceConnector.SCORES_TOPIC);
     Map<String, Integer> sourcePartition = Map.of("shard", shard);
     try (ScoreConsumer consumer =
-        client.openConsumer(Subscription.startFrom(Objects.requireNonNull(position.get())).withShards(List.of(shard)))) {
+        client.openConsumer(
+            Subscription.startFrom(Objects.requireNonNull(position.get()))
+                .withShards(List.of(shard)))) {
       while (!Thread.interrupted()) {
         position.set(consumer.formatPosition());
         List<ScoredMessage> messages = consumer.pollMessages();

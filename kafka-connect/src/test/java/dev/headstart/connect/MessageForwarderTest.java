@@ -150,7 +150,7 @@ class MessageForwarderTest {
     }
     registerBatch(sequence, body, lines);
     for (int shard = 0; shard < 2; shard++) {
-      Thread.yield();
+      TimeUnit.MICROSECONDS.sleep(1);
       synchronized (this) {
         crashSometimes();
         if (sequence > appendedSequences[shard]) {

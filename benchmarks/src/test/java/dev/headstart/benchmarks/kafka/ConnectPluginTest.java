@@ -146,7 +146,11 @@ class ConnectPluginTest {
       assertThat(probe.fetchStatus().orElseThrow().events())
           .extracting(ClusterStatus.Event::event)
           .containsExactly("kickoff");
-      // SERIES
+      waitUntil("the series has every message", () -> countSeriesMessages() >= load.getSentCount());
+      assertThat(countSeriesMessages()).isEqualTo(load.getSentCount());
+      assertThat(seriesRows)
+          .allMatch(row -> row.path("match").asText().equals("m1") && row.has("mean_score"));
+      assertThat(seriesRows.stream().map(row -> row.path("start_ms").asLong())).isSorted();
     }
   }
 
@@ -185,6 +189,10 @@ class ConnectPluginTest {
       done.set(true);
       sending.join();
     }
+  }
+
+  private long countSeriesMessages() {
+    return seriesRows.stream().mapToLong(row -> row.path("count").asLong()).sum();
   }
 
   private boolean isKeywordSignalFiring() {

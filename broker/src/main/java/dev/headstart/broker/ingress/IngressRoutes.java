@@ -44,8 +44,8 @@ public final class IngressRoutes implements RouteHandler {
     IngressRoutes routes =
         new IngressRoutes(limits, shards.getShardCount(), new BatchWriter(shards, gate, meters));
     router.addRoute(
-        "PUT", "/v1/producers/{producer}/batches/{sequence}", AccessRole.PRODUCE, routes);
-    router.addRoute("POST", "/v1/demand", AccessRole.PRODUCE, new DemandRoute(limits, gate));
+        "PUT", "/v1/producers/{producer}/batches/{sequence}?reported", AccessRole.PRODUCE, routes);
+    router.addRoute("POST", "/v1/demand?count", AccessRole.PRODUCE, new DemandRoute(limits, gate));
   }
 
   @Override

@@ -31,7 +31,8 @@ class BackupTest {
   @ValueSource(ints = {1, 3})
   void restoresTheBackupAndContinuesItsKeys(int backupCount, @TempDir Path directory)
       throws Exception {
-    try (TestCluster cluster = TestCluster.start("backup", TestCluster.createPacedConfig().with("agent.id", "a"));
+    try (TestCluster cluster =
+            TestCluster.start("backup", TestCluster.createPacedConfig().with("agent.id", "a"));
         ExternalPrograms programs = new ExternalPrograms(directory)) {
       List<NodeProcess> brokers = cluster.getNodes().getBrokers();
       List<NodeProcess> backedUp = brokers.subList(0, backupCount);

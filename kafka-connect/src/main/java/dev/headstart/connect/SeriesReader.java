@@ -1,0 +1,178 @@
+package dev.headstart.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.headstart.client.HeadstartClient;
+import dev.headstart.client.RequestRejectedException;
+import dev.headstart.client.SeriesConsumer;
+import dev.headstart.client.SeriesSubscription;
+import dev.headstart.core.message.SeriesRow;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.storage.OffsetStorageReader;
+
+/**
+ * Queues the final rows of a task's matches. It polls them from one thread, because a cluster lists
+ * the matches of many days, and a stream for each would use up its connections.
+ */
+final class SeriesReader {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final long POLL_INTERVAL_MS = 250;
+  private static final long LIST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long DORMANT_AFTER_MS = TimeUnit.MINUTES.toMillis(20);
+  private static final int DORMANT_POLL_COUNT = 10;
+  private static final int MAX_CHUNK_SIZE = 1024;
+  private static final String START_MS = "start_ms";
+  private static final String ROW_COUNT = "row_count";
+
+  record MatchRow(String match, @JsonUnwrapped SeriesRow row) {}
+
+  /** The start of a match's last queued row, and how many rows with that start are queued. */
+  private static final class Position {
+    final String match;
+    long startMs;
+    long rowCount;
+    long pollRound;
+
+    Position(String match) {
+      this.match = match;
+    }
+  }
+
+  private final String topic;
+  private final boolean byPlayer;
+  private final ClusterConnection connection;
+  private final OffsetStorageReader offsets;
+  private final BlockingQueue<List<SourceRecord>> queue;
+  private final Map<String, Position> positions = new HashMap<>();
+
+  SeriesReader(
+      AbstractConfig settings,
+      ClusterConnection connection,
+      OffsetStorageReader offsets,
+      BlockingQueue<List<SourceRecord>> queue) {
+    topic = settings.getString(HeadstartSourceConnector.SERIES_TOPIC);
+    byPlayer = settings.getBoolean(HeadstartSourceConnector.SERIES_BY_PLAYER);
+    this.connection = connection;
+    this.offsets = offsets;
+    this.queue = queue;
+  }
+
+  /** Reads the matches whose hash code {@code isOwned} accepts. */
+  void readMatches(IntPredicate isOwned) throws RequestRejectedException, InterruptedException {
+    long nextListNs = System.nanoTime();
+    for (long round = 1; ; round++) {
+      if (System.nanoTime() >= nextListNs) {
+        nextListNs = System.nanoTime() + LIST_INTERVAL_NS;
+        Set<String> matches = connection.retryCall(SeriesReader::listMatches);
+        matches.removeIf(match -> !isOwned.test(match.hashCode()) || positions.containsKey(match));
+        addPositions(matches);
+      }
+      long dormantBeforeMs = System.currentTimeMillis() - DORMANT_AFTER_MS;
+      int dormantCount = 0;
+      for (Position position :
+          positions.values().stream()
+              .sorted(Comparator.comparingLong(candidate -> candidate.pollRound))
+              .toList()) {
+        if (position.startMs >= dormantBeforeMs || dormantCount++ < DORMANT_POLL_COUNT) {
+          position.pollRound = round;
+          connection.retryCall(client -> readNewRows(client, position));
+        }
+      }
+      Thread.sleep(POLL_INTERVAL_MS);
+    }
+  }
+
+  private void addPositions(Set<String> matches) {
+    if (matches.isEmpty()) {
+      return;
+    }
+    var storedOffsets = offsets.offsets(matches.stream().map(this::createSourcePartition).toList());
+    for (String match : matches) {
+      Position position = new Position(match);
+      Map<String, Object> stored = storedOffsets.get(createSourcePartition(match));
+      if (stored != null
+          && stored.get(START_MS) instanceof Number startMs
+          && stored.get(ROW_COUNT) instanceof Number rowCount) {
+        position.startMs = startMs.longValue();
+        position.rowCount = rowCount.longValue();
+      }
+      positions.put(match, position);
+    }
+  }
+
+  private Void readNewRows(HeadstartClient client, Position position)
+      throws IOException, InterruptedException {
+    List<SourceRecord> chunk = new ArrayList<>();
+    long repeatedCount = position.rowCount;
+    try (SeriesConsumer consumer =
+        client.openSeries(
+            SeriesSubscription.of(position.match)
+                .withByPlayer(byPlayer)
+                .withRange(position.startMs, Long.MAX_VALUE)
+                .withFollow(false))) {
+      while (!consumer.isFinished()) {
+        SeriesRow row = consumer.pollRow().orElse(null);
+        if (row == null || (row.startMs() == position.startMs && repeatedCount-- > 0)) {
+          continue;
+        }
+        repeatedCount = 0;
+        position.rowCount = row.startMs() == position.startMs ? position.rowCount + 1 : 1;
+        position.startMs = row.startMs();
+        chunk.add(
+            SourceRecords.createRecord(
+                createSourcePartition(position.match),
+                Map.of(START_MS, position.startMs, ROW_COUNT, position.rowCount),
+                topic,
+                new SourceRecords.RecordKey(position.match, row.player()),
+                new MatchRow(position.match, row)));
+        if (chunk.size() == MAX_CHUNK_SIZE) {
+          flushChunk(chunk);
+        }
+      }
+    } finally {
+      flushChunk(chunk);
+    }
+    return null;
+  }
+
+  private void flushChunk(List<SourceRecord> chunk) throws InterruptedException {
+    List<SourceRecord> records = List.copyOf(chunk);
+    chunk.clear();
+    if (!records.isEmpty()) {
+      queue.put(records);
+    }
+  }
+
+  /** Connect stores the map as a JSON key, so it has one entry, whose order cannot vary. */
+  private Map<String, String> createSourcePartition(String match) {
+    return Map.of(byPlayer ? "player_series" : "series", match);
+  }
+
+  private static Set<String> listMatches(HeadstartClient client) throws IOException {
+    Set<String> matches = new HashSet<>();
+    for (String query = ""; ; ) {
+      JsonNode page = MAPPER.readTree(client.getJson("/v1/matches" + query));
+      matches.addAll(page.path("matches").findValuesAsText("match"));
+      if (!page.hasNonNull("next")) {
+        return matches;
+      }
+      query = "?after=" + URLEncoder.encode(page.path("next").asText(), UTF_8).replace("+", "%20");
+    }
+  }
+}
