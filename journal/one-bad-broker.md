@@ -24,7 +24,8 @@ snapshots, so none could supply it. It could not start, and their rejoin guards 
 | Keep the previous manifest | Not built. Snapshots share their files, so it usually has the same damage. |
 | Take a peer's older snapshot, or none, and replay the local log | Chosen. The log reaches four snapshots back. Ready 9 s after the start; before, never. |
 
-It still waits if the log does not reach back to any peer's snapshot.
+The first version assumed that four snapshots always reach back to a peer's. Its test failed once under load: an election had closed the
+first segment, which was then purged although no peer had any snapshot. A replica now purges only what some peer's snapshot covers.
 
 ## A stale peer
 

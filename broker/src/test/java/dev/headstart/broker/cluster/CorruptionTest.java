@@ -34,7 +34,7 @@ class CorruptionTest extends ClusterTestBase {
     }
   }
 
-  /** Without {@code hasOlderSnapshots}, the log still begins at index 0. */
+  /** Without {@code hasOlderSnapshots}, the log must still begin at index 0. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rebuildsADamagedSnapshotThatIsNewerThanAllOthers(boolean hasOlderSnapshots)
@@ -49,16 +49,21 @@ class CorruptionTest extends ClusterTestBase {
       cluster.close();
     }
     cluster.setOption("replication.snapshot_interval", "1h");
-    cluster.setOption("replication.snapshot_log_size", "64MiB");
+    cluster.setOption("replication.snapshot_log_size", "1GiB");
     for (int id = 0; id < 3; id++) {
       cluster.getAddress(id);
     }
     cluster.startBroker(0);
     cluster.startBroker(1);
     cluster.setOption("replication.snapshot_interval", "100ms");
+    cluster.setOption("replication.snapshot_log_size", "64KiB");
     cluster.startBroker(2);
     cluster.awaitReady();
-    cluster.appendValues(5);
+    // Enough closed segments and snapshots for a purge, were the other replicas not behind.
+    int snapshotCount = cluster.getShard(2).getSnapshotCount();
+    while (cluster.getShard(2).getSnapshotCount() < snapshotCount + 12) {
+      cluster.appendValues(1);
+    }
     cluster.assertConsistent(0, 1, 2);
     int valueCount = cluster.getShard(2).getValues().size();
     // Each value has a log index of at least its position.

@@ -67,9 +67,16 @@ final class SnapshotSchedule {
     }
     savedSnapshots.add(new SavedSnapshot(store.getPosition().index(), System.nanoTime()));
     while (savedSnapshots.size() > ReplicationConfig.RETAINED_SNAPSHOT_COUNT
+        && isCoveredByPeer(savedSnapshots.element())
         && !isNeededByPeer(savedSnapshots.element())) {
       node.purgeLog(savedSnapshots.remove().index());
     }
+  }
+
+  /** If this replica's snapshot is damaged, it is rebuilt from a peer's snapshot and this log. */
+  private boolean isCoveredByPeer(SavedSnapshot snapshot) {
+    return groups.getPeerReports(node.getId()).values().stream()
+        .anyMatch(peer -> peer.snapshotIndex() >= snapshot.index());
   }
 
   /**

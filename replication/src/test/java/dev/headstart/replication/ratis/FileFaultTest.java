@@ -227,7 +227,7 @@ class FileFaultTest {
             new ScriptedReplica(
                 directory,
                 phase == Phase.SNAPSHOT,
-                phase == Phase.INSTALL_SNAPSHOT ? snapshotSource : logSource)) {
+                phase == Phase.COPY_LOG || phase == Phase.REPAIR ? logSource : snapshotSource)) {
           replica.waitUntil("it has started", () -> replica.getReplica().findNode().isPresent());
           if (!failsAtStart) {
             faults.failFrom(fault.createTrigger(), fault.count());
