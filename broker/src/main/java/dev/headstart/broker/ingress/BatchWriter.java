@@ -78,7 +78,7 @@ final class BatchWriter {
     boolean isLarge = gate.isLargeBatch(batch);
     if (batch.getMessageCount() == 0
         || isSequenceUsed(id.sequence(), shards.findLatestBatchLocally(id.producer()))) {
-      return registerAndAppend(id, batch.compressBlocks(), isLarge);
+      return registerAndAppend(id, compressBlocks(id, batch), isLarge);
     }
     if (!isReported && recentBatches.recordAttempt(id.producer(), id.sequence())) {
       gate.sampleBatch(batch);
@@ -88,7 +88,12 @@ final class BatchWriter {
       return saveAdmittedBatch(id, batch, isLarge);
     }
     return refuseUnlessRegistered(id, () -> countRefusal(refusal.get(), batch.getMessageCount()))
-        .thenCompose(unused -> registerAndAppend(id, batch.compressBlocks(), isLarge));
+        .thenCompose(unused -> registerAndAppend(id, compressBlocks(id, batch), isLarge));
+  }
+
+  private List<ShardBlock> compressBlocks(BatchId id, ParsedBatch batch) {
+    long arrivalNs = recentBatches.getArrivalNs(id.producer(), id.sequence());
+    return batch.compressBlocks().stream().map(block -> block.withArrival(arrivalNs)).toList();
   }
 
   private Optional<Refusal> admitBatch(ParsedBatch batch, boolean isLarge) {
@@ -108,7 +113,7 @@ final class BatchWriter {
 
   private CompletableFuture<Void> saveAdmittedBatch(
       BatchId id, ParsedBatch batch, boolean isLarge) {
-    List<ShardBlock> blocks = batch.compressBlocks();
+    List<ShardBlock> blocks = compressBlocks(id, batch);
     return shards
         .checkLimits(id.producer(), blocks)
         .thenCompose(

@@ -14,13 +14,22 @@ import java.util.Set;
  *
  * @param chunks the messages in order; a reader decompresses only the chunks that it needs
  * @param keys the distinct keys of the messages
+ * @param arrivalNs the {@link System#nanoTime} at which the batch first reached this broker
  */
-public record ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys) {
+public record ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys, long arrivalNs) {
   private static final int CHUNK_BYTES = 128 << 10;
 
   /** Whole messages, compressed with {@link ZstdBlocks}, and usually their {@link ChunkKeys}. */
   @SuppressWarnings("ArrayRecordComponent")
   public record Chunk(int messageCount, byte[] compressedMessages) {}
+
+  public ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys) {
+    this(shard, chunks, keys, System.nanoTime());
+  }
+
+  public ShardBlock withArrival(long firstAttemptNs) {
+    return new ShardBlock(shard, chunks, keys, firstAttemptNs);
+  }
 
   /** Compresses a non-empty block on the calling thread. {@code messages} may then be reused. */
   public static ShardBlock encode(int shard, MessageBlockWriter messages) {

@@ -11,8 +11,8 @@ import java.time.Duration;
 import java.util.Arrays;
 
 /**
- * Publishes the time from a message's commit to its score's, for the shards that one broker leads.
- * A Micrometer histogram takes one sample per call, so this one counts whole chunks itself.
+ * Publishes the time from a message's arrival to its score's commit, for the shards that one broker
+ * leads. A Micrometer histogram takes one sample per call, so this one counts whole chunks itself.
  * Thread-safe.
  */
 public final class LatencyMeters implements Collector {
@@ -63,7 +63,7 @@ public final class LatencyMeters implements Collector {
   public synchronized MetricSnapshot collect() {
     return HistogramSnapshot.builder()
         .name("headstart_scoring_latency_seconds")
-        .help("Time from a message's entry into the log until its score is committed")
+        .help("Time from a message's first arrival at a broker until its score is committed")
         .dataPoint(
             HistogramSnapshot.HistogramDataPointSnapshot.builder()
                 .classicHistogramBuckets(ClassicHistogramBuckets.of(BOUNDS_SECONDS, bucketCounts))

@@ -1,30 +1,39 @@
 package dev.headstart.broker.shard.leader;
 
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.core.record.SegmentRecord;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
 /**
- * Measures the time from admission to committed score, by the log clock. A chunk counts when its
- * last message is scored. Thread-safe.
+ * Measures the time until each score is committed. A chunk counts when its last message is scored.
+ * Thread-safe.
+ *
+ * <p>The meters and the late count use the Unix time since the batch first reached a broker,
+ * because the log clock omits outages and the wait before the log. The recent latencies, which
+ * steer admission, use the log clock (journal/observed-latency.md).
  */
 public final class LatencyTracker {
   private static final long WINDOW_MS = 1000;
   private static final int SIGNIFICANT_DIGITS = 2;
 
-  private record Admission(long endOffset, int messageCount, long clockMs) {}
+  private record Admission(long endOffset, int messageCount, long clockMs, long timeMs) {}
 
   private final Deque<Admission> unscored = new ArrayDeque<>();
   private Histogram previousWindow = new Histogram(SIGNIFICANT_DIGITS);
   private Histogram currentWindow = new Histogram(SIGNIFICANT_DIGITS);
   private final LatencyMeters meters;
-  private final long recoveredEndOffset;
+  private final Map<BatchId, Long> arrivalTimesByBatch = new HashMap<>();
+  private final NavigableMap<Long, Long> arrivalTimesByEndOffset = new TreeMap<>();
   private long currentWindowIndex;
   private long lateCount;
 
-  /** Messages before {@code recoveredEndOffset} count as late: the log clock omits their outage. */
-  public LatencyTracker(LatencyMeters meters, long recoveredEndOffset) {
-    this.recoveredEndOffset = recoveredEndOffset;
+  public LatencyTracker(LatencyMeters meters) {
     this.meters = meters;
   }
 
@@ -32,22 +41,50 @@ public final class LatencyTracker {
     return lateCount;
   }
 
-  synchronized void addAdmission(long endOffset, int messageCount, long clockMs) {
-    unscored.add(new Admission(endOffset, messageCount, clockMs));
+  synchronized void beginAppend(BatchId batch, long arrivalTimeMs) {
+    arrivalTimesByBatch.merge(batch, arrivalTimeMs, Math::min);
   }
 
-  synchronized void recordScored(long scoredCount, long clockMs) {
+  synchronized void recordChunk(BatchId batch, long endOffset) {
+    Long arrivalTimeMs = arrivalTimesByBatch.get(batch);
+    if (arrivalTimeMs != null) {
+      arrivalTimesByEndOffset.put(endOffset, arrivalTimeMs);
+    }
+  }
+
+  synchronized void endAppend(BatchId batch) {
+    arrivalTimesByBatch.remove(batch);
+  }
+
+  /**
+   * Adds a chunk that entered the log at the log clock {@code clockMs} and the Unix {@code timeMs}.
+   */
+  synchronized void addAdmission(long endOffset, int messageCount, long clockMs, long timeMs) {
+    unscored.add(new Admission(endOffset, messageCount, clockMs, timeMs));
+  }
+
+  synchronized void recordScored(long scoredCount, long clockMs, long timeMs) {
     rotateWindows(clockMs);
     while (!unscored.isEmpty() && unscored.element().endOffset() <= scoredCount) {
       Admission admission = unscored.remove();
-      long latencyMs =
-          Math.max(
-              admission.endOffset() <= recoveredEndOffset ? meters.getDeadlineMs() + 1 : 0,
-              clockMs - admission.clockMs());
-      currentWindow.recordValueWithCount(latencyMs, admission.messageCount());
+      long logLatencyMs = Math.max(0, clockMs - admission.clockMs());
+      currentWindow.recordValueWithCount(logLatencyMs, admission.messageCount());
+      long latencyMs = Math.max(logLatencyMs, measureDelayMs(admission, timeMs));
       meters.recordMessages(latencyMs, admission.messageCount());
       lateCount += meters.isOnTime(latencyMs) ? 0 : admission.messageCount();
+      arrivalTimesByEndOffset.headMap(admission.endOffset(), true).clear();
     }
+  }
+
+  private long measureDelayMs(Admission admission, long timeMs) {
+    if (admission.timeMs() == SegmentRecord.NO_TIME) {
+      // The chunk has waited through an upgrade.
+      return meters.getDeadlineMs() + 1;
+    }
+    return timeMs
+        - Math.min(
+            admission.timeMs(),
+            arrivalTimesByEndOffset.getOrDefault(admission.endOffset(), Long.MAX_VALUE));
   }
 
   /** Returns the latencies, in milliseconds, of the current window and the one before it. */

@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.leader;
 
+import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardStatistics;
@@ -24,6 +25,7 @@ public final class ShardLeader implements AutoCloseable {
   private final ShardState state;
   private final StorageConfig config;
   private final LongSupplier clockMs;
+  private final LongSupplier clusterTimeMs;
   private final LatencyTracker latency;
   private final KeyReservations reservations;
   private final EntryBatcher batcher;
@@ -50,6 +52,7 @@ public final class ShardLeader implements AutoCloseable {
     this.group = group;
     this.state = state;
     this.config = config;
+    this.clusterTimeMs = clusterTimeMs;
     this.latency = latency;
     long lastClockMs = state.getClockMs();
     clockMs = () -> lastClockMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastApplyNs);
@@ -81,7 +84,8 @@ public final class ShardLeader implements AutoCloseable {
             latency.addAdmission(
                 record.getEndOffset(),
                 (int) (record.getEndOffset() - record.getFirstOffset()),
-                record.getClockMs()));
+                record.getClockMs(),
+                record.getTimeMs()));
   }
 
   /** Returns the command's result after its commit. After a failure the outcome is unknown. */
@@ -96,13 +100,32 @@ public final class ShardLeader implements AutoCloseable {
     return batcher.submit(command);
   }
 
+  /**
+   * Like {@link #submit}, for messages that have waited since the Unix time {@code arrivalTimeMs}.
+   */
+  public CompletableFuture<Registration> submitAppend(ShardCommand command, long arrivalTimeMs) {
+    BatchId batch =
+        command instanceof ShardCommand.RegisterAndAppend both
+            ? both.append().batch()
+            : command instanceof ShardCommand.Append append
+                ? append.batch()
+                : ((ShardCommand.AppendPart) command).batch();
+    latency.beginAppend(batch, arrivalTimeMs);
+    return submit(command).whenComplete((result, failure) -> latency.endAppend(batch));
+  }
+
+  /** Must be called for each chunk that an entry adds, which ends at {@code endOffset}. */
+  public void onChunkAppended(BatchId batch, long endOffset) {
+    latency.recordChunk(batch, endOffset);
+  }
+
   public Optional<StateLimit> reserveKeys(String producer, List<MessageKey> keys) {
     return reservations.reserveKeys(producer, keys, clockMs.getAsLong());
   }
 
   /** Must be called after each applied entry. */
   public void onEntryApplied() {
-    latency.recordScored(state.getScoredCount(), clockMs.getAsLong());
+    latency.recordScored(state.getScoredCount(), clockMs.getAsLong(), clusterTimeMs.getAsLong());
   }
 
   public ShardStatistics getStatistics(int brokerId) {

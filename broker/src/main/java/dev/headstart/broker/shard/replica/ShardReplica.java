@@ -50,9 +50,6 @@ public final class ShardReplica implements ReplicatedStateMachine {
   private volatile @Nullable ShardLeader leader;
   private volatile boolean isClosed;
 
-  /** False until this replica has had a leader, so its log may predate an outage of the group. */
-  private boolean hasBeenCaughtUp;
-
   /** What all replicas of one broker share. {@code cacheBytes} is the share of each. */
   record Dependencies(
       StorageConfig config,
@@ -91,10 +88,13 @@ public final class ShardReplica implements ReplicatedStateMachine {
   @Override
   public byte[] apply(long term, long index, ByteBuffer entry) throws IOException {
     maintainer.awaitCacheSpace();
-    hasBeenCaughtUp = hasBeenCaughtUp || group.isCaughtUp();
     lastApplyNs = System.nanoTime();
     long previousScoredCount = state.getScoredCount();
-    List<Registration> results = state.apply(LogEntry.decode(entry));
+    List<Registration> results =
+        state.apply(
+            LogEntry.decode(entry),
+            (batch, endOffset) ->
+                findLeader().ifPresent(current -> current.onChunkAppended(batch, endOffset)));
     scorer.onEntryApplied();
     findLeader().ifPresent(ShardLeader::onEntryApplied);
     seriesReader.onEntryApplied();
@@ -119,8 +119,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
             state,
             dependencies.config(),
             scorer,
-            new LatencyTracker(
-                dependencies.latencyMeters(), hasBeenCaughtUp ? 0 : state.getAdmittedCount()),
+            new LatencyTracker(dependencies.latencyMeters()),
             dependencies.oldestCommitAgeMs(),
             dependencies.clusterTimeMs(),
             lastApplyNs);

@@ -50,6 +50,20 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           createCodec(BatchCodec::writeRegistration, BatchCodec::readRegistration),
           (replica, leader, command) -> leader.submit(command));
 
+  static final LeaderOperation<AppendRequest, Registration> APPEND =
+      declare(
+          206,
+          "shard-append",
+          TrafficClass.WRITE,
+          (request, writer) -> {
+            writer.writeLong(request.arrivalTimeMs());
+            request.command().writeTo(writer);
+          },
+          reader -> new AppendRequest(reader.readLong(), ShardCommand.readFrom(reader)),
+          createCodec(BatchCodec::writeRegistration, BatchCodec::readRegistration),
+          (replica, leader, request) ->
+              leader.submitAppend(request.command(), request.arrivalTimeMs()));
+
   static final LeaderOperation<ReadRequest, StoredRecords> READ =
       declare(
           201,
@@ -136,6 +150,7 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
   static final List<LeaderOperation<?, ?>> ALL =
       List.of(
           SUBMIT,
+          APPEND,
           READ,
           FIND_LATEST_BATCH,
           RESERVE_KEYS,
@@ -149,6 +164,9 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
   private static final int INITIAL_BUFFER_BYTES = 128;
 
   record SummaryRequest(String match, NamePage page) {}
+
+  /** {@code arrivalTimeMs} is the Unix time at which the batch first reached the sender. */
+  record AppendRequest(long arrivalTimeMs, ShardCommand command) {}
 
   record KeyRequest(String producer, List<MessageKey> keys) {}
 

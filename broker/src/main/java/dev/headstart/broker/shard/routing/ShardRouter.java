@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** The {@link ShardService} of one broker, and the owner of its shard replicas' resources. */
@@ -44,6 +45,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
   private final ReservedKeyCache reservedKeys = new ReservedKeyCache(System::nanoTime);
   private final int shardCount;
+  private final ClusterClock clock;
   private final SeriesService series;
   private final LocalReplicas replicas;
   private final ShardClient leaders;
@@ -54,8 +56,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
       BrokerContext context, Replication replication, ShardReports reports, Dispatcher dispatcher) {
     HeadstartConfig config = context.config();
     shardCount = config.cluster().shards();
-    ClusterClock clock =
-        resources.add(ClusterClock.start(context.rpc(), System::currentTimeMillis));
+    clock = resources.add(ClusterClock.start(context.rpc(), System::currentTimeMillis));
     replicas =
         resources.add(
             new LocalReplicas(
@@ -142,10 +143,8 @@ public final class ShardRouter implements ShardService, AutoCloseable {
 
   @Override
   public CompletableFuture<Registration> registerAndAppend(BatchId batch, ShardBlock homeBlock) {
-    return leaders
-        .call(
-            LeaderOperation.SUBMIT,
-            homeBlock.shard(),
+    return callAppend(
+            homeBlock,
             new ShardCommand.RegisterAndAppend(new ShardCommand.Append(batch, homeBlock.chunks())))
         .thenCompose(
             result ->
@@ -178,10 +177,18 @@ public final class ShardRouter implements ShardService, AutoCloseable {
             .thenCompose(newCount -> appendRemainder(batch, block, newCount));
   }
 
+  private CompletableFuture<Registration> callAppend(ShardBlock block, ShardCommand command) {
+    long arrivalTimeMs =
+        clock.getTimeMs() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - block.arrivalNs());
+    return leaders.call(
+        LeaderOperation.APPEND,
+        block.shard(),
+        new LeaderOperation.AppendRequest(arrivalTimeMs, command));
+  }
+
   private CompletableFuture<Integer> submitAppend(
       BatchId batch, ShardBlock block, ShardCommand command) {
-    return leaders
-        .call(LeaderOperation.SUBMIT, block.shard(), command)
+    return callAppend(block, command)
         .thenApply(
             result -> {
               if (result.outcome() == Registration.Outcome.CONFLICT) {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -89,6 +91,12 @@ public final class ShardState {
    * a backlog that exceeds the cache, and to find an archived producer.
    */
   public List<Registration> apply(LogEntry entry) throws IOException {
+    return apply(entry, (batch, endOffset) -> {});
+  }
+
+  /** Also passes the batch and the end offset of each appended chunk to {@code chunkListener}. */
+  public List<Registration> apply(LogEntry entry, ObjLongConsumer<BatchId> chunkListener)
+      throws IOException {
     clockMs = Math.max(clockMs, entry.clockMs());
     producerClockMs = Math.max(producerClockMs, entry.producerClockMs());
     timeMs = Math.max(timeMs, entry.timeMs());
@@ -97,7 +105,7 @@ public final class ShardState {
     series.setRollPolicy(createRollPolicy(entry.settings(), seriesRetentionMs));
     List<Registration> results = new ArrayList<>(entry.commands().size());
     for (ShardCommand command : entry.commands()) {
-      results.add(applyCommand(command, entry.settings()));
+      results.add(applyCommand(command, entry.settings(), chunkListener));
     }
     expireData(entry.settings());
     boolean hasBacklog = getScoredCount() < getAdmittedCount();
@@ -200,29 +208,34 @@ public final class ShardState {
     return retention.resolveRetentionMs(settings.retentionMs());
   }
 
-  private Registration applyCommand(ShardCommand command, LogEntry.Settings settings)
+  private Registration applyCommand(
+      ShardCommand command, LogEntry.Settings settings, ObjLongConsumer<BatchId> chunkListener)
       throws IOException {
     SegmentLog.RollPolicy policy = createRollPolicy(settings, getRetentionMs(settings));
     if (command instanceof ShardCommand.Register register) {
       return registeredBatches.register(register.batch(), producerClockMs, settings.maxProducers());
     } else if (command instanceof ShardCommand.RegisterAndAppend both) {
       Registration registration =
-          applyCommand(new ShardCommand.Register(both.append().batch()), settings);
-      return !registration.isAccepted() || applyCommand(both.append(), settings).isAccepted()
+          applyCommand(new ShardCommand.Register(both.append().batch()), settings, chunkListener);
+      return !registration.isAccepted()
+              || applyCommand(both.append(), settings, chunkListener).isAccepted()
           ? registration
           : new Registration(Registration.Outcome.INCOMPLETE, registration.latestSequence());
     } else if (command instanceof ShardCommand.Append append) {
       return applyCommand(
           new ShardCommand.AppendPart(
               0, ShardBlock.countMessages(append.chunks()), append.batch(), append.chunks()),
-          settings);
+          settings,
+          chunkListener);
     } else if (command instanceof ShardCommand.AppendPart part) {
       return appender.appendPart(
           part,
           producerClockMs,
-          chunk ->
-              messages.append(
-                  chunk.messageCount(), clockMs, timeMs, chunk.compressedMessages(), policy));
+          chunk -> {
+            messages.append(
+                chunk.messageCount(), clockMs, timeMs, chunk.compressedMessages(), policy);
+            chunkListener.accept(part.batch(), messages.getEndOffset());
+          });
     } else if (command instanceof ShardCommand.Scores newScores
         && newScores.getEndOffset() <= getAdmittedCount()) {
       scoreApplier.applyScores(newScores, clockMs, timeMs, policy);

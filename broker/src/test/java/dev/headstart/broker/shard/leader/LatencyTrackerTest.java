@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.core.record.SegmentRecord;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
@@ -13,15 +14,15 @@ class LatencyTrackerTest {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final LatencyMeters latencyMeters =
       LatencyMeters.registerMeters(meters, Duration.ofSeconds(2));
-  private final LatencyTracker tracker = new LatencyTracker(latencyMeters, 0);
+  private final LatencyTracker tracker = new LatencyTracker(latencyMeters);
 
   @Test
   void countsScoredMessagesForTwoWindows() {
 
-    tracker.addAdmission(10, 10, 0);
-    tracker.addAdmission(100, 90, 80);
-    tracker.addAdmission(200, 100, 90);
-    tracker.recordScored(150, 100);
+    tracker.addAdmission(10, 10, 0, 0);
+    tracker.addAdmission(100, 90, 80, 80);
+    tracker.addAdmission(200, 100, 90, 90);
+    tracker.recordScored(150, 100, 100);
 
     Histogram latencies = tracker.getRecentLatencies(1999);
     assertThat(latencies.getTotalCount()).isEqualTo(100);
@@ -32,10 +33,10 @@ class LatencyTrackerTest {
 
   @Test
   void publishesAHistogramAndCountsMessagesAgainstTheDeadline() {
-    tracker.addAdmission(10, 10, 0);
-    tracker.addAdmission(100, 90, 500);
+    tracker.addAdmission(10, 10, 0, 0);
+    tracker.addAdmission(100, 90, 500, 500);
 
-    tracker.recordScored(100, 2500);
+    tracker.recordScored(100, 2500, 2500);
 
     assertThat(tracker.getLateCount()).isEqualTo(10);
     assertThat(meters.scrape().lines())
@@ -49,11 +50,14 @@ class LatencyTrackerTest {
   }
 
   @Test
-  void messagesFromBeforeARestartOfTheGroupAreLate() {
-    LatencyTracker recovered = new LatencyTracker(latencyMeters, 10);
-    recovered.addAdmission(10, 10, 0);
-    recovered.addAdmission(100, 90, 50);
-    recovered.recordScored(100, 100);
-    assertThat(recovered.getLateCount()).isEqualTo(10);
+  void countsAnOutageThatTheLogClockOmits() {
+    tracker.addAdmission(5, 5, 0, SegmentRecord.NO_TIME);
+    tracker.addAdmission(10, 5, 0, 0);
+    tracker.addAdmission(100, 90, 50, 8050);
+
+    tracker.recordScored(100, 100, 8100);
+
+    assertThat(tracker.getLateCount()).isEqualTo(10);
+    assertThat(tracker.getRecentLatencies(100).getMaxValue()).isEqualTo(100);
   }
 }

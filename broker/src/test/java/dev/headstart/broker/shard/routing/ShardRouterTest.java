@@ -18,6 +18,7 @@ import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.ShardModel;
 import dev.headstart.broker.shard.ShardService;
+import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.core.config.HeadstartConfig;
@@ -140,6 +141,20 @@ class ShardRouterTest {
           .isEqualTo(Registration.Outcome.CONFLICT);
     }
     assertOutputFollowsModel(cluster.remote);
+  }
+
+  @Test
+  void countsTheWaitAtAnotherBrokerAgainstTheDeadline() throws Exception {
+    ShardBlock block = ShardFixtures.encodeBlock(0, ShardFixtures.createMessages(random, 7, 5));
+    long arrivalNs = System.nanoTime() - TimeUnit.SECONDS.toNanos(8);
+
+    cluster.remote.append(new BatchId("producer", 1, 1), block.withArrival(arrivalNs)).get();
+
+    while (cluster.leader.getStatistics().stream().mapToLong(ShardStatistics::lateCount).sum()
+        != 7) {
+      Thread.sleep(10);
+    }
+    assertThat(cluster.leader.getOffsets(0).get().end()).isEqualTo(7);
   }
 
   @Test
