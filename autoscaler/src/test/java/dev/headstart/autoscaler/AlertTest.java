@@ -112,6 +112,19 @@ class AlertTest {
   }
 
   @Test
+  void defersTheHedgeOfASignalWithALongerLead() {
+    AutoscalerDriver early =
+        new AutoscalerDriver(
+            HeadstartConfig.DEFAULTS.with("autoscaler.signal_leads", "{penalty: 60s}"));
+    early.sendEvent(MatchEventType.PENALTY);
+
+    assertThat(early.runSeconds(29)).isEqualTo(Phase.ALERT);
+    assertThat(early.countWorkers(PoolState.WARM)).isGreaterThan(570);
+    early.runSeconds(22);
+    assertThat(early.countWorkers(PoolState.HOT)).isGreaterThan(470);
+  }
+
+  @Test
   void keepsAnAlertThroughABotSpike() {
     driver.sendEvent(MatchEventType.GOAL);
     driver.runSeconds(10);

@@ -78,8 +78,8 @@ class DeploymentCommandsTest {
     runCommand(
         "plan --night 5m --set warm_pool.tiers=[{\"name\":a,\"kind\":hibernated,\"resume\":10s,\"price\":0.1,\"suspend\":20s}]");
     assertThat(output.toString())
-        .contains("Worker slots: 840, of which 840")
-        .containsPattern("peak +630 +210 +675.0");
+        .contains("Worker slots: 735, of which 735")
+        .containsPattern("peak +630 +105 +664.5");
   }
 
   @Test

@@ -36,8 +36,19 @@ public final class Improvements {
   private static HeadstartConfig extendLead(HeadstartConfig config) {
     long minLeadMs = config.autoscaler().minLead().toMillis() + ADDED_LEAD_MS;
     long maxLeadMs = Math.max(minLeadMs, config.autoscaler().maxLead().toMillis());
+    String leads =
+        config.autoscaler().signalLeads().entrySet().stream()
+            .map(
+                lead ->
+                    "'%s': %dms"
+                        .formatted(
+                            lead.getKey().replace("'", "''"),
+                            Math.max(minLeadMs, lead.getValue().toMillis())))
+            .collect(Collectors.joining(", "));
     return config.with(
-        "autoscaler", "{min_lead: %dms, max_lead: %dms}".formatted(minLeadMs, maxLeadMs));
+        "autoscaler",
+        "{min_lead: %dms, max_lead: %dms, signal_leads: {%s}}"
+            .formatted(minLeadMs, maxLeadMs, leads));
   }
 
   private static HeadstartConfig halveResumes(HeadstartConfig config) {

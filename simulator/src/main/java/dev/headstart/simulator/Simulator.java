@@ -65,7 +65,7 @@ public final class Simulator {
     if (trials.stream().anyMatch(Trial::readsTexts)) {
       workload.streamIntervalsWithTexts(runInterval);
     } else {
-      workload.getIntervalsWithoutTexts().forEach(runInterval);
+      workload.streamIntervalsWithoutTexts(runInterval);
     }
     return clusters;
   }

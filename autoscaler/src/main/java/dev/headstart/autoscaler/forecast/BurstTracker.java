@@ -116,9 +116,8 @@ final class BurstTracker {
 
   /** Returns the current rate, averaged over a longer window when it is stable. */
   double getLoad() {
-    return Math.max(
-        gaps.getFlushCapacity(),
-        rates.getRate(phase == Phase.QUIET ? 6 : phase == Phase.DECAY ? 2 : 1));
+    return gaps.getFlushCapacity()
+        + rates.getRate(phase == Phase.QUIET ? 6 : phase == Phase.DECAY ? 2 : 1);
   }
 
   /** Returns the load that remains after a large burst has decayed for a little longer. */

@@ -14,7 +14,8 @@ import java.util.stream.Collectors;
  * @param forecastRate the highest rate expected within one resume delay, without the hedge
  * @param inWarnedBurst whether {@code load} includes a burst that began during an alert
  * @param driftDeviation standard deviation of the load's change over 10 s, without bursts
- * @param alertAgeMs age of the oldest open warning; empty without an alert
+ * @param alertAgeMs age of the oldest open warning, less its signal's extra lead; empty until a
+ *     hedge is due
  * @param complete whether every broker's traffic is known
  */
 public record ClusterForecast(

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -109,7 +110,11 @@ public final class Forecaster {
       inWarnedBurst |= match.getBurst().isInWarnedBurst(ceiling);
       driftDeviation = Math.hypot(driftDeviation, match.getBurst().getRates().getDriftDeviation());
       for (Warning warning : match.getAlert().getActiveWarnings()) {
-        alertAgeMs = Math.max(alertAgeMs, nowMs - warning.startMs());
+        MatchEvent event = warning.event();
+        String signal =
+            event == null ? warning.signal().name().toLowerCase(Locale.ROOT) : event.event();
+        alertAgeMs =
+            Math.max(alertAgeMs, nowMs - warning.startMs() - config.getExtraLeadMs(signal));
       }
     }
     return new ClusterForecast(

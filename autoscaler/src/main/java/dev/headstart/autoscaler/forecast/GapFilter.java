@@ -1,30 +1,31 @@
 package dev.headstart.autoscaler.forecast;
 
 import dev.headstart.autoscaler.signal.TrafficDigest;
-import java.util.DoubleSummaryStatistics;
+import java.util.Arrays;
 
 /**
  * Separates a match's demand from its producers' timing. Rates are in messages per second. Not
  * thread-safe.
  *
- * <p>Demand decays over many seconds, so a sudden fall is a pause, and a regular one is the time
- * between two flushes. Both are filled with the rate before them. Otherwise the fall would suspend
- * workers, and the return would look like an onset.
+ * <p>Demand decays over many seconds, so a sudden fall is a pause or the end of a flush. A pause is
+ * filled with the rate before it, and regular flushes are spread over their period. Otherwise each
+ * fall would suspend workers, and each return would look like an onset.
  */
 final class GapFilter {
   private static final int MAX_GAP_INTERVALS = (int) (10_000 / TrafficDigest.INTERVAL_MS);
-  private static final int STEADY_INTERVALS = 4;
+  private static final int INTERVALS_PER_SECOND = (int) (1000 / TrafficDigest.INTERVAL_MS);
   private static final double FALL_RATIO = 0.7;
-  // A flush is scored within this long, which leaves room for a failover.
-  private static final double FLUSH_DRAIN_INTERVALS = 1000.0 / TrafficDigest.INTERVAL_MS;
 
-  private double previousRate;
-  // The intervals since the latest fall.
-  private DoubleSummaryStatistics cycle = new DoubleSummaryStatistics();
-  private long flushPeriod;
-  private double heldRate;
-  private double flushCapacity;
-  private int steadyCount;
+  // Newest first. A flush spans at most a second.
+  private final double[] rates = new double[INTERVALS_PER_SECOND + 1];
+  private int intervalsSinceFall;
+  private double sumSinceFall;
+  private double pausedRate;
+  private boolean flushed;
+  // The excess rates of the latest flush, summed; 0 unless flushes are regular.
+  private double flushSum;
+  private double expectedFlushSum;
+  private int flushPeriod;
 
   /**
    * Returns the demand of an interval with {@code rate}.
@@ -32,34 +33,44 @@ final class GapFilter {
    * @param lastingRate the recent demand, without a rise that may be a brief spike
    */
   double filterRate(double rate, double lastingRate) {
-    boolean falls = rate < FALL_RATIO * previousRate;
-    previousRate = rate;
+    System.arraycopy(rates, 0, rates, 1, rates.length - 1);
+    rates[0] = rate;
+    double floor = Arrays.stream(rates).min().orElseThrow();
+    double earlierFloor = Arrays.stream(rates, 1, rates.length).min().orElseThrow();
+    intervalsSinceFall++;
     // The end of a flush may span two intervals.
-    if (falls && cycle.getCount() > 1) {
-      boolean flushed =
-          cycle.getCount() < MAX_GAP_INTERVALS
-              && cycle.getMin() < FALL_RATIO * cycle.getAverage()
-              && cycle.getMax() > 2 * cycle.getAverage()
-              && steadyCount <= STEADY_INTERVALS;
-      flushPeriod = flushed ? cycle.getCount() : 0;
-      heldRate = flushed ? cycle.getAverage() : rate < FALL_RATIO * lastingRate ? lastingRate : 0;
-      double flushedSum = cycle.getSum() - cycle.getCount() * cycle.getMin();
-      flushCapacity = flushed ? cycle.getMin() + flushedSum / FLUSH_DRAIN_INTERVALS : 0;
-      cycle = new DoubleSummaryStatistics();
+    if (rate < FALL_RATIO * rates[1] && intervalsSinceFall > 1) {
+      boolean flushedBefore = flushed && intervalsSinceFall < MAX_GAP_INTERVALS;
+      flushed = 2 * earlierFloor < rates[1];
+      int count = Math.min(intervalsSinceFall, INTERVALS_PER_SECOND);
+      flushSum =
+          flushed && flushedBefore ? Arrays.stream(rates, 0, count).sum() - count * floor : 0;
+      expectedFlushSum = flushSum / FALL_RATIO;
+      flushPeriod = intervalsSinceFall;
+      pausedRate = flushSum == 0 && rate < FALL_RATIO * lastingRate ? lastingRate : 0;
+      intervalsSinceFall = 0;
+      sumSinceFall = 0;
     }
-    cycle.accept(rate);
-    steadyCount = rate >= FALL_RATIO * heldRate && rate > 0 ? steadyCount + 1 : 0;
-    if (steadyCount > STEADY_INTERVALS || cycle.getCount() > MAX_GAP_INTERVALS) {
-      heldRate = 0;
-      flushCapacity = 0;
+    sumSinceFall += rate;
+    if (floor >= FALL_RATIO * pausedRate || intervalsSinceFall > MAX_GAP_INTERVALS) {
+      pausedRate = 0;
     }
-    return heldRate == 0
-        ? rate
-        : Math.max(heldRate, cycle.getSum() / Math.max(cycle.getCount(), flushPeriod));
+    flushSum = intervalsSinceFall > 2 * flushPeriod ? 0 : flushSum;
+    if (flushSum == 0) {
+      return pausedRate == 0 ? rate : Math.max(pausedRate, sumSinceFall / (intervalsSinceFall + 1));
+    }
+    // Only a flush that is due is removed, so that an onset at any other time shows at once.
+    boolean due =
+        intervalsSinceFall == 0 || intervalsSinceFall >= flushPeriod - INTERVALS_PER_SECOND;
+    double removedRate = due ? Math.min(rate - floor, expectedFlushSum) : 0;
+    expectedFlushSum -= intervalsSinceFall == 0 ? 0 : removedRate;
+    return rate - removedRate + flushSum / flushPeriod;
   }
 
-  /** Returns the capacity that scores each flush in time, or 0 if producers send continuously. */
+  /** Returns the capacity above the demand that scores each flush within a second. */
   double getFlushCapacity() {
-    return flushCapacity;
+    return flushSum == 0
+        ? 0
+        : Math.max(0, flushSum / INTERVALS_PER_SECOND - flushSum / flushPeriod);
   }
 }

@@ -14,14 +14,14 @@ import java.util.List;
  * a reaction to the onset does. Equal instances give equal levels.
  */
 record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits) {
-  static final long WARNING_DETECTION_MS = 3000;
+  private static final long TEXT_DETECTION_MS = 3000;
   static final long ONSET_DETECTION_MS = 600;
 
   // Without an alert, an onset needs more significance and its ramp is shallower.
   private static final long UNWARNED_DETECTION_MS = 1500;
   // Capacity for a ramp is due this long after its onset. The design ramp would allow 4 s, but a
   // burst that begins with a step would then be refused.
-  static final long SATURATION_MS = 3000;
+  private static final long SATURATION_MS = 3000;
   private static final long ONSET_STEP_MS = 1000;
   private static final int MAX_ONSET_COUNT = 20;
   // Three matches raise an alert about this often.
@@ -43,7 +43,7 @@ record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits
     boolean usesSignals = config.policy() == AutoscalerConfig.Policy.SIGNAL;
     if (usesSignals) {
       for (long onsetMs : listOnsets(getSteepestOnsetMs())) {
-        cases.add(new Case(createBurst(onsetMs), WARNING_DETECTION_MS - onsetMs));
+        cases.add(new Case(createBurst(onsetMs), getWarningDelayMs() - onsetMs));
       }
     }
     for (int level = 0; level < floors.length; level++) {
@@ -65,7 +65,7 @@ record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits
     for (int level = 0; level < quiet.length && quiet[level] < limits.peakRate(); level++) {
       delayMs = supply.sources().get(supply.findNextSource(level)).delayMs();
     }
-    long onsetMs = WARNING_DETECTION_MS + alertAgeMs + delayMs - SATURATION_MS;
+    long onsetMs = getWarningDelayMs() + alertAgeMs + delayMs - SATURATION_MS;
     return Math.min(
         getSteepestOnsetMs(), Math.round((double) onsetMs / ONSET_STEP_MS) * ONSET_STEP_MS);
   }
@@ -79,7 +79,7 @@ record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits
           new Case(
               createBurst(onsetMs),
               ONSET_DETECTION_MS,
-              timeMs -> solver.getCapacity(quiet, onsetMs + timeMs - WARNING_DETECTION_MS)));
+              timeMs -> solver.getCapacity(quiet, onsetMs + timeMs - getWarningDelayMs())));
     }
     return fillReserve(solver.solveLevels(cases, quiet));
   }
@@ -88,6 +88,13 @@ record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits
   long getSteepestOnsetMs() {
     return Math.max(
         0, config.minLead().toMillis() - Math.min(limits.rampMs(), config.maxRamp().toMillis()));
+  }
+
+  /** An event is known as soon as an onset would be. */
+  private long getWarningDelayMs() {
+    return config.signals().sentiment() || config.signals().keywordVelocity()
+        ? TEXT_DETECTION_MS
+        : ONSET_DETECTION_MS;
   }
 
   private List<Long> listOnsets(long latestMs) {
@@ -125,7 +132,7 @@ record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits
     Supply.Source source = supply.sources().get(level);
     Supply.Source next = supply.sources().get(nextIndex);
     if (nextIndex == supply.getLevelCount()) {
-      return WARNING_DETECTION_MS + next.delayMs() <= config.minLead().toMillis();
+      return getWarningDelayMs() + next.delayMs() <= config.minLead().toMillis();
     }
     return source.maxCapacity() <= 0
         || (source.price() - next.price()) * ALERT_INTERVAL_MS

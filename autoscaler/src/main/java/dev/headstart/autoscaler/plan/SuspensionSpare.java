@@ -12,7 +12,7 @@ import java.time.Duration;
  */
 public final class SuspensionSpare {
   // The spare is enough to suspend the whole reserve in this time.
-  private static final double FULL_SUSPENSION_MS = 60_000;
+  private static final double FULL_SUSPENSION_MS = 120_000;
   // An alert raises about this share of the reserve.
   private static final double MAX_SHARE = 0.5;
 
@@ -23,12 +23,7 @@ public final class SuspensionSpare {
    * warning is detected scores again before the steepest burst needs it.
    */
   public static double computeShare(HeadstartConfig config) {
-    Duration available =
-        config
-            .autoscaler()
-            .minLead()
-            .minus(config.autoscaler().getShortestRise())
-            .plusMillis(PossibleBursts.SATURATION_MS - PossibleBursts.WARNING_DETECTION_MS);
+    Duration available = config.autoscaler().minLead().minus(config.autoscaler().getShortestRise());
     double share = 0;
     for (WarmTier tier : config.listWarmTiers()) {
       if (tier.suspend().plus(tier.resume()).compareTo(available) > 0

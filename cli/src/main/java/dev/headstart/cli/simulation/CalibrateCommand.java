@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
       "Exits with 1 if no setting holds the contract on every night."
     })
 public final class CalibrateCommand implements Callable<Integer> {
-  /** The search keeps about 40 MiB of each night in memory. */
+  /** Each night is simulated several times for each other one in the worst case. */
   private static final int MAX_NIGHT_COUNT = 30;
 
   @Parameters(
@@ -45,6 +45,12 @@ public final class CalibrateCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "The YAML file to write. It includes the settings of --config and --set.")
   Path outputFile = Path.of("");
+
+  @Option(
+      names = "--limit-peak",
+      description =
+          "Sizes the reserve for the recorded peaks plus 30%% or more, instead of the ceiling.")
+  boolean limitsPeak;
 
   @Mixin ConfigOptions configOptions = new ConfigOptions();
 
@@ -68,7 +74,7 @@ public final class CalibrateCommand implements Callable<Integer> {
     List<Workload> nights = new ArrayList<>();
     ParallelRuns.runInOrder(files, threadCount, file -> Workload.fromFile(file, 1), nights::add);
     System.err.println("Calibrating; this takes about a minute of CPU time per recorded hour.");
-    Calibration calibration = Calibrator.calibrate(nights, base, threadCount);
+    Calibration calibration = Calibrator.calibrate(nights, base, limitsPeak, threadCount);
     Files.writeString(
         outputFile,
         "# Written by headstart calibrate. Settings at their defaults are omitted.\n"

@@ -1,6 +1,7 @@
 package dev.headstart.core.config;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -30,6 +31,8 @@ import java.util.Optional;
  * @param maxRamp longest expected time from the onset to the peak of a burst with {@code minLead}
  * @param minLead shortest expected time from a warning to its burst's peak
  * @param maxLead longest expected time from a warning to its burst's peak
+ * @param signalLeads {@code minLead} of the signals that warn earlier, by {@code keyword}, {@code
+ *     sentiment} or the name of an event
  * @param failoverStall time for which one failover stops scoring; every plan leaves room for it
  * @param idleTimeout time without traffic, events or fixtures after which the reserve is released;
  *     a standby remains unless a fixture is scheduled
@@ -53,6 +56,7 @@ public record AutoscalerConfig(
     Duration maxRamp,
     Duration minLead,
     Duration maxLead,
+    Map<String, Duration> signalLeads,
     Duration failoverStall,
     Duration idleTimeout,
     SignalsConfig signals) {
@@ -75,6 +79,7 @@ public record AutoscalerConfig(
           Duration.ofSeconds(20),
           Duration.ofSeconds(30),
           Duration.ofSeconds(90),
+          Map.of(),
           Duration.ofMillis(600),
           Duration.ofMinutes(20),
           SignalsConfig.DEFAULTS);
@@ -113,7 +118,17 @@ public record AutoscalerConfig(
             && (maxLead.compareTo(minRamp) > 0 || maxLead.compareTo(maxRamp) > 0),
         "max_lead",
         "must be at least min_lead and longer than min_ramp or max_ramp");
+    ConfigChecks.require(
+        signalLeads.values().stream()
+            .allMatch(lead -> lead.compareTo(minLead) >= 0 && lead.compareTo(maxLead) <= 0),
+        "signal_leads",
+        "must be between min_lead and max_lead");
     ConfigChecks.requirePositive(idleTimeout, "idle_timeout");
+  }
+
+  /** Returns by how much {@code signal} warns earlier than {@code minLead}. */
+  public long getExtraLeadMs(String signal) {
+    return Math.max(0, signalLeads.getOrDefault(signal, minLead).minus(minLead).toMillis());
   }
 
   /** Returns the shortest time from an onset to its peak. A ramp may end below the ceiling. */

@@ -51,7 +51,9 @@ public final class ConfigWriter {
     } else if (value instanceof List<?> list) {
       return list.stream().map(ConfigWriter::convertValue).toList();
     } else if (value instanceof Map<?, ?> map) {
-      return new LinkedHashMap<>(map);
+      Map<Object, @Nullable Object> entries = new LinkedHashMap<>();
+      map.forEach((key, element) -> entries.put(key, convertValue(element)));
+      return entries;
     } else if (value instanceof Enum<?> constant) {
       return constant.name().toLowerCase(Locale.ROOT);
     }

@@ -8,11 +8,13 @@ import dev.headstart.simulator.Trial;
 import dev.headstart.simulator.Tuner;
 import dev.headstart.simulator.backtest.BacktestRow.Information;
 import dev.headstart.simulator.calibration.Calibrator;
+import dev.headstart.simulator.calibration.Margins;
 import dev.headstart.simulator.policy.PolicyKind;
 import dev.headstart.simulator.traffic.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -96,7 +98,8 @@ public final class Backtest {
         fits.add(
             () ->
                 listRuns(
-                    fold.scoredNights(), fitPolicy(policy, fold.trainingNights(), threadsPerFit)));
+                    fold.scoredNights(),
+                    fitPolicy(policy, fold.trainingNights(), information, threadsPerFit)));
       }
     }
     List<Run> runs = new ArrayList<>();
@@ -112,10 +115,30 @@ public final class Backtest {
         .toList();
   }
 
-  private Trial fitPolicy(PolicyKind policy, List<Workload> nights, int threadsPerFit) {
-    return policy == PolicyKind.SIGNAL
-        ? Trial.ofConfiguredPolicy(Calibrator.calibrate(nights, config, threadsPerFit).getConfig())
-        : Tuner.findCheapestSetting(nights, new Trial(policy, config, true, Map.of()));
+  private Trial fitPolicy(
+      PolicyKind policy, List<Workload> nights, Information information, int threadsPerFit) {
+    if (policy == PolicyKind.SIGNAL) {
+      return Trial.ofConfiguredPolicy(
+          Calibrator.calibrate(nights, config, false, threadsPerFit).getConfig());
+    }
+    Trial tuned = Tuner.findCheapestSetting(nights, new Trial(policy, config, true, Map.of()));
+    return information == Information.TRAINED ? addMargins(tuned, nights.size()) : tuned;
+  }
+
+  /** Gives a rival's hot capacity and its largest fleet the least margins of a calibration. */
+  private static Trial addMargins(Trial tuned, int nightCount) {
+    Map<String, Double> values = new TreeMap<>(tuned.values());
+    values.replaceAll(
+        (name, value) ->
+            switch (name) {
+              case "min_workers" -> Math.ceil(value * (1 + Margins.getCoverMargin(nightCount, 0)));
+              case "standing_hedge" ->
+                  Math.ceil(1000 * value * (1 + Margins.getCoverMargin(nightCount, 0))) / 1000;
+              case "fleet_cap", "peak_share" ->
+                  Math.max(value, Math.min(1, value * (1 + Margins.PEAK)));
+              default -> value;
+            });
+    return new Trial(tuned.policy(), tuned.config(), true, values);
   }
 
   private BacktestRow scoreSetting(Information information, Trial trial) {

@@ -3,6 +3,8 @@ package dev.headstart.simulator.calibration;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.ConfigWriter;
 import dev.headstart.core.config.SignalsConfig;
+import dev.headstart.simulator.Improvements;
+import dev.headstart.simulator.traffic.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +29,9 @@ public final class CalibrationReport {
     report.addSignals();
     report.addSaving();
     report.addRisks();
+    Workload lastNight = calibration.nights.get(calibration.nights.size() - 1);
+    report.addLine("%nOn %s", lastNight.getName());
+    report.text.append(Improvements.describeSavings(lastNight, calibration.getConfig()).indent(2));
     return report.text.toString();
   }
 
@@ -36,7 +41,7 @@ public final class CalibrationReport {
     addLine("Found");
     addLine(
         "  Nights: %d; bursts: %d, of which %d had a warning",
-        calibration.nightNames.size(), bursts.size(), warned.size());
+        calibration.nights.size(), bursts.size(), warned.size());
     addRange("Peak", bursts.stream().mapToDouble(RecordedBurst::peakRate), "messages/s");
     addRange(
         "Onset to peak", bursts.stream().mapToDouble(burst -> burst.peakS() - burst.onsetS()), "s");
@@ -71,21 +76,33 @@ public final class CalibrationReport {
 
   private void addSaving() {
     addLine("%nSimulated on these nights");
-    addLine("  %-34s %11s %14s", "setting", "nights held", "core-seconds");
+    addLine(
+        "  %-34s %11s %14s   %s",
+        "setting", "nights held", "core-seconds", "fitted without each night");
     for (Candidate candidate : calibration.candidates) {
+      Candidate heldOut = calibration.heldOut.get(candidate);
       addLine(
-          "  %-34s %11d %,14.0f%s",
+          "  %-34s %11d %,14.0f   %s%s",
           candidate.name(),
           candidate.countHeldNights(),
           candidate.sumCoreSeconds(),
+          heldOut == null
+              ? ""
+              : String.format(
+                  Locale.ROOT,
+                  "%d held, %,.0f",
+                  heldOut.countHeldNights(),
+                  heldOut.sumCoreSeconds()),
           candidate.equals(selected) ? "  selected" : "");
     }
     if (selected.equals(unchanged)) {
       addLine(
           "  Nothing is changed: %s.",
-          calibration.bursts.size() < SampleBounds.MIN_SAMPLE_COUNT && unchanged.holdsEveryNight()
-              ? "a saving needs at least " + SampleBounds.MIN_SAMPLE_COUNT + " recorded bursts"
-              : "no other setting was clearly better");
+          calibration.candidates.size() == 1
+              ? "a saving needs two nights and at least "
+                  + SampleBounds.MIN_SAMPLE_COUNT
+                  + " recorded bursts"
+              : "no other setting was clearly better on nights that it was not fitted to");
       return;
     }
     double change = selected.sumCoreSeconds() / unchanged.sumCoreSeconds() - 1;
@@ -98,11 +115,11 @@ public final class CalibrationReport {
 
   private void addRisks() {
     addLine("%nRisks: messages may be refused with 429");
-    for (int index = 0; index < calibration.nightNames.size(); index++) {
+    for (int index = 0; index < calibration.nights.size(); index++) {
       if (!selected.outcomes().get(index).contractHeld()) {
         addLine(
             "  on a night like %s, which misses the contract even with this setting",
-            calibration.nightNames.get(index));
+            calibration.nights.get(index).getName());
       }
     }
     AutoscalerConfig config = selected.config().autoscaler();

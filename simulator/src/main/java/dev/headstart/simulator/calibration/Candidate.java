@@ -3,6 +3,7 @@ package dev.headstart.simulator.calibration;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.Outcome;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One configuration, simulated on every recorded night.
@@ -17,6 +18,13 @@ record Candidate(String name, HeadstartConfig config, List<Outcome> outcomes) {
 
   boolean holdsEveryNight() {
     return countHeldNights() == outcomes.size();
+  }
+
+  boolean holdsTheNightsOf(Candidate other) {
+    return IntStream.range(0, outcomes.size())
+        .allMatch(
+            index ->
+                outcomes.get(index).contractHeld() || !other.outcomes.get(index).contractHeld());
   }
 
   double sumCoreSeconds() {

@@ -15,22 +15,21 @@ enum Cover {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  /** Applies {@code level}, a fraction of this setting's useful range. Configured floors remain. */
+  /**
+   * Applies {@code level}, a fraction of this setting's useful range. No cover is ever lowered: a
+   * few nights cannot show that the next one needs less.
+   */
   HeadstartConfig applyLevel(HeadstartConfig config, double level) {
     AutoscalerConfig autoscaler = config.autoscaler();
-    String key = "autoscaler." + getKey();
-    HeadstartConfig fixedCoverOnly = config.with("autoscaler.unwarned_rise", "0");
-    return switch (this) {
-      case ALERT_HEDGE ->
-          config.with(key, formatValue(Math.max(autoscaler.alertHedge(), 2 * level)));
-      case UNWARNED_RISE -> config.with(key, formatValue(level));
-      case STANDING_HEDGE ->
-          fixedCoverOnly.with(key, formatValue(Math.max(autoscaler.standingHedge(), 2 * level)));
-      case MIN_WORKERS ->
-          fixedCoverOnly.with(
-              key,
-              "" + Math.max(autoscaler.minWorkers(), Math.round(level * autoscaler.maxWorkers())));
-    };
+    return config.with(
+        "autoscaler." + getKey(),
+        switch (this) {
+          case ALERT_HEDGE -> formatValue(Math.max(autoscaler.alertHedge(), 2 * level));
+          case UNWARNED_RISE -> formatValue(Math.max(autoscaler.unwarnedRise(), level));
+          case STANDING_HEDGE -> formatValue(Math.max(autoscaler.standingHedge(), 2 * level));
+          case MIN_WORKERS ->
+              "" + Math.max(autoscaler.minWorkers(), Math.round(level * autoscaler.maxWorkers()));
+        });
   }
 
   private static String formatValue(double value) {

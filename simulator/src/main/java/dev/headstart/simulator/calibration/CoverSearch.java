@@ -7,6 +7,7 @@ import dev.headstart.simulator.Simulator;
 import dev.headstart.simulator.Trial;
 import dev.headstart.simulator.traffic.Workload;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Simulates the recorded nights to find the least cover that holds them. Not thread-safe. */
 final class CoverSearch {
@@ -22,40 +24,34 @@ final class CoverSearch {
 
   private static final int MAX_STEP = 63;
   private static final double STEP_RATIO = 1.06;
-  private static final double MIN_MARGIN = 0.03;
-  private static final double SINGLE_NIGHT_MARGIN = 0.15;
-
-  private static final double OUTLIER_MARGIN = 0.25;
   private static final int OUTLIER_STEP_COUNT = 4;
 
   private record RunKey(Workload night, HeadstartConfig config) {}
 
-  private final List<Workload> nights;
   private final int threadCount;
   private final Map<RunKey, Outcome> outcomes = new ConcurrentHashMap<>();
 
-  CoverSearch(List<Workload> nights, int threadCount) {
-    this.nights = nights;
+  CoverSearch(int threadCount) {
     this.threadCount = threadCount;
-  }
-
-  Candidate simulateConfig(String name, HeadstartConfig config) {
-    return new Candidate(name, config, runNights(nights, config));
   }
 
   /**
    * Bisects {@code cover} on top of {@code config}, and adds the margin. More cover is assumed to
    * lose no night, so each step runs only the nights that less cover has missed.
    *
+   * @param incumbent a configuration that holds {@code fittedNights}, or null
    * @return empty if no cover holds any night, or if too little cover already costs as much as
-   *     {@code incumbent}, which holds
+   *     {@code incumbent}
    */
-  Optional<Candidate> findCover(
-      String name, HeadstartConfig config, Cover cover, Candidate incumbent) {
-    List<Workload> openNights = nights;
-    if (!incumbent.holdsEveryNight()) {
-      openNights = selectNights(nights, cover.applyLevel(config, 1), true);
-    }
+  Optional<HeadstartConfig> findCover(
+      List<Workload> fittedNights,
+      HeadstartConfig config,
+      Cover cover,
+      @Nullable HeadstartConfig incumbent) {
+    List<Workload> openNights =
+        incumbent == null
+            ? selectNights(fittedNights, cover.applyLevel(config, 1), true)
+            : fittedNights;
     if (openNights.isEmpty()) {
       return Optional.empty();
     }
@@ -68,14 +64,13 @@ final class CoverSearch {
       List<Workload> missedNights = selectNights(openNights, tried, false);
       if (missedNights.isEmpty()) {
         heldStep = step;
-      } else if (isTooExpensive(openNights, tried, incumbent)) {
+      } else if (incumbent != null && isTooExpensive(openNights, tried, incumbent)) {
         return Optional.empty();
       } else {
         missedNightsByStep.put(step, missedNights);
         openNights = missedNights;
       }
     }
-    // Where most nights need far less than the hardest, the next one may need far more.
     int lowerStep = Math.max(0, heldStep - OUTLIER_STEP_COUNT);
     List<Workload> hardNights =
         selectNights(
@@ -83,24 +78,13 @@ final class CoverSearch {
             cover.applyLevel(config, getLevel(lowerStep)),
             false);
     double margin =
-        MIN_MARGIN
-            + (SINGLE_NIGHT_MARGIN + OUTLIER_MARGIN * (nights.size() - hardNights.size()))
-                / nights.size();
-    double level = Math.min(1, (1 + margin) * getLevel(heldStep));
-    return Optional.of(
-        simulateConfig(name + " and " + cover.getKey(), cover.applyLevel(config, level)));
+        Margins.getCoverMargin(fittedNights.size(), fittedNights.size() - hardNights.size());
+    return Optional.of(cover.applyLevel(config, Math.min(1, (1 + margin) * getLevel(heldStep))));
   }
 
   /** Returns whether {@code config} costs too much to replace {@code incumbent}. */
-  boolean isTooExpensive(HeadstartConfig config, Candidate incumbent) {
-    return isTooExpensive(nights, config, incumbent);
-  }
-
-  private boolean isTooExpensive(
-      List<Workload> tried, HeadstartConfig config, Candidate incumbent) {
-    return incumbent.holdsEveryNight()
-        && sumCoreSeconds(tried, config)
-            >= (1 - MIN_SAVING) * sumCoreSeconds(tried, incumbent.config());
+  boolean isTooExpensive(List<Workload> tried, HeadstartConfig config, HeadstartConfig incumbent) {
+    return sumCoreSeconds(tried, config) >= (1 - MIN_SAVING) * sumCoreSeconds(tried, incumbent);
   }
 
   private static double getLevel(int step) {
@@ -119,10 +103,18 @@ final class CoverSearch {
     return runNights(tried, config).stream().mapToDouble(Outcome::getCoreSeconds).sum();
   }
 
-  private List<Outcome> runNights(List<Workload> tried, HeadstartConfig config) {
+  List<Outcome> runNights(List<Workload> tried, HeadstartConfig config) {
+    return runPairs(tried, Collections.nCopies(tried.size(), config));
+  }
+
+  /** Runs each night with the configuration at the same index. */
+  List<Outcome> runPairs(List<Workload> tried, List<HeadstartConfig> configs) {
+    List<RunKey> keys =
+        IntStream.range(0, tried.size())
+            .mapToObj(index -> new RunKey(tried.get(index), configs.get(index)))
+            .toList();
     List<Outcome> results = new ArrayList<>();
-    ParallelRuns.runInOrder(
-        tried, threadCount, night -> runNight(new RunKey(night, config)), results::add);
+    ParallelRuns.runInOrder(keys, threadCount, this::runNight, results::add);
     return results;
   }
 

@@ -4,18 +4,21 @@ import static dev.headstart.simulator.calibration.SampleBounds.estimateLowerLimi
 import static dev.headstart.simulator.calibration.SampleBounds.estimateUpperLimit;
 
 import dev.headstart.autoscaler.feedback.RampEstimator;
+import dev.headstart.core.Json;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.config.SignalsConfig;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 
 /** Turns the recorded bursts and warnings into the limits that the autoscaler plans for. */
 final class LimitEstimator {
-  private static final double PEAK_MARGIN = 0.3;
   private static final double RAMP_MARGIN = 0.1;
   private static final double LEAD_MARGIN = 0.1;
   private static final double SHARE_MARGIN = 0.5;
@@ -36,10 +39,10 @@ final class LimitEstimator {
                 .flatMap(night -> night.bursts().stream())
                 .mapToDouble(RecordedBurst::peakRate),
             config.autoscaler().maxPeak().map(Rate::perSecond).orElse(ceiling),
-            PEAK_MARGIN,
+            Margins.PEAK,
             0);
     double highestRate = nights.stream().mapToDouble(RecordedNight::peakRate).max().orElse(0);
-    double limit = Math.max(burstLimit, (1 + PEAK_MARGIN) * highestRate);
+    double limit = Math.max(burstLimit, (1 + Margins.PEAK) * highestRate);
     return config.with(
         "autoscaler.max_peak", limit < ceiling ? (long) Math.ceil(limit) + "/s" : "");
   }
@@ -67,19 +70,17 @@ final class LimitEstimator {
 
   private static HeadstartConfig applyTimes(HeadstartConfig config, List<WarnedBurst> bursts) {
     AutoscalerConfig autoscaler = config.autoscaler();
-    double maxRampS = toSeconds(autoscaler.maxRamp());
     double minRampS =
         estimateLowerLimit(
             bursts.stream().mapToDouble(warned -> measureRampS(warned.burst(), config)),
             toSeconds(autoscaler.minRamp()),
             RAMP_MARGIN,
             NOISE_TOLERANCE);
-    double minLeadS =
-        estimateLowerLimit(
-            bursts.stream().mapToDouble(warned -> measurePeakLeadS(warned, maxRampS)),
-            toSeconds(autoscaler.minLead()),
-            LEAD_MARGIN,
-            NOISE_TOLERANCE);
+    double minLeadS = estimateLeadS(config, bursts);
+    double earliestOnsetS = estimateEarliestOnsetS(autoscaler, bursts);
+    double maxRampS =
+        Math.max(
+            Math.min(minRampS, toSeconds(autoscaler.getShortestRise())), minLeadS - earliestOnsetS);
     // An alert need only last from a burst's latest warning to its onset.
     double maxOnsetLeadS =
         estimateUpperLimit(
@@ -88,19 +89,72 @@ final class LimitEstimator {
             LEAD_MARGIN,
             0.03);
     double maxLeadS = Math.max(minLeadS, maxOnsetLeadS + Math.min(minRampS, maxRampS));
-    // One override, because each of the three is validated against the others.
+    Map<String, String> leadsBySignal = new TreeMap<>();
+    bursts.stream()
+        .flatMap(warned -> warned.warnings().stream().map(RecordedWarning::signal))
+        .distinct()
+        .forEach(
+            signal -> {
+              List<WarnedBurst> own =
+                  bursts.stream()
+                      .map(
+                          warned ->
+                              warned.filterWarnings(warning -> warning.signal().equals(signal)))
+                      .filter(WarnedBurst::hasWarning)
+                      .toList();
+              double leadS = Math.min(maxLeadS, estimateLeadS(config, own));
+              if (own.size() >= SampleBounds.MIN_SAMPLE_COUNT
+                  && leadS > (1 + LEAD_MARGIN) * minLeadS) {
+                leadsBySignal.put(signal, formatSeconds(leadS));
+              }
+            });
+    // One override, because the keys are validated against each other.
     return config.with(
         "autoscaler",
-        "{min_ramp: %s, min_lead: %s, max_lead: %s}"
-            .formatted(formatSeconds(minRampS), formatSeconds(minLeadS), formatSeconds(maxLeadS)));
+        "{min_ramp: %s, max_ramp: %s, min_lead: %s, max_lead: %s, signal_leads: %s}"
+            .formatted(
+                formatSeconds(minRampS),
+                formatSeconds(maxRampS),
+                formatSeconds(minLeadS),
+                formatSeconds(maxLeadS),
+                new String(Json.encode(leadsBySignal), StandardCharsets.UTF_8)));
   }
 
-  /** Caps the ramp, because the planner expects no onset before min_lead - max_ramp. */
-  private static double measurePeakLeadS(WarnedBurst warned, double maxRampS) {
+  /** Its margin is small, because min_lead already has one for a burst that is early and steep. */
+  private static double estimateEarliestOnsetS(AutoscalerConfig config, List<WarnedBurst> bursts) {
+    double configuredS = toSeconds(config.minLead().minus(config.maxRamp()));
+    double measuredS =
+        bursts.stream().mapToDouble(LimitEstimator::measureOnsetLeadS).min().orElse(configuredS)
+            / (1 + LEAD_MARGIN / 2);
+    boolean later = measuredS > configuredS && bursts.size() >= SampleBounds.MIN_SAMPLE_COUNT;
+    return later || measuredS < (1 - NOISE_TOLERANCE) * configuredS ? measuredS : configuredS;
+  }
+
+  private static double estimateLeadS(HeadstartConfig config, List<WarnedBurst> bursts) {
+    return estimateLowerLimit(
+        bursts.stream()
+            .mapToDouble(
+                warned -> measureOnsetLeadS(warned) + measureRiseS(warned.burst(), config)),
+        toSeconds(config.autoscaler().minLead()),
+        LEAD_MARGIN,
+        NOISE_TOLERANCE);
+  }
+
+  private static double measureOnsetLeadS(WarnedBurst warned) {
     WarnedBurst text = selectTextWarnings(warned);
     double textLeadS = text.hasWarning() ? text.getLongestLeadS() + TEXT_DETECTION_S : 0;
-    return Math.max(warned.getLongestLeadS(), textLeadS)
-        + Math.min(maxRampS, warned.burst().peakS() - warned.burst().onsetS());
+    return Math.max(warned.getLongestLeadS(), textLeadS);
+  }
+
+  /**
+   * Returns the longest design ramp to the ceiling that is as steep and as early as {@code burst}.
+   */
+  private static double measureRiseS(RecordedBurst burst, HeadstartConfig config) {
+    RampEstimator estimator = new RampEstimator(MAX_RAMP_MS);
+    estimator.recordRise(
+        burst.peakRate() / config.admission().ceiling().perSecond(),
+        1000L * (burst.peakS() - burst.onsetS()));
+    return Math.min(measureRampS(burst, config), estimator.getRampMs() / 1000.0);
   }
 
   /** Raises both keyword thresholds in proportion where every real warning was far above them. */

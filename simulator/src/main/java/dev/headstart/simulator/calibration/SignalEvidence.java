@@ -24,13 +24,10 @@ final class SignalEvidence {
 
   private final List<RecordedNight> nights;
   private final AutoscalerConfig config;
-  private final boolean withUnconfirmed;
 
-  /** With {@code withUnconfirmed}, a brief or weak text signal counts as a warning too. */
-  SignalEvidence(List<RecordedNight> nights, AutoscalerConfig config, boolean withUnconfirmed) {
+  SignalEvidence(List<RecordedNight> nights, AutoscalerConfig config) {
     this.nights = nights;
     this.config = config;
-    this.withUnconfirmed = withUnconfirmed;
   }
 
   /** Returns the configured signals, with the useful events and without the useless signals. */
@@ -43,11 +40,13 @@ final class SignalEvidence {
       selected.add(RecordedWarning.KEYWORD);
     }
     selected.addAll(config.signals().warningEvents());
+    // Without bursts, every signal looks useless.
+    int burstCount = nights.stream().mapToInt(night -> night.bursts().size()).sum();
     for (String signal : SIGNALS) {
       SignalWorth worth = measureWorth(signal, selected);
       if (worth.shouldEnable()) {
         selected.add(signal);
-      } else if (worth.shouldDisable()) {
+      } else if (worth.shouldDisable() && burstCount >= SampleBounds.MIN_SAMPLE_COUNT) {
         selected.remove(signal);
       }
     }
@@ -90,7 +89,7 @@ final class SignalEvidence {
         && leadS <= maxLeadS
         && warning.match().equals(burst.match())
         && warning.startS() >= burst.previousPeakS()
-        && (warning.confirmed() || withUnconfirmed || warning.endS() >= burst.onsetS());
+        && (warning.confirmed() || warning.endS() >= burst.onsetS());
   }
 
   private SignalWorth measureWorth(String signal, Set<String> selected) {

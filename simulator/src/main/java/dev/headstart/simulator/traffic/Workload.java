@@ -35,6 +35,7 @@ public final class Workload {
   private final Supplier<TraceExpander> expanders;
   private final Executor executor;
   private final double openingRate;
+  private boolean cachesIntervals = true;
   private @Nullable List<Interval> intervalsWithoutTexts;
   private @Nullable List<GroundTruth.Burst> bursts;
 
@@ -83,11 +84,24 @@ public final class Workload {
         Runnable::run);
   }
 
-  /** Returns this workload as a recording: every minute is a window of the contract. */
-  public Workload withoutTruth() {
-    return truth.isEmpty()
-        ? this
-        : new Workload(name, scale, durationS, events, Optional.empty(), expanders, executor);
+  /**
+   * Returns this workload without ground truth, so that every minute is a window of the contract.
+   * It is read again for every run, so that any number of nights fit in memory.
+   */
+  public Workload asRecording() {
+    Workload recording =
+        new Workload(name, scale, durationS, events, Optional.empty(), expanders, executor);
+    recording.cachesIntervals = false;
+    return recording;
+  }
+
+  /** Streams counts and events only. */
+  public void streamIntervalsWithoutTexts(Consumer<Interval> consumer) {
+    if (cachesIntervals) {
+      getIntervalsWithoutTexts().forEach(consumer);
+    } else {
+      readIntervals(durationS, false, consumer);
+    }
   }
 
   /** Streams the trace through the samplers, in bounded memory. */

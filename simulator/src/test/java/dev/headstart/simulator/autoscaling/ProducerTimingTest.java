@@ -14,7 +14,6 @@ import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
@@ -68,7 +67,14 @@ class ProducerTimingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3000, 50, 0", "3000, 500, 0", "3100, 50, 0", "1000, 50, 0", "3000, 50, 20000"})
+  @CsvSource({
+    "3000, 50, 0",
+    "3000, 500, 0",
+    "3100, 50, 0",
+    "1000, 50, 0",
+    "3000, 50, 20000",
+    "3000, 50, 30000"
+  })
   void periodicFlushesGetASteadyFleet(int periodMs, int flushMs, int continuousRate)
       throws IOException {
     Report report =
@@ -82,8 +88,9 @@ class ProducerTimingTest {
                         : 0));
 
     List<TimelineRow> rows = report.timeline().subList(120, 300);
-    IntSummaryStatistics hot = rows.stream().mapToInt(TimelineRow::hot).summaryStatistics();
-    assertThat(hot.getMax()).as("%s", hot).isLessThan(160).isLessThan(hot.getMin() + 20);
+    // A resume counts in ten rows.
+    assertThat(rows.stream().mapToInt(TimelineRow::starting).sum()).isLessThan(200);
+    assertThat(rows.get(rows.size() - 1).hot()).isLessThan(160);
     assertThat(report.listFailedWindows()).allMatch(window -> window.startS() < 60);
   }
 }

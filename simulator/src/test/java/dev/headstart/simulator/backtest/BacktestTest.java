@@ -52,7 +52,8 @@ class BacktestTest {
         .extracting(row -> row.nights().get(0).outcome().trial().config())
         .containsExactly(
             HeadstartConfig.DEFAULTS,
-            Calibrator.calibrate(List.of(training), HeadstartConfig.DEFAULTS, 2).getConfig());
+            Calibrator.calibrate(List.of(training), HeadstartConfig.DEFAULTS, false, 2)
+                .getConfig());
   }
 
   @Test

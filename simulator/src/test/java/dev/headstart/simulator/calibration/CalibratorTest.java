@@ -19,12 +19,15 @@ class CalibratorTest {
     return Workload.fromPlan(scenario.createPlan(seed), 1);
   }
 
-  private static Calibration calibrateOnTwoNights(Scenario scenario) {
+  private static Calibration calibrateNights(Scenario scenario) {
     return Calibrator.calibrate(
-        List.of(createNight(scenario, 1), createNight(scenario, 2)), HeadstartConfig.DEFAULTS, 2);
+        List.of(createNight(scenario, 1), createNight(scenario, 2), createNight(scenario, 4)),
+        HeadstartConfig.DEFAULTS,
+        false,
+        2);
   }
 
-  private static Outcome runThirdNight(Scenario scenario, HeadstartConfig config) {
+  private static Outcome runUnseenNight(Scenario scenario, HeadstartConfig config) {
     return Simulator.runTrial(createNight(scenario, 3), Trial.ofConfiguredPolicy(config));
   }
 
@@ -32,7 +35,7 @@ class CalibratorTest {
   void findsEachBurstInThePreviousOnesDecay() {
     Workload night = createNight(Scenario.BACK_TO_BACK, 1);
     List<GroundTruth.Burst> expectedBursts = night.getTruth().orElseThrow().bursts();
-    assertThat(NightScanner.scanNight(night.withoutTruth(), HeadstartConfig.DEFAULTS).bursts())
+    assertThat(NightScanner.scanNight(night.asRecording(), HeadstartConfig.DEFAULTS).bursts())
         .zipSatisfy(
             expectedBursts,
             (found, expected) -> {
@@ -44,25 +47,32 @@ class CalibratorTest {
 
   @Test
   void savesOnAnUnseenNightWhereEveryRampIsShallow() {
-    Calibration calibration = calibrateOnTwoNights(Scenario.REPEATED_BURSTS);
-    Outcome calibrated = runThirdNight(Scenario.REPEATED_BURSTS, calibration.getConfig());
-    Outcome defaults = runThirdNight(Scenario.REPEATED_BURSTS, HeadstartConfig.DEFAULTS);
+    Calibration calibration = calibrateNights(Scenario.REPEATED_BURSTS);
+    Outcome calibrated = runUnseenNight(Scenario.REPEATED_BURSTS, calibration.getConfig());
+    Outcome defaults = runUnseenNight(Scenario.REPEATED_BURSTS, HeadstartConfig.DEFAULTS);
     assertThat(calibrated.contractHeld()).isTrue();
     assertThat(calibrated.getCoreSeconds()).isLessThan(0.99 * defaults.getCoreSeconds());
     assertThat(CalibrationReport.formatReport(calibration))
-        .contains("bursts: 8, of which 8 had a warning", "min_ramp: ", "% less");
+        .contains(
+            "bursts: 12, of which 12 had a warning",
+            "min_ramp: ",
+            "% less",
+            "3 held",
+            "would save");
+    assertThat(calibration.getConfig().autoscaler().maxPeak()).isEmpty();
   }
 
   @Test
-  void becomesAReactivePolicyWhereNoSignalLeads() {
-    HeadstartConfig config = calibrateOnTwoNights(Scenario.UNWARNED).getConfig();
-    assertThat(config.autoscaler().policy()).isEqualTo(AutoscalerConfig.Policy.FEEDBACK);
-    assertThat(runThirdNight(Scenario.UNWARNED, config).totals().late()).isZero();
+  void addsCoverAndKeepsTheSignalsAfterAFewUnwarnedBursts() {
+    HeadstartConfig config = calibrateNights(Scenario.UNWARNED).getConfig();
+    assertThat(config.autoscaler().policy()).isEqualTo(AutoscalerConfig.Policy.SIGNAL);
+    assertThat(config.autoscaler().signals()).isEqualTo(AutoscalerConfig.DEFAULTS.signals());
+    assertThat(runUnseenNight(Scenario.UNWARNED, config).totals().late()).isZero();
   }
 
   @Test
   void changesNothingAfterTooFewBursts() {
-    Calibration calibration = calibrateOnTwoNights(Scenario.DEMO);
+    Calibration calibration = calibrateNights(Scenario.DEMO);
     assertThat(calibration.getConfig()).isEqualTo(HeadstartConfig.DEFAULTS);
     assertThat(CalibrationReport.formatReport(calibration)).contains("at least 8 recorded bursts");
   }
@@ -73,6 +83,7 @@ class CalibratorTest {
         Calibrator.calibrate(
             List.of(createNight(Scenario.DEMO, 1)),
             HeadstartConfig.DEFAULTS.with("autoscaler.max_workers", "100"),
+            false,
             1);
     assertThat(calibration.holdsEveryNight()).isFalse();
     assertThat(CalibrationReport.formatReport(calibration)).contains("on a night like demo");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -35,10 +34,10 @@ class LimitEstimatorTest {
       addWarning("goal", 0, 0);
       addBurst(25, 200_000);
     }
-    assertThat(estimateLimits().maxLead().toSeconds()).isBetween(41L, 60L);
+    assertThat(getLongestOnsetLeadS()).isBetween(26L, 40L);
     addWarning("goal", 0, 0);
     addBurst(120, 200_000);
-    assertThat(estimateLimits().maxLead()).isGreaterThan(Duration.ofSeconds(145));
+    assertThat(getLongestOnsetLeadS()).isGreaterThan(130);
   }
 
   @Test
@@ -67,6 +66,30 @@ class LimitEstimatorTest {
     assertThat(estimateLimits().signals()).isEqualTo(AutoscalerConfig.DEFAULTS.signals());
   }
 
+  @Test
+  void givesASignalThatWarnsEarlierItsOwnLead() {
+    for (int index = 0; index < 16; index++) {
+      addWarning(index % 2 == 0 ? "goal" : "penalty", 0, 0);
+      addBurst(index % 2 == 0 ? 15 : 60, 600_000);
+    }
+
+    assertThat(estimateLimits().getExtraLeadMs("goal")).isZero();
+    assertThat(estimateLimits().getExtraLeadMs("penalty")).isBetween(30_000L, 45_000L);
+  }
+
+  @Test
+  void disablesNoSignalWithoutBursts() {
+    for (int index = 0; index < 20; index++) {
+      addWarning("goal", 0, 0);
+    }
+
+    assertThat(estimateLimits().signals()).isEqualTo(AutoscalerConfig.DEFAULTS.signals());
+  }
+
+  private long getLongestOnsetLeadS() {
+    return estimateLimits().maxLead().minus(estimateLimits().getShortestRise()).toSeconds();
+  }
+
   private void addWarning(String signal, int durationS, double share) {
     nowS += 300;
     warnings.add(new RecordedWarning("m1", signal, nowS, nowS + durationS, true, share));
@@ -79,7 +102,7 @@ class LimitEstimatorTest {
 
   private AutoscalerConfig estimateLimits() {
     List<RecordedNight> nights = List.of(new RecordedNight(bursts, warnings, 0));
-    SignalEvidence evidence = new SignalEvidence(nights, AutoscalerConfig.DEFAULTS, false);
+    SignalEvidence evidence = new SignalEvidence(nights, AutoscalerConfig.DEFAULTS);
     Set<String> signals = evidence.selectSignals();
     HeadstartConfig config = LimitEstimator.applyPeak(HeadstartConfig.DEFAULTS, nights);
     return LimitEstimator.applySignals(config, signals, evidence.listBursts(signals)).autoscaler();
