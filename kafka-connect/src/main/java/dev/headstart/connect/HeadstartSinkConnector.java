@@ -7,6 +7,7 @@ import java.util.Map;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.sink.SinkConnector;
 
@@ -39,8 +40,14 @@ public final class HeadstartSinkConnector extends SinkConnector {
 
   @Override
   public void start(Map<String, String> connectorProperties) {
-    new ClusterConnection(new AbstractConfig(SETTINGS, connectorProperties, false), Role.PRODUCE)
-        .close();
+    AbstractConfig settings = new AbstractConfig(SETTINGS, connectorProperties, false);
+    String topics = connectorProperties.getOrDefault(TOPICS_CONFIG, "").strip();
+    if (!topics.isEmpty()
+        && !List.of(topics.split("\\s*,\\s*")).containsAll(settings.getList(EVENT_TOPICS))) {
+      throw new ConfigException(
+          EVENT_TOPICS, settings.getList(EVENT_TOPICS), "each must also be in 'topics'");
+    }
+    new ClusterConnection(settings, Role.PRODUCE).close();
     properties = connectorProperties;
   }
 

@@ -80,6 +80,7 @@ public final class HeadstartSinkTask extends SinkTask {
   @Override
   public void put(Collection<SinkRecord> records) {
     threads.throwIfFailed();
+    deadLetters.runPendingReports();
     List<SinkRecord> all = List.copyOf(records);
     for (int start = 0, end = 1; start < all.size(); start = end++) {
       TopicPartition partition = getPartition(all.get(start));

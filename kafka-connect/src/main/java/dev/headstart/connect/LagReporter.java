@@ -28,6 +28,9 @@ final class LagReporter {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final int SAMPLE_SIZE = 50;
 
+  /** The limit of {@code POST /v1/demand}. */
+  private static final long MAX_DEMAND_COUNT = 1_000_000;
+
   private final ClusterConnection connection;
   private final Map<String, Object> consumerSettings =
       new HashMap<>(
@@ -96,7 +99,7 @@ final class LagReporter {
           long count =
               Objects.requireNonNull(assigned.get(partition)).recordEndOffset(endOffset, nowMs);
           if (count > 0) {
-            demandCounts.put(partition, count);
+            demandCounts.put(partition, Math.min(count, MAX_DEMAND_COUNT));
             consumer.seek(partition, Math.max(0, endOffset - SAMPLE_SIZE));
           }
         });

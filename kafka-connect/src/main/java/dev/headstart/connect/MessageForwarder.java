@@ -147,7 +147,7 @@ final class MessageForwarder implements TaskThreads.Loop {
       }
     }
     throw new ConnectException(
-        "the records from offset %d differ from the batch that producer %s saved there: the topic was recreated or compacted, or a transformation changed; change %s to continue from the committed offset"
+        "the records from offset %d differ from the batch that producer %s saved there: the topic was recreated or compacted, or a transformation changed; check the connector's offsets, and change %s"
             .formatted(sequence - 1, producerId, HeadstartSinkConnector.PRODUCER_PREFIX));
   }
 

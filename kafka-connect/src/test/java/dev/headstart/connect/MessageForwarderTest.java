@@ -83,15 +83,15 @@ class MessageForwarderTest {
   private final class Task {
     final PartitionBuffer buffer = new PartitionBuffer();
     final Future<?> forwarder;
+    final DeadLetterQueue deadLetters =
+        new DeadLetterQueue(
+            (record, error) -> {
+              deadOffsets.add(record.kafkaOffset());
+              return CompletableFuture.completedFuture(null);
+            });
     long nextOffset = committedOffset;
 
     Task(TaskThreads threads) {
-      DeadLetterQueue deadLetters =
-          new DeadLetterQueue(
-              (record, error) -> {
-                deadOffsets.add(record.kafkaOffset());
-                return CompletableFuture.completedFuture(null);
-              });
       forwarder =
           threads.startLoop(
               "task",
@@ -109,6 +109,7 @@ class MessageForwarderTest {
               .filter(record -> record.kafkaOffset() >= nextOffset)
               .limit(maxCount)
               .toList();
+      deadLetters.runPendingReports();
       buffer.addRecords(records);
       records.forEach(record -> nextOffset = record.kafkaOffset() + 1);
       buffer.pollSeekOffset().ifPresent(offset -> nextOffset = offset);

@@ -3,6 +3,7 @@ package dev.headstart.benchmarks.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.Json;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -26,7 +27,7 @@ final class TopicLoad implements AutoCloseable {
   private final SplittableRandom random = new SplittableRandom(1);
   private final long[] countsByPlayer = new long[PLAYER_COUNT];
   private final AtomicLong sentCount = new AtomicLong();
-  private volatile List<String> encodedTexts = List.of();
+  private volatile List<byte[]> encodedTexts = List.of();
 
   /** {@code hotShare} of the messages have one key. */
   TopicLoad(String bootstrapServers, String match, double hotShare, List<String> texts) {
@@ -49,7 +50,7 @@ final class TopicLoad implements AutoCloseable {
   }
 
   void setTexts(List<String> texts) {
-    encodedTexts = texts.stream().map(text -> new String(Json.encode(text), UTF_8)).toList();
+    encodedTexts = texts.stream().map(Json::encode).toList();
   }
 
   long getSentCount() {
@@ -65,21 +66,28 @@ final class TopicLoad implements AutoCloseable {
         LockSupport.parkNanos(1_000_000);
       }
       int player = random.nextDouble() < hotShare ? 0 : random.nextInt(PLAYER_COUNT);
-      List<String> texts = encodedTexts;
-      sendRecord(
-          "messages",
-          match + "/" + player,
-          "{\"match\":\""
-              + match
-              + "\",\"player\":\""
-              + player
-              + "\",\"id\":"
-              + ++countsByPlayer[player]
-              + ",\"time_ms\":"
-              + scheduledMs
-              + ",\"text\":"
-              + texts.get(random.nextInt(texts.size()))
-              + "}");
+      List<byte[]> texts = encodedTexts;
+      byte[] text = texts.get(random.nextInt(texts.size()));
+      byte[] fields =
+          ("{\"match\":\""
+                  + match
+                  + "\",\"player\":\""
+                  + player
+                  + "\",\"id\":"
+                  + ++countsByPlayer[player]
+                  + ",\"time_ms\":"
+                  + scheduledMs
+                  + ",\"text\":")
+              .getBytes(UTF_8);
+      byte[] value =
+          ByteBuffer.allocate(fields.length + text.length + 1)
+              .put(fields)
+              .put(text)
+              .put((byte) '}')
+              .array();
+      var unused =
+          producer.send(
+              new ProducerRecord<>("messages", (match + "/" + player).getBytes(UTF_8), value));
       sentCount.incrementAndGet();
     }
     producer.flush();
