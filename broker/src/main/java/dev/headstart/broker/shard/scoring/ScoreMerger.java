@@ -19,6 +19,7 @@ final class ScoreMerger {
   private final long[] missingOffsets = new long[Stripes.COUNT];
   private final List<Deque<Arrival>> queues = new ArrayList<>();
   private long nextOffset;
+  private long advancedAtNs = System.nanoTime();
 
   ScoreMerger(long firstOffset, ScoreListener listener) {
     this.listener = listener;
@@ -56,6 +57,7 @@ final class ScoreMerger {
     for (Arrival next; (next = queues.get(getBlockingStripe()).poll()) != null; ) {
       listener.onScores(nextOffset, next.scores().scores(), next.scores().models());
       nextOffset = next.scores().getEndOffset();
+      advancedAtNs = nowNs;
     }
   }
 
@@ -67,6 +69,11 @@ final class ScoreMerger {
   /** Returns the stripe of the first offset without a score. */
   synchronized int getBlockingStripe() {
     return Stripes.getStripe(nextOffset);
+  }
+
+  /** Returns the time since the last score was passed on. */
+  synchronized long getStallNs(long nowNs) {
+    return nowNs - advancedAtNs;
   }
 
   /** Returns how long scores of other stripes have waited for {@link #getBlockingStripe}. */

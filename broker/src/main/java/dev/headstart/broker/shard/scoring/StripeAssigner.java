@@ -32,7 +32,10 @@ final class StripeAssigner {
   /** Longer than a restart and its catch-up, which a broker should finish without this load. */
   private static final long EXCLUSION_NS = SECONDS.toNanos(30);
 
-  private static final long MAX_STRIPE_LAG_NS = MILLISECONDS.toNanos(500);
+  private static final long MAX_STALL_NS = MILLISECONDS.toNanos(400);
+
+  /** Generous, because in an overload the leader has even less CPU time than a lagging follower. */
+  private static final long MAX_STRIPE_LAG_NS = MILLISECONDS.toNanos(1200);
 
   /** A stripe that has changed its owner lags through no fault of the new one. */
   private static final long LAG_GRACE_NS = SECONDS.toNanos(2);
@@ -146,9 +149,10 @@ final class StripeAssigner {
           }
         });
     int blockingStripe = merger.getBlockingStripe();
+    long lagNs = merger.getLongestWaitNs(nowNs);
     if (!isLocal(blockingStripe)
         && nowNs - reassignedAtNs > LAG_GRACE_NS
-        && merger.getLongestWaitNs(nowNs) > MAX_STRIPE_LAG_NS) {
+        && (lagNs > MAX_STRIPE_LAG_NS || Math.min(lagNs, merger.getStallNs(nowNs)) > MAX_STALL_NS)) {
       excludeFollower(ownerIds[blockingStripe], "its scores lag", nowNs);
     }
   }
