@@ -153,6 +153,12 @@ final class Attempt implements Closeable {
   }
 
   void checkTimeout(long nowNs, EndpointSet endpoints) {
+    if (write && waiting && endpoint.hasFailed() && endpoints.hasWriteSince(nowNs - timeoutNs / 4)
+        && !endpoint.hasWriteSince(nowNs - timeoutNs / 2)) {
+      // Another request has already waited for this broker in vain.
+      timedOut = true;
+      httpRequest.cancel();
+    }
     if (!waiting || nowNs - waitStartNs.get() < timeoutNs / 2) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.headstart.benchmarks.cluster;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.headstart.benchmarks.ScratchDirectory;
@@ -109,6 +110,11 @@ public final class BenchmarkCluster implements AutoCloseable {
 
   /** Replays {@link #getTraceFile}, prints its progress and summary, and writes its report. */
   public Measurement replayTrace(double scale) throws IOException, InterruptedException {
+    return replayTrace(scale, null);
+  }
+
+  /** {@code part} can fix the time at which the trace starts. */
+  Measurement replayTrace(double scale, ReplaySettings.@Nullable Part part) throws IOException, InterruptedException {
     ReplaySettings settings =
         new ReplaySettings(
             getTraceFile(),
@@ -117,10 +123,10 @@ public final class BenchmarkCluster implements AutoCloseable {
             textsFile,
             0,
             ReplaySettings.DEFAULT_DRAIN_TIMEOUT,
-            null);
+            part);
     try (BrokerUsage usage =
         new BrokerUsage(
-            cluster.getBrokers().stream().map(node -> node.getProcess().toHandle()).toList())) {
+            cluster.getBrokers())) {
       ReplayResult result =
           Replayer.replayTrace(
               new ClusterProbe(cluster).getClientConfig(), settings, System.out::println);

@@ -1,5 +1,8 @@
 package dev.headstart.benchmarks.cluster;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.headstart.cli.local.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,11 +19,15 @@ final class BrokerUsage implements AutoCloseable {
 
   record Sample(long timeNs, long cpuNs) {}
 
-  private final List<ProcessHandle> brokers;
+  private final List<NodeProcess> brokers;
+
+  /** Keeps the time of a process that has been replaced. */
+  private final Map<Long, Long> cpuNsByPid = new HashMap<>();
+
   private final List<Sample> samples = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
-  BrokerUsage(List<ProcessHandle> brokers) {
+  BrokerUsage(List<NodeProcess> brokers) {
     this.brokers = brokers;
     var unused = timer.scheduleWithFixedDelay(this::addSample, 0, 1, TimeUnit.SECONDS);
   }
@@ -46,8 +53,8 @@ final class BrokerUsage implements AutoCloseable {
   /** Returns the largest resident set that any broker has had. Requires Linux. */
   double readPeakMemoryGib() throws IOException {
     long peakKib = 0;
-    for (ProcessHandle broker : brokers) {
-      for (String line : Files.readAllLines(Path.of("/proc/" + broker.pid() + "/status"))) {
+    for (NodeProcess broker : brokers) {
+      for (String line : Files.readAllLines(Path.of("/proc/" + broker.getProcess().pid() + "/status"))) {
         if (line.startsWith("VmHWM:")) {
           peakKib = Math.max(peakKib, Long.parseLong(line.replaceAll("\\D", "")));
         }
@@ -62,10 +69,11 @@ final class BrokerUsage implements AutoCloseable {
   }
 
   private void addSample() {
-    long cpuNs =
-        brokers.stream()
-            .mapToLong(broker -> broker.info().totalCpuDuration().orElse(Duration.ZERO).toNanos())
-            .sum();
+    for (NodeProcess broker : brokers) {
+      Process process = broker.getProcess();
+      process.info().totalCpuDuration().ifPresent(time -> cpuNsByPid.put(process.pid(), time.toNanos()));
+    }
+    long cpuNs = cpuNsByPid.values().stream().mapToLong(Long::longValue).sum();
     samples.add(new Sample(System.nanoTime(), cpuNs));
   }
 }

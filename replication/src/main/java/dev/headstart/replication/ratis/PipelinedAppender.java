@@ -70,6 +70,7 @@ final class PipelinedAppender extends LogAppenderBase {
   private final long initialNextIndex;
   private final List<RaftPeer> previousVoters;
   private final long heartbeatIntervalNs;
+  private final CatchUpThrottle catchUp;
   private final ReentrantLock lock = new ReentrantLock();
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicBoolean heartbeatRequested = new AtomicBoolean(true);
@@ -102,6 +103,7 @@ final class PipelinedAppender extends LogAppenderBase {
     this.initialNextIndex = getRaftLog().getNextIndex();
     this.previousVoters = JointConsensus.findPreviousVoters(getRaftLog());
     this.heartbeatIntervalNs = context.getElectionTimeoutNs() / 3;
+    this.catchUp = new CatchUpThrottle(context.getElectionTimeoutNs(), System.nanoTime());
   }
 
   @Override
@@ -237,7 +239,7 @@ final class PipelinedAppender extends LogAppenderBase {
     boolean hasEntries = !probing && nextIndex < getRaftLog().getNextIndex();
     boolean isDue =
         hasEntries
-            ? appends.size() < MAX_APPENDS_IN_FLIGHT
+            ? appends.size() < getWindowSize(nextIndex)
             : appends.isEmpty()
                 && (probing
                     || (mayAnnounce && sentCommitIndex < getRaftLog().getLastCommittedIndex()));
@@ -266,6 +268,13 @@ final class PipelinedAppender extends LogAppenderBase {
     }
     getFollower().updateNextIndex(nextIndex + entries.size());
     return true;
+  }
+
+  private int getWindowSize(long nextIndex) {
+    RaftLog log = getRaftLog();
+    return catchUp.shouldYield(nextIndex, log.getLastCommittedIndex(), log.getNextIndex() - 1, System.nanoTime())
+        ? 1
+        : MAX_APPENDS_IN_FLIGHT;
   }
 
   private List<LogEntryProto> readBatch(long firstIndex) throws IOException {

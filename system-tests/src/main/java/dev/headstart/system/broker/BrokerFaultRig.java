@@ -78,7 +78,7 @@ public final class BrokerFaultRig {
     try {
       Thread.sleep(FAULT_DELAY_MS);
       started.await();
-      injectFault(fault);
+      injectFault(fault, hotShard);
       ReplayResult result = replay.get();
       probe.awaitReady(TIMEOUT, status -> {});
       return result;
@@ -91,8 +91,9 @@ public final class BrokerFaultRig {
     return sendAdminRequest("GET", "cluster", null);
   }
 
-  private void injectFault(BrokerFault fault) throws IOException, InterruptedException {
-    GroupView group = awaitHotGroup();
+  /** Applies {@code fault} to the leader of {@code shard}, and returns once it has ended. */
+  public void injectFault(BrokerFault fault, int shard) throws IOException, InterruptedException {
+    GroupView group = awaitGroup(shard);
     int leaderId = Objects.requireNonNull(group.leaderId());
     NodeProcess leader = cluster.getBrokers().get(leaderId);
     switch (fault) {
@@ -117,31 +118,31 @@ public final class BrokerFaultRig {
           probe.awaitReady(TIMEOUT, status -> {});
         }
       }
-      case MOVE_LEADER -> moveHotShard(id -> id != leaderId && group.getReplicaIds().contains(id));
-      case MOVE_SHARD -> moveHotShard(id -> !group.getReplicaIds().contains(id));
+      case MOVE_LEADER -> moveShard(shard, id -> id != leaderId && group.getReplicaIds().contains(id));
+      case MOVE_SHARD -> moveShard(shard, id -> !group.getReplicaIds().contains(id));
     }
     cluster.startStoppedNodes();
   }
 
-  private GroupView awaitHotGroup() throws IOException, InterruptedException {
+  private GroupView awaitGroup(int shard) throws IOException, InterruptedException {
     for (long waitedMs = 0; waitedMs < TIMEOUT.toMillis(); waitedMs += 100) {
-      GroupView group = fetchLayout().findGroup(GroupId.ofShard(hotShard).toString()).orElseThrow();
+      GroupView group = fetchLayout().findGroup(GroupId.ofShard(shard).toString()).orElseThrow();
       if (group.leaderId() != null
           && group.replicas().stream().allMatch(replica -> replica.problem() == null)) {
         return group;
       }
       Thread.sleep(100);
     }
-    throw new IOException("shard " + hotShard + " has no leader with caught-up followers");
+    throw new IOException("shard " + shard + " has no leader with caught-up followers");
   }
 
-  private void moveHotShard(IntPredicate isTarget) throws IOException {
+  private void moveShard(int shard, IntPredicate isTarget) throws IOException {
     int targetId =
         IntStream.range(0, cluster.getBrokers().size())
             .filter(isTarget)
             .findFirst()
             .orElseThrow(() -> new InvalidInputException("this fault needs at least 4 brokers"));
-    sendAdminRequest("POST", "shards/" + hotShard + "/move", Json.encode(Map.of("to", targetId)));
+    sendAdminRequest("POST", "shards/" + shard + "/move", Json.encode(Map.of("to", targetId)));
   }
 
   private ClusterLayout sendAdminRequest(String method, String path, byte @Nullable [] body)

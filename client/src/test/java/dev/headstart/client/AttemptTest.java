@@ -1,0 +1,83 @@
+package dev.headstart.client;
+
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The timeout is longer than each test, so only the evidence can end an attempt. */
+@Timeout(60)
+class AttemptTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+  private static final Request WRITE =
+      new Request(Role.PRODUCE, "PUT", "/", new ByteArrayEntity(new byte[1], ContentType.TEXT_PLAIN));
+
+  @Test
+  void writeToAFailedBrokerEndsOnceAnotherBrokerAcknowledges() throws IOException {
+    try (StubBroker first = new StubBroker(StubBroker.ACCEPTED);
+        StubBroker second = new StubBroker(StubBroker.ACCEPTED);
+        HttpTransport transport =
+            new HttpTransport(ClientConfig.of(List.of(first.getUrl(), second.getUrl())))) {
+      List<Endpoint> endpoints = transport.endpoints.listEndpoints();
+      endpoints.get(0).recordFailure(System.nanoTime());
+      try (Attempt attempt = transport.createAttempt(endpoints.get(0), WRITE, TIMEOUT)) {
+        attempt.checkTimeout(System.nanoTime(), transport.endpoints);
+        assertThat(transport.startAttempt(attempt)).isEqualTo(200);
+      }
+
+      endpoints.get(1).recordWrite(System.nanoTime());
+      try (Attempt attempt = transport.createAttempt(endpoints.get(0), WRITE, TIMEOUT)) {
+        attempt.checkTimeout(System.nanoTime(), transport.endpoints);
+        assertThatThrownBy(() -> transport.startAttempt(attempt))
+            .isInstanceOf(SocketTimeoutException.class);
+      }
+    }
+  }
+
+  @Test
+  void silentStreamEndsAfterHalfItsTimeoutIfAnotherBrokerAnswersPolls() throws IOException {
+    StubBroker.Reply oneByte =
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write('\n');
+          exchange.getResponseBody().flush();
+          StubBroker.SILENCE.writeTo(exchange);
+        };
+    try (StubBroker silent = new StubBroker(oneByte);
+        StubBroker healthy = new StubBroker(StubBroker.ACCEPTED);
+        HttpTransport transport =
+            new HttpTransport(ClientConfig.of(List.of(silent.getUrl(), healthy.getUrl())));
+        Attempt attempt =
+            transport.createAttempt(
+                transport.endpoints.listEndpoints().get(0),
+                Request.ofGet(Role.CONSUME, "/"),
+                TIMEOUT)) {
+      transport.startAttempt(attempt);
+      attempt.readBytes(new byte[1], 0, 1, TIMEOUT);
+      CompletableFuture<?> checks =
+          CompletableFuture.runAsync(
+              () -> {
+                while (!transport.isClosed()) {
+                  long laterNs = System.nanoTime() + TIMEOUT.toNanos() * 3 / 4;
+                  transport.endpoints.listEndpoints().get(1).recordPoll(laterNs);
+                  attempt.checkTimeout(laterNs, transport.endpoints);
+                  LockSupport.parkNanos(1_000_000);
+                }
+              },
+              task -> new Thread(task).start());
+
+      assertThatThrownBy(() -> attempt.readBytes(new byte[1], 0, 1, TIMEOUT))
+          .isInstanceOf(SocketTimeoutException.class);
+      assertThat(checks).isNotCompletedExceptionally();
+    }
+  }
+}
