@@ -153,19 +153,13 @@ final class Attempt implements Closeable {
   }
 
   void checkTimeout(long nowNs, EndpointSet endpoints) {
-    if (write && waiting && endpoint.hasFailed() && endpoints.hasWriteSince(nowNs - timeoutNs / 4)
-        && !endpoint.hasWriteSince(nowNs - timeoutNs / 2)) {
-      // Another request has already waited for this broker in vain.
-      timedOut = true;
-      httpRequest.cancel();
-    }
     if (!waiting || nowNs - waitStartNs.get() < timeoutNs / 2) {
       return;
     }
     long limitNs = timeoutNs;
     if (endpoint.hasWriteSince(nowNs - limitNs / 2)) {
       limitNs *= write ? 3 : 1;
-    } else if (endpoints.hasWriteSince(nowNs - limitNs / 4)
+    } else if (endpoints.hasWritesThroughout(nowNs - limitNs / 6, nowNs - limitNs / 4)
         || (streaming
             && !endpoint.hasPollSince(nowNs - limitNs / 2)
             && endpoints.hasOtherPollSince(endpoint, nowNs - limitNs / 4))) {

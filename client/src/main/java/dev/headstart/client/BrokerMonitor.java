@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -17,21 +18,25 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the broker list current, and returns a suspected broker to use once its {@code /readyz}
- * answers 200, so that no batch is spent on finding out. Runs on its own thread.
+ * answers 200, so that no batch is spent on finding out. Each task and each probe has its own
+ * thread, so a silent broker delays no other.
  */
 final class BrokerMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerMonitor.class);
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(5);
   private static final long DISCOVERY_INTERVAL_MS = 10_000;
-  private static final long PROBE_INTERVAL_MS = 250;
+  private static final long PROBE_INTERVAL_MS = 50;
   private static final long READINESS_INTERVAL_MS = 500;
+  private static final int TASK_COUNT = 3;
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)localhost|127\\.[0-9.]+|\\[::1]");
 
   private final HttpTransport transport;
   private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(
-          task -> HttpTransport.createDaemon("headstart-monitor", task));
+      Executors.newScheduledThreadPool(
+          TASK_COUNT, task -> HttpTransport.createDaemon("headstart-monitor", task));
+  private final ExecutorService probes =
+      Executors.newCachedThreadPool(task -> HttpTransport.createDaemon("headstart-probe", task));
 
   BrokerMonitor(HttpTransport transport) {
     this.transport = transport;
@@ -118,8 +123,8 @@ final class BrokerMonitor implements AutoCloseable {
 
   private void probeSuspectedBrokers() {
     for (Endpoint endpoint : transport.endpoints.listEndpoints()) {
-      if (endpoint.claimProbe(System.nanoTime()) && isReady(endpoint)) {
-        endpoint.recordPassedProbe();
+      if (endpoint.claimProbe(System.nanoTime())) {
+        probes.execute(() -> endpoint.completeProbe(isReady(endpoint)));
       }
     }
   }
@@ -127,5 +132,6 @@ final class BrokerMonitor implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
+    probes.shutdownNow();
   }
 }

@@ -5,17 +5,25 @@ import java.util.concurrent.TimeUnit;
 
 /** One broker URL and what this client has observed of it. Thread-safe. */
 final class Endpoint {
-  private static final long MIN_PROBE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  /**
+   * Short, because the other brokers may not be able to carry the load of a wrongly suspected one.
+   */
+  private static final long MIN_PROBE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_WRITE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long MAX_PROBE_DELAY_NS = TimeUnit.SECONDS.toNanos(16);
 
   private final URI url;
   private long lastWriteNs = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
   private volatile long lastPollNs = lastWriteNs;
+  private long firstWriteNs = lastWriteNs;
+  private boolean probing;
   private long lastFailureNs;
   private long nextProbeNs;
   private long probeDelayNs = MIN_PROBE_DELAY_NS;
   private boolean suspected;
-  private volatile boolean lagging;
+  private boolean lagging;
 
   Endpoint(URI url) {
     this.url = url;
@@ -27,6 +35,9 @@ final class Endpoint {
 
   /** Records an acknowledged write, which proves that the broker reaches a quorum. */
   synchronized void recordWrite(long nowNs) {
+    if (nowNs - lastWriteNs > MAX_WRITE_GAP_NS) {
+      firstWriteNs = nowNs;
+    }
     lastWriteNs = nowNs;
     probeDelayNs = MIN_PROBE_DELAY_NS;
     suspected = false;
@@ -51,18 +62,20 @@ final class Endpoint {
     lastFailureNs = nowNs;
   }
 
-  /** Returns whether a readiness probe is due, and if so schedules the next one. */
+  /** Returns whether a readiness probe is due. If so, {@link #completeProbe} must follow. */
   synchronized boolean claimProbe(long nowNs) {
-    if (!suspected || nowNs - nextProbeNs < 0) {
+    if (!suspected || probing || nowNs - nextProbeNs < 0) {
       return false;
     }
-    nextProbeNs = nowNs + 2 * MIN_PROBE_DELAY_NS;
+    probing = true;
+    nextProbeNs = nowNs + PROBE_INTERVAL_NS;
     return true;
   }
 
-  synchronized void recordPassedProbe() {
-    lagging = false;
-    suspected = false;
+  synchronized void completeProbe(boolean isReady) {
+    probing = false;
+    lagging &= !isReady;
+    suspected &= !isReady;
   }
 
   synchronized boolean isSuspected() {
@@ -70,7 +83,7 @@ final class Endpoint {
   }
 
   /** A lagging broker still answers, but slowly, because it reads through other brokers. */
-  void setLagging(boolean lagging) {
+  synchronized void setLagging(boolean lagging) {
     this.lagging = lagging;
   }
 
@@ -78,12 +91,17 @@ final class Endpoint {
     return suspected;
   }
 
-  boolean isLagging() {
+  synchronized boolean isLagging() {
     return lagging;
   }
 
   synchronized boolean hasWriteSince(long timeNs) {
     return lastWriteNs - timeNs >= 0;
+  }
+
+  /** True if the latest series of acknowledgements without a gap had begun at {@code timeNs}. */
+  synchronized boolean wasWritingAt(long timeNs) {
+    return firstWriteNs - timeNs <= 0;
   }
 
   synchronized long getFailureAgeNs(long nowNs) {

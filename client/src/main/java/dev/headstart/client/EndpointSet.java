@@ -66,7 +66,12 @@ final class EndpointSet {
         .anyMatch(endpoint -> !endpoint.equals(excluded) && endpoint.hasPollSince(timeNs));
   }
 
-  boolean hasWriteSince(long timeNs) {
-    return listEndpoints().stream().anyMatch(endpoint -> endpoint.hasWriteSince(timeNs));
+  /**
+   * True if a broker has acknowledged since {@code recentNs}, and began to before {@code startNs}.
+   * After an election the new leader acknowledges first, which says nothing against the others.
+   */
+  boolean hasWritesThroughout(long startNs, long recentNs) {
+    return listEndpoints().stream()
+        .anyMatch(endpoint -> endpoint.hasWriteSince(recentNs) && endpoint.wasWritingAt(startNs));
   }
 }

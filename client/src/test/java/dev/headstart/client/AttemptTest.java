@@ -1,7 +1,5 @@
 package dev.headstart.client;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,36 +7,46 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The timeout is longer than each test, so only the evidence can end an attempt. */
 @Timeout(60)
 class AttemptTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final Request WRITE =
-      new Request(Role.PRODUCE, "PUT", "/", new ByteArrayEntity(new byte[1], ContentType.TEXT_PLAIN));
+      new Request(
+          Role.PRODUCE, "PUT", "/", new ByteArrayEntity(new byte[1], ContentType.TEXT_PLAIN));
 
-  @Test
-  void writeToAFailedBrokerEndsOnceAnotherBrokerAcknowledges() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void writeEndsEarlyOnlyIfAnotherBrokerHasAcknowledgedForAWhile(boolean isLasting)
+      throws IOException {
     try (StubBroker first = new StubBroker(StubBroker.ACCEPTED);
         StubBroker second = new StubBroker(StubBroker.ACCEPTED);
         HttpTransport transport =
-            new HttpTransport(ClientConfig.of(List.of(first.getUrl(), second.getUrl())))) {
-      List<Endpoint> endpoints = transport.endpoints.listEndpoints();
-      endpoints.get(0).recordFailure(System.nanoTime());
-      try (Attempt attempt = transport.createAttempt(endpoints.get(0), WRITE, TIMEOUT)) {
-        attempt.checkTimeout(System.nanoTime(), transport.endpoints);
-        assertThat(transport.startAttempt(attempt)).isEqualTo(200);
+            new HttpTransport(ClientConfig.of(List.of(first.getUrl(), second.getUrl())));
+        Attempt attempt =
+            transport.createAttempt(transport.endpoints.listEndpoints().get(0), WRITE, TIMEOUT)) {
+      long laterNs = System.nanoTime() + TIMEOUT.toNanos() * 3 / 4;
+      long firstWriteNs = isLasting ? laterNs - TIMEOUT.toNanos() / 2 : laterNs;
+      for (long timeNs = firstWriteNs; timeNs - laterNs <= 0; timeNs += 100_000_000) {
+        transport.endpoints.listEndpoints().get(1).recordWrite(timeNs);
       }
 
-      endpoints.get(1).recordWrite(System.nanoTime());
-      try (Attempt attempt = transport.createAttempt(endpoints.get(0), WRITE, TIMEOUT)) {
-        attempt.checkTimeout(System.nanoTime(), transport.endpoints);
+      attempt.checkTimeout(laterNs, transport.endpoints);
+
+      if (isLasting) {
         assertThatThrownBy(() -> transport.startAttempt(attempt))
             .isInstanceOf(SocketTimeoutException.class);
+      } else {
+        assertThat(transport.startAttempt(attempt)).isEqualTo(200);
       }
     }
   }

@@ -39,11 +39,12 @@ class EndpointSetTest {
     Endpoint endpoint = getEndpoint(0);
     assertThat(endpoint.claimProbe(nowNs)).isFalse();
     endpoint.recordFailure(nowNs);
-    assertThat(endpoint.claimProbe(nowNs + SECOND_NS / 2)).isTrue();
-    endpoint.recordPassedProbe();
+    assertThat(endpoint.claimProbe(nowNs + SECOND_NS / 20)).isTrue();
+    assertThat(endpoint.claimProbe(nowNs + SECOND_NS)).as("while a probe runs").isFalse();
+    endpoint.completeProbe(true);
     endpoint.recordFailure(nowNs);
-    assertThat(endpoint.claimProbe(nowNs + SECOND_NS / 2)).isFalse();
-    assertThat(endpoint.claimProbe(nowNs + SECOND_NS)).isTrue();
+    assertThat(endpoint.claimProbe(nowNs + SECOND_NS / 20)).isFalse();
+    assertThat(endpoint.claimProbe(nowNs + SECOND_NS / 10)).isTrue();
   }
 
   private Endpoint getEndpoint(int index) {

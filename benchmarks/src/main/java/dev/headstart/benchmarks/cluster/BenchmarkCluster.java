@@ -1,6 +1,5 @@
 package dev.headstart.benchmarks.cluster;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.headstart.benchmarks.ScratchDirectory;
@@ -24,6 +23,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** The processes of {@code headstart local} in a scratch directory, and audited replays on them. */
 public final class BenchmarkCluster implements AutoCloseable {
@@ -114,7 +114,8 @@ public final class BenchmarkCluster implements AutoCloseable {
   }
 
   /** {@code part} can fix the time at which the trace starts. */
-  Measurement replayTrace(double scale, ReplaySettings.@Nullable Part part) throws IOException, InterruptedException {
+  Measurement replayTrace(double scale, ReplaySettings.@Nullable Part part)
+      throws IOException, InterruptedException {
     ReplaySettings settings =
         new ReplaySettings(
             getTraceFile(),
@@ -124,9 +125,7 @@ public final class BenchmarkCluster implements AutoCloseable {
             0,
             ReplaySettings.DEFAULT_DRAIN_TIMEOUT,
             part);
-    try (BrokerUsage usage =
-        new BrokerUsage(
-            cluster.getBrokers())) {
+    try (BrokerUsage usage = new BrokerUsage(cluster.getBrokers())) {
       ReplayResult result =
           Replayer.replayTrace(
               new ClusterProbe(cluster).getClientConfig(), settings, System.out::println);

@@ -1,13 +1,12 @@
 package dev.headstart.benchmarks.cluster;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.headstart.cli.local.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -54,7 +53,8 @@ final class BrokerUsage implements AutoCloseable {
   double readPeakMemoryGib() throws IOException {
     long peakKib = 0;
     for (NodeProcess broker : brokers) {
-      for (String line : Files.readAllLines(Path.of("/proc/" + broker.getProcess().pid() + "/status"))) {
+      for (String line :
+          Files.readAllLines(Path.of("/proc/" + broker.getProcess().pid() + "/status"))) {
         if (line.startsWith("VmHWM:")) {
           peakKib = Math.max(peakKib, Long.parseLong(line.replaceAll("\\D", "")));
         }
@@ -71,7 +71,10 @@ final class BrokerUsage implements AutoCloseable {
   private void addSample() {
     for (NodeProcess broker : brokers) {
       Process process = broker.getProcess();
-      process.info().totalCpuDuration().ifPresent(time -> cpuNsByPid.put(process.pid(), time.toNanos()));
+      process
+          .info()
+          .totalCpuDuration()
+          .ifPresent(time -> cpuNsByPid.put(process.pid(), time.toNanos()));
     }
     long cpuNs = cpuNsByPid.values().stream().mapToLong(Long::longValue).sum();
     samples.add(new Sample(System.nanoTime(), cpuNs));

@@ -1,29 +1,27 @@
 package dev.headstart.benchmarks.cluster;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.time.Instant;
-import java.time.Duration;
-import java.nio.file.Path;
-import dev.headstart.workload.replay.ReplaySettings;
-import dev.headstart.workload.trace.EventLine;
-import dev.headstart.workload.generator.TracePlan;
-import dev.headstart.core.message.ShardHash;
-import dev.headstart.core.InvalidInputException;
-import dev.headstart.system.broker.BrokerFaultRig;
-import dev.headstart.system.broker.BrokerFault;
 import dev.headstart.benchmarks.cluster.BenchmarkCluster.Measurement;
 import dev.headstart.cli.local.LocalProfile;
+import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.message.ShardHash;
+import dev.headstart.system.broker.BrokerFault;
+import dev.headstart.system.broker.BrokerFaultRig;
 import dev.headstart.workload.Names;
 import dev.headstart.workload.generator.Scenario;
+import dev.headstart.workload.generator.TracePlan;
+import dev.headstart.workload.replay.ReplaySettings;
 import dev.headstart.workload.report.Report;
-import java.io.IOException;
-import java.security.GeneralSecurityException;
+import dev.headstart.workload.trace.EventLine;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -73,7 +71,8 @@ public final class BurstCommand implements Callable<Integer> {
     try (BenchmarkCluster cluster = BenchmarkCluster.start(config, options)) {
       TracePlan plan = scenario.createPlan(options.seed);
       plan.writeFiles(cluster.getTraceFile());
-      measurement = fault == BrokerFault.NONE ? cluster.replayTrace(scale) : replayWithFault(cluster, plan);
+      measurement =
+          fault == BrokerFault.NONE ? cluster.replayTrace(scale) : replayWithFault(cluster, plan);
     }
     boolean held = measurement.result().isSuccess();
     Report.Totals totals = measurement.result().report().totals();
@@ -90,11 +89,13 @@ public final class BurstCommand implements Callable<Integer> {
 
   private Measurement replayWithFault(BenchmarkCluster cluster, TracePlan plan) throws Exception {
     if (plan.getTruth().bursts().size() != 1 || plan.getEvents().size() != 1) {
-      throw new InvalidInputException("--fault needs a scenario with one goal, such as steepest-burst");
+      throw new InvalidInputException(
+          "--fault needs a scenario with one goal, such as steepest-burst");
     }
     EventLine goal = plan.getEvents().get(0);
     int hotShard =
-        ShardHash.getShard(goal.match(), goal.player(), cluster.getNodes().getConfig().cluster().shards());
+        ShardHash.getShard(
+            goal.match(), goal.player(), cluster.getNodes().getConfig().cluster().shards());
     Instant startTime = Instant.now().plusSeconds(START_DELAY_SECONDS);
     Instant peakTime = startTime.plusMillis(plan.getTruth().bursts().get(0).peakMs());
     ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();

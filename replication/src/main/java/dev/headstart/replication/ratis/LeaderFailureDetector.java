@@ -42,6 +42,12 @@ final class LeaderFailureDetector implements AutoCloseable {
             .thenComparing(own -> own.group.index() % 2 == 0 ? own.brokerId : -own.brokerId);
   }
 
+  static {
+    // The first encoding of a type takes tens of milliseconds on a busy broker.
+    Json.decode(
+        Json.encode(new Suspicion(GroupId.CONTROL, 0, EntryPosition.NONE, true)), Suspicion.class);
+  }
+
   private record Contact(int leaderId, long term, long suspectAtNs) {}
 
   private final RaftNodeContext context;

@@ -272,7 +272,8 @@ final class PipelinedAppender extends LogAppenderBase {
 
   private int getWindowSize(long nextIndex) {
     RaftLog log = getRaftLog();
-    return catchUp.shouldYield(nextIndex, log.getLastCommittedIndex(), log.getNextIndex() - 1, System.nanoTime())
+    return catchUp.shouldYield(
+            nextIndex, log.getLastCommittedIndex(), log.getNextIndex() - 1, System.nanoTime())
         ? 1
         : MAX_APPENDS_IN_FLIGHT;
   }

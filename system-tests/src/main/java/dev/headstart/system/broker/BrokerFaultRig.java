@@ -118,7 +118,8 @@ public final class BrokerFaultRig {
           probe.awaitReady(TIMEOUT, status -> {});
         }
       }
-      case MOVE_LEADER -> moveShard(shard, id -> id != leaderId && group.getReplicaIds().contains(id));
+      case MOVE_LEADER ->
+          moveShard(shard, id -> id != leaderId && group.getReplicaIds().contains(id));
       case MOVE_SHARD -> moveShard(shard, id -> !group.getReplicaIds().contains(id));
     }
     cluster.startStoppedNodes();

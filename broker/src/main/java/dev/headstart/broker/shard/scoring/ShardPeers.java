@@ -29,6 +29,6 @@ public record ShardPeers(
         shard -> replication.getReplicaIds(GroupId.ofShard(shard)).stream().sorted().toList(),
         replication::isReachable,
         (brokerId, fetch) ->
-            rpc.call(brokerId, ScoreFetch.METHOD, fetch, electionTimeout.multipliedBy(2)));
+            rpc.call(brokerId, ScoreFetch.METHOD, fetch, electionTimeout.multipliedBy(4)));
   }
 }

@@ -152,7 +152,8 @@ final class StripeAssigner {
     long lagNs = merger.getLongestWaitNs(nowNs);
     if (!isLocal(blockingStripe)
         && nowNs - reassignedAtNs > LAG_GRACE_NS
-        && (lagNs > MAX_STRIPE_LAG_NS || Math.min(lagNs, merger.getStallNs(nowNs)) > MAX_STALL_NS)) {
+        && (lagNs > MAX_STRIPE_LAG_NS
+            || Math.min(lagNs, merger.getStallNs(nowNs)) > MAX_STALL_NS)) {
       excludeFollower(ownerIds[blockingStripe], "its scores lag", nowNs);
     }
   }
