@@ -22,6 +22,12 @@
       <artifactId>headstart-autoscaler</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Only for the reports that a broker serves. -->
+    <dependency>
+      <groupId>dev.headstart</groupId>
+      <artifactId>headstart-workload</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>dev.headstart</groupId>
       <artifactId>headstart-replication</artifactId>

@@ -28,6 +28,9 @@ paths:
             example: {match: m1, player: p9, text: what a goal, id: a1, time_ms: 1234}
       responses:
         "200": {$ref: "#/components/responses/Accepted"}
+        "202":
+          description: A shadow cluster has observed the batch, and saved nothing.
+          content: {application/json: {schema: {type: object, required: [saved], properties: {saved: {const: false}, observed: {type: integer}, detail: {type: string}}}}}
         "400": {$ref: "#/components/responses/Problem", description: "Nothing was saved; detail names the line and field."}
         "409": {$ref: "#/components/responses/Problem", description: The sequence is below the latest or had another body.}
         "413": {$ref: "#/components/responses/Problem", description: "This delivery saved nothing; detail names the limit."}
@@ -188,7 +191,7 @@ paths:
   /v1/history:
     get:
       operationId: getHistory
-      summary: Get this broker's recent status samples
+      summary: Get the status samples of the last 15 minutes
       security: [{consume: []}]
       parameters:
         - {name: after_ms, in: query, schema: {type: integer, minimum: 0}, example: 0}
@@ -196,6 +199,49 @@ paths:
         "200":
           description: Oldest first.
           content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/history/notes:
+    get:
+      operationId: getNotes
+      summary: Get a page of the history's samples, ingress counts, events and decisions
+      security: [{consume: []}]
+      parameters:
+        - {name: from_ms, in: query, schema: {type: integer, minimum: 0}, example: 0}
+        - {name: to_ms, in: query, schema: {type: integer, minimum: 0}}
+        - {name: after, in: query, description: The previous page's next., schema: {type: integer, minimum: 0}, example: 0}
+      responses:
+        "200":
+          description: A note can occur twice, with the same time_ms and broker_id.
+          content: {application/json: {schema: {$ref: "#/components/schemas/NotePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/history/latencies:
+    get:
+      operationId: getLatencies
+      summary: Get a page of each match's latencies by the second of receipt
+      security: [{consume: []}]
+      parameters:
+        - {name: from_second, in: query, description: Unix seconds., schema: {type: integer, minimum: 0}, example: 0}
+      responses:
+        "200":
+          description: One row for each shard, match and second before next_second.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LatencyPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/report:
+    get:
+      operationId: getReport
+      summary: Download the report of up to 12 hours, by default the last three
+      security: [{consume: []}]
+      parameters:
+        - {name: from_ms, in: query, schema: {type: integer, minimum: 0}}
+        - {name: to_ms, in: query, schema: {type: integer, minimum: 0}}
+        - {name: match, in: query, description: Only this match's verdict and windows., schema: {type: string}}
+      responses:
+        "200":
+          description: A self-contained page.
+          content: {text/html: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/decisions:
@@ -645,6 +691,7 @@ components:
             resume_ms: {type: integer}
             prices: {type: object, additionalProperties: {type: number}}
             scorer: {type: string}
+            shadow: {type: boolean}
         shards:
           type: array
           items:
@@ -721,6 +768,19 @@ components:
         offered_rate: {type: number}
         signals: {type: object, additionalProperties: {type: number}}
         alert: {type: boolean}
+    NotePage:
+      type: object
+      required: [notes, next, complete]
+      properties:
+        notes: {type: array, items: {type: object, required: [time_ms, broker_id, traffic, events, decisions], additionalProperties: true}}
+        next: {type: integer}
+        complete: {type: boolean}
+    LatencyPage:
+      type: object
+      required: [rows, next_second]
+      properties:
+        rows: {type: array, items: {type: object, required: [second, match, count, counts_by_latency_ms], additionalProperties: true}}
+        next_second: {type: integer}
     History:
       type: object
       required: [samples]
@@ -737,6 +797,11 @@ components:
               workers: {$ref: "#/components/schemas/Workers"}
               load: {$ref: "#/components/schemas/Load"}
               core_seconds: {type: number}
+              cost: {type: object, additionalProperties: true}
+              tiers: {type: array, items: {type: object, additionalProperties: true}}
+              cold_starts: {type: integer}
+              signal_records: {type: array, items: {type: object, additionalProperties: true}}
+              problems: {type: array, items: {type: string}}
               matches: {type: array, items: {$ref: "#/components/schemas/MatchStatus"}}
     Decisions:
       type: object

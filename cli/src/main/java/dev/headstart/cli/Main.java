@@ -5,6 +5,7 @@ import dev.headstart.cli.client.MergeReplayCommand;
 import dev.headstart.cli.client.ProduceCommand;
 import dev.headstart.cli.client.RecordCommand;
 import dev.headstart.cli.client.ReplayCommand;
+import dev.headstart.cli.client.ReportCommand;
 import dev.headstart.cli.client.StatusCommand;
 import dev.headstart.cli.credentials.CredentialsCommand;
 import dev.headstart.cli.local.DemoCommand;
@@ -67,6 +68,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ReplayCommand.class,
       MergeReplayCommand.class,
       RecordCommand.class,
+      ReportCommand.class,
 
       // Traces and simulation.
       GenerateCommand.class,

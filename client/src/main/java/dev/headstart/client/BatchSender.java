@@ -70,6 +70,13 @@ public final class BatchSender {
         outcomeUnknown = false;
         return new Outcome(response.getField("accepted").intValue(), null);
       }
+      if (response.status == 202 && response.getField("observed").isInt()) {
+        outcomeUnknown = false;
+        if (!transport.allowsShadow) {
+          throw response.toException();
+        }
+        return new Outcome(response.getField("observed").intValue(), null);
+      }
       IOException failure = response.toException();
       if (response.status == 409) {
         throw failure;

@@ -41,6 +41,14 @@ public final class HeadstartClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Lets this client's producers send to a shadow cluster, whose answer is otherwise an error.
+   * Their messages then count as delivered although they are not saved.
+   */
+  public void allowShadowCluster() {
+    transport.allowsShadow = true;
+  }
+
   public List<URI> listBrokerUrls() {
     return transport.endpoints.listMemberUrls();
   }

@@ -25,6 +25,7 @@ final class HttpTransport implements AutoCloseable {
 
   final ClientConfig config;
   final EndpointSet endpoints;
+  volatile boolean allowsShadow;
   final AtomicLong failedAttemptCount = new AtomicLong();
   private final AtomicLong smoothedWriteNs = new AtomicLong();
   private final AtomicLong lastCheckNs = new AtomicLong(System.nanoTime());

@@ -22,8 +22,8 @@ class ArchitectureTest {
       List.of(
           "cli",
           "simulator",
-          "workload",
           "broker",
+          "workload",
           "worker",
           "client",
           "autoscaler",

@@ -2,6 +2,7 @@ package dev.headstart.autoscaler.signal;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.headstart.core.history.HistoryNote;
 import dev.headstart.scorer.Lexicon;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,7 +22,7 @@ public final class TrafficSampler {
   public static final int MAX_MATCH_COUNT = 64;
 
   /** The name under which the matches beyond {@link #MAX_MATCH_COUNT} are reported. */
-  public static final String OVERFLOW_MATCH = "(other matches)";
+  public static final String OVERFLOW_MATCH = HistoryNote.OTHER_MATCHES;
 
   static final int MAX_SAMPLES_PER_DIGEST = 400;
 

@@ -23,12 +23,18 @@ public final class BrokerReporter {
   private final AdmissionGate admission;
   private Map<String, WorkerStatistics> previousWorkers = Map.of();
   private long lastDispatchMs;
+  private int simulatedWorkerCount;
 
   public BrokerReporter(int brokerId, TrafficSampler sampler, AdmissionGate admission, long nowMs) {
     this.brokerId = brokerId;
     this.sampler = sampler;
     this.admission = admission;
     lastDispatchMs = nowMs;
+  }
+
+  /** Sets the workers of a shadow cluster, which count as connected. */
+  void setSimulatedWorkerCount(int count) {
+    simulatedWorkerCount = count;
   }
 
   public LoadReport createReport(
@@ -55,7 +61,10 @@ public final class BrokerReporter {
             .toList();
     AdmissionReport admissionReport =
         admission.createReport(
-            pipeline, (int) workers.stream().filter(WorkerStatistics::isHealthy).count(), nowMs);
+            pipeline,
+            simulatedWorkerCount
+                + (int) workers.stream().filter(WorkerStatistics::isHealthy).count(),
+            nowMs);
     LoadReport.Dispatch dispatch = null;
     if (nowMs - lastDispatchMs >= DISPATCH_INTERVAL_MS) {
       lastDispatchMs = nowMs;

@@ -1,5 +1,7 @@
 package dev.headstart.broker.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.signal.TrafficDigest;
@@ -7,13 +9,17 @@ import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.LoadReport;
+import dev.headstart.broker.control.shadow.ShadowQueue;
 import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.WorkerStatistics;
+import dev.headstart.broker.history.HistoryRecorder;
+import dev.headstart.broker.history.HistoryRoutes;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.ingress.IngressGate;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.ShardService;
+import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentMessages;
@@ -46,7 +52,8 @@ public final class ControlService implements AutoCloseable {
   private final IntervalTimer reportTimer = new IntervalTimer("control-report");
   private final IntervalTimer diskTimer = new IntervalTimer("control-disk");
   private final AgentConnections agents = new AgentConnections();
-  private final StatusHistory history = new StatusHistory();
+  private final HistoryRecorder history;
+  private final Optional<ShadowQueue> shadowQueue;
 
   private final EpochFence fence;
   private final CeilingOverride ceilingOverride;
@@ -97,10 +104,14 @@ public final class ControlService implements AutoCloseable {
             diskTimer::executeTask);
     double initialCeiling = ceilingOverride.getCeiling();
     admission.setCeiling(initialCeiling);
+    history = new HistoryRecorder(brokerId, shards.getHistory());
+    shadowQueue =
+        config.cluster().shadow() ? Optional.of(new ShadowQueue(config, nowMs)) : Optional.empty();
     gate =
         new SamplingGate(
             sampler,
             admission,
+            history,
             notice -> context.rpc().broadcast(ControlMethods.ANNOUNCE_ADMISSION, notice));
     reporter = new BrokerReporter(brokerId, sampler, admission, nowMs);
 
@@ -120,7 +131,8 @@ public final class ControlService implements AutoCloseable {
     ReadinessLogger.checkConfiguredCeiling(context.config());
     service.registerHandlers(context.rpc());
     ControlClient client = service.client;
-    StatusRoutes.registerRoutes(router, service.status, service.history, client);
+    StatusRoutes.registerRoutes(router, service.status, client);
+    HistoryRoutes.registerRoutes(router, shards.getHistory(), service::getStatus);
     EventRoute.registerRoute(router, client, context.config().autoscaler());
     new SettingsRoutes(context.config(), client, shards, service.retention).registerRoutes(router);
     replication.register(
@@ -171,7 +183,7 @@ public final class ControlService implements AutoCloseable {
 
   private ControllerRunner openReplica(ReplicatedGroup group, Optional<StateSnapshot> snapshot) {
     ControllerRunner opened =
-        new ControllerRunner(context, group, snapshot, agents, shards::getStatistics);
+        new ControllerRunner(context, group, snapshot, agents, this::getShardStatistics);
     opened.startDeciding();
     runner = opened;
     return opened;
@@ -183,7 +195,8 @@ public final class ControlService implements AutoCloseable {
             AgentMessages.AGENT_REPORT,
             AgentReport.class,
             (connection, report) -> {
-              if (agents.registerReport(connection, report, IntervalTimer.getNowMs())) {
+              if (shadowQueue.isEmpty()
+                  && agents.registerReport(connection, report, IntervalTimer.getNowMs())) {
                 getRunner().ifPresent(local -> local.acceptAgentReport(report));
               }
             });
@@ -191,6 +204,7 @@ public final class ControlService implements AutoCloseable {
         ControlMethods.REPORT_LOAD,
         report -> {
           admission.acceptPeerReport(report.admission(), IntervalTimer.getNowMs());
+          shadowQueue.ifPresent(queue -> queue.addMessages(report.admission().admittedCount()));
           status.recordPid(report.brokerId(), report.pid());
           getRunner().ifPresent(local -> local.acceptBrokerReport(report));
         });
@@ -213,6 +227,7 @@ public final class ControlService implements AutoCloseable {
       ceilingOverride.recordCeiling(update.ceiling());
       admission.acceptOutlook(update.outlook(), nowMs);
       status.acceptUpdate(update, nowMs);
+      shadowQueue.ifPresent(queue -> queue.setWorkerCount(update.workers().hot()));
       if (update.fleet().reserveComplete()
           || update.fleet().reserveReleased()
           || update.phase() != Phase.QUIET) {
@@ -226,14 +241,21 @@ public final class ControlService implements AutoCloseable {
 
     DispatchStatistics dispatch = dispatcher.getStatistics();
     AcknowledgementMonitor.Delays delays = gate.pollDelays(nowMs);
+    shadowQueue.ifPresent(
+        queue -> {
+          queue.finishInterval(nowMs);
+          reporter.setSimulatedWorkerCount(queue.getWorkerCount());
+        });
     LoadReport report =
         reporter.createReport(
-            shards.getStatistics(),
+            getShardStatistics(),
             dispatch,
             delays.producersDelayed(),
             delays.longestSaveMs(),
             nowMs);
-    workerConnected = !dispatch.workers().stream().allMatch(WorkerStatistics::needsReplacement);
+    workerConnected =
+        shadowQueue.isPresent()
+            || !dispatch.workers().stream().allMatch(WorkerStatistics::needsReplacement);
     LoadReport admissionOnly =
         new LoadReport(
             report.brokerId(),
@@ -251,17 +273,23 @@ public final class ControlService implements AutoCloseable {
               ControlMethods.REPORT_LOAD,
               replicaIds.contains(broker.id()) ? report : admissionOnly);
     }
+    history.finishInterval(
+        requireNonNull(report.digest()),
+        status::getStatus,
+        getRunner().filter(ControllerRunner::isLeader).map(ControllerRunner::getState),
+        shadowQueue.map(ShadowQueue::getLatencyMs).orElse(null));
     if (++intervalCount % INTERVALS_PER_SECOND == 0) {
       agents.closeIdleConnections(nowMs);
       getRunner()
           .filter(ControllerRunner::isLeader)
           .ifPresent(leader -> retention.reconcileCopies(leader.getState().getRetention()));
-      ClusterStatus current = status.getStatus();
-      readinessLogger.logPersistentReasons(current.readiness());
-      if (current.controller() != null) {
-        history.addSample(current);
-      }
+      readinessLogger.logPersistentReasons(status.getStatus().readiness());
     }
+  }
+
+  private List<ShardStatistics> getShardStatistics() {
+    List<ShardStatistics> statistics = shards.getStatistics();
+    return shadowQueue.map(queue -> queue.simulateStatistics(statistics)).orElse(statistics);
   }
 
   private Optional<ControllerRunner> getRunner() {

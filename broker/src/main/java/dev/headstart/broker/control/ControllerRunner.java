@@ -5,6 +5,7 @@ import dev.headstart.broker.control.controller.Controller;
 import dev.headstart.broker.control.controller.ControllerOutput;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.LoadReport;
+import dev.headstart.broker.control.shadow.ShadowFleet;
 import dev.headstart.broker.control.state.ControlCodec;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
@@ -68,6 +69,7 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
 
   // Confined to the timer's thread.
   private final Controller controller;
+  private final Optional<ShadowFleet> shadowFleet;
   private long lastDecisionMs = IntervalTimer.getNowMs();
 
   ControllerRunner(
@@ -85,6 +87,10 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
             .map(saved -> ControlCodec.decodeValue(saved.checkpoint(), ControlState.class))
             .orElse(ControlState.INITIAL);
     replica = new ReplicaView(state, OptionalLong.empty());
+    shadowFleet =
+        Optional.of(context.config())
+            .filter(config -> config.cluster().shadow())
+            .map(ShadowFleet::new);
     controller = new Controller(context.address().id(), context.config(), this, lastDecisionMs);
   }
 
@@ -234,6 +240,11 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
           agentReports.remove(agentId, report);
           controller.acceptAgentReport(report, IntervalTimer.getNowMs());
         });
+    shadowFleet.ifPresent(
+        fleet ->
+            controller.acceptAgentReport(
+                fleet.createReport(view.state(), view.epoch().orElseGet(group::getTerm), nowMs),
+                nowMs));
     List<LoadReport> reports = new ArrayList<>();
     brokerReports.drainTo(reports);
     reports.forEach(report -> controller.acceptBrokerReport(report, nowMs));

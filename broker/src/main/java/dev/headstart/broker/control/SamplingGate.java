@@ -3,6 +3,7 @@ package dev.headstart.broker.control;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.admission.AdmissionNotice;
 import dev.headstart.autoscaler.signal.TrafficSampler;
+import dev.headstart.broker.history.HistoryRecorder;
 import dev.headstart.broker.ingress.IngressGate;
 import dev.headstart.broker.ingress.OfferedBatch;
 import dev.headstart.broker.shard.ShardUnavailableException;
@@ -62,13 +63,18 @@ final class SamplingGate implements IngressGate {
 
   private final TrafficSampler sampler;
   private final AdmissionGate admission;
+  private final HistoryRecorder history;
   private final Consumer<AdmissionNotice> noticeSender;
   private final AcknowledgementMonitor acknowledgements = new AcknowledgementMonitor();
 
   SamplingGate(
-      TrafficSampler sampler, AdmissionGate admission, Consumer<AdmissionNotice> noticeSender) {
+      TrafficSampler sampler,
+      AdmissionGate admission,
+      HistoryRecorder history,
+      Consumer<AdmissionNotice> noticeSender) {
     this.sampler = sampler;
     this.admission = admission;
+    this.history = history;
     this.noticeSender = noticeSender;
   }
 
@@ -126,6 +132,17 @@ final class SamplingGate implements IngressGate {
   @Override
   public void recordRefusal(Refusal.Reason reason, double messageCount) {
     admission.recordRefusal(reason, messageCount);
+  }
+
+  @Override
+  public void recordFirstRefusal(
+      Refusal.Reason reason, Map<String, ? extends Number> countsByMatch) {
+    history.addRefusal(reason, countsByMatch);
+  }
+
+  @Override
+  public void recordSave(Map<String, Integer> countsByMatch, boolean wasRefused, long waitMs) {
+    history.addSave(countsByMatch, wasRefused, waitMs);
   }
 
   @Override

@@ -7,12 +7,11 @@ import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.core.control.DecisionList;
 import java.util.Map;
 
-/** {@code GET /v1/status}, {@code /v1/brokers}, {@code /v1/history} and {@code /v1/decisions}. */
+/** {@code GET /v1/status}, {@code /v1/brokers} and {@code /v1/decisions}. */
 final class StatusRoutes {
   private StatusRoutes() {}
 
-  static void registerRoutes(
-      HttpRouter router, StatusSource status, StatusHistory history, ControlClient client) {
+  static void registerRoutes(HttpRouter router, StatusSource status, ControlClient client) {
     router.addSyncRoute(
         "GET", "/v1/status", AccessRole.CONSUME, request -> ApiResponse.ofJson(status.getStatus()));
     router.addSyncRoute(
@@ -20,13 +19,6 @@ final class StatusRoutes {
         "/v1/brokers",
         AccessRole.PRODUCE,
         request -> ApiResponse.ofJson(Map.of("brokers", status.describeBrokers())));
-    router.addSyncRoute(
-        "GET",
-        "/v1/history?after_ms",
-        AccessRole.CONSUME,
-        request ->
-            ApiResponse.ofJson(
-                Map.of("samples", history.getSamples(request.getWholeNumber("after_ms", 0)))));
     router.addRoute(
         "GET",
         "/v1/decisions?limit",

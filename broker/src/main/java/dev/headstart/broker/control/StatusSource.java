@@ -129,6 +129,11 @@ final class StatusSource {
       Map<Integer, ShardStatistics> statistics,
       long nowMs) {
     ReadinessCheck check = new ReadinessCheck(config);
+    if (config.cluster().shadow()) {
+      check.addReason(
+          Readiness.Code.SHADOW,
+          "This is a shadow cluster: it saves no message, and its workers are simulated.");
+    }
     if (update == null) {
       check.addReason(
           Readiness.Code.NO_CONTROLLER,

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -63,9 +64,7 @@ final class BatchWriter {
               if (recentBatches.recordAttempt(producer, sequence)) {
                 countsByMatch.forEach(gate::sampleCount);
               }
-              refusals.countMessages(
-                  Refusal.Reason.CAPACITY,
-                  countsByMatch.values().stream().mapToDouble(Double::doubleValue).sum());
+              refusals.countRefusal(producer, sequence, Refusal.Reason.CAPACITY, countsByMatch);
               return refusal;
             });
   }
@@ -75,6 +74,17 @@ final class BatchWriter {
    * isReported}, the detectors already know the batch through {@link DemandRoute}.
    */
   CompletableFuture<Void> saveBatch(BatchId id, ParsedBatch batch, boolean isReported) {
+    return admitAndSave(id, batch, isReported).thenRun(() -> countSave(id, batch));
+  }
+
+  private void countSave(BatchId id, ParsedBatch batch) {
+    long waitMs =
+        TimeUnit.NANOSECONDS.toMillis(
+            System.nanoTime() - recentBatches.getArrivalNs(id.producer(), id.sequence()));
+    gate.recordSave(batch.getMessageCountsByMatch(), refusals.removeRefusal(id), waitMs);
+  }
+
+  private CompletableFuture<Void> admitAndSave(BatchId id, ParsedBatch batch, boolean isReported) {
     boolean isLarge = gate.isLargeBatch(batch);
     if (batch.getMessageCount() == 0
         || isSequenceUsed(id.sequence(), shards.findLatestBatchLocally(id.producer()))) {
@@ -87,13 +97,28 @@ final class BatchWriter {
     if (refusal.isEmpty()) {
       return saveAdmittedBatch(id, batch, isLarge);
     }
-    return refuseUnlessRegistered(id, () -> countRefusal(refusal.get(), batch.getMessageCount()))
+    return refuseUnlessRegistered(id, () -> countRefusal(id, batch, refusal.get()))
         .thenCompose(unused -> registerAndAppend(id, compressBlocks(id, batch), isLarge));
   }
 
   private List<ShardBlock> compressBlocks(BatchId id, ParsedBatch batch) {
     long arrivalNs = recentBatches.getArrivalNs(id.producer(), id.sequence());
     return batch.compressBlocks().stream().map(block -> block.withArrival(arrivalNs)).toList();
+  }
+
+  /** Takes a batch through sampling and admission only, as a shadow cluster does. */
+  void observeBatch(BatchId id, ParsedBatch batch) {
+    if (recentBatches.recordAttempt(id.producer(), id.sequence())) {
+      gate.sampleBatch(batch);
+      gate.admitBatch(batch)
+          .ifPresent(
+              refusal ->
+                  refusals.countRefusal(
+                      id.producer(),
+                      id.sequence(),
+                      refusal.reason(),
+                      batch.getMessageCountsByMatch()));
+    }
   }
 
   private Optional<Refusal> admitBatch(ParsedBatch batch, boolean isLarge) {
@@ -180,8 +205,9 @@ final class BatchWriter {
     return save;
   }
 
-  private ApiException countRefusal(Refusal refusal, int messageCount) {
-    refusals.countMessages(refusal.reason(), messageCount);
+  private ApiException countRefusal(BatchId id, ParsedBatch batch, Refusal refusal) {
+    refusals.countRefusal(
+        id.producer(), id.sequence(), refusal.reason(), batch.getMessageCountsByMatch());
     String detail =
         switch (refusal.reason()) {
           case CEILING -> "the offered rate is above the cluster's ceiling";

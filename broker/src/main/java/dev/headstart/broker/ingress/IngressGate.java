@@ -1,6 +1,7 @@
 package dev.headstart.broker.ingress;
 
 import dev.headstart.core.control.Refusal;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,6 +33,12 @@ public interface IngressGate {
 
   /** Called once for every 429, whichever check caused it. */
   void recordRefusal(Refusal.Reason reason, double messageCount);
+
+  /** Called once for each batch that is refused, however often it is retried at this broker. */
+  void recordFirstRefusal(Refusal.Reason reason, Map<String, ? extends Number> countsByMatch);
+
+  /** Called for each acknowledgement, {@code waitMs} after the batch first reached this broker. */
+  void recordSave(Map<String, Integer> countsByMatch, boolean wasRefused, long waitMs);
 
   /** Observes a batch from its registration until {@code save} completes. */
   void observeSave(CompletableFuture<?> save);

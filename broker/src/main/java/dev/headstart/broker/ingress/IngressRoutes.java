@@ -1,6 +1,7 @@
 package dev.headstart.broker.ingress;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.http.AccessRole;
 import dev.headstart.broker.http.ApiException;
@@ -10,6 +11,7 @@ import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.http.RouteHandler;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.ShardService;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.LimitsConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Optional;
@@ -24,25 +26,34 @@ public final class IngressRoutes implements RouteHandler {
 
   private record Acknowledgement(int accepted) {}
 
+  private record ShadowAnswer(boolean saved, int observed, String detail) {}
+
   private final LimitsConfig limits;
+  private final boolean isShadow;
   private final int shardCount;
   private final BatchWriter writer;
   private final UnreadBatchEstimator estimator = new UnreadBatchEstimator();
 
-  private IngressRoutes(LimitsConfig limits, int shardCount, BatchWriter writer) {
+  private IngressRoutes(LimitsConfig limits, boolean isShadow, int shardCount, BatchWriter writer) {
     this.limits = limits;
+    this.isShadow = isShadow;
     this.shardCount = shardCount;
     this.writer = writer;
   }
 
   public static void registerRoutes(
       HttpRouter router,
-      LimitsConfig limits,
+      HeadstartConfig config,
       ShardService shards,
       IngressGate gate,
       MeterRegistry meters) {
+    LimitsConfig limits = config.limits();
     IngressRoutes routes =
-        new IngressRoutes(limits, shards.getShardCount(), new BatchWriter(shards, gate, meters));
+        new IngressRoutes(
+            limits,
+            config.cluster().shadow(),
+            shards.getShardCount(),
+            new BatchWriter(shards, gate, meters));
     router.addRoute(
         "PUT", "/v1/producers/{producer}/batches/{sequence}?reported", AccessRole.PRODUCE, routes);
     router.addRoute("POST", "/v1/demand?count", AccessRole.PRODUCE, new DemandRoute(limits, gate));
@@ -56,6 +67,16 @@ public final class IngressRoutes implements RouteHandler {
     ParsedBatch batch = ParsedBatch.parseBody(body, limits, shardCount);
     estimator.recordBatch(request, batch.getMessageCountsByMatch());
     BatchId id = new BatchId(producer, sequence, BODY_HASH.hash(body, 0, body.length, 0));
+    if (isShadow) {
+      writer.observeBatch(id, batch);
+      return completedFuture(
+          ApiResponse.ofJson(
+              202,
+              new ShadowAnswer(
+                  false,
+                  batch.getMessageCount(),
+                  "this is a shadow cluster, which saves no message")));
+    }
     ApiResponse acknowledgement = ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()));
     return writer
         .saveBatch(id, batch, request.getQueryParameter("reported").equals(Optional.of("true")))

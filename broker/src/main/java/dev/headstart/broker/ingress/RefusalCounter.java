@@ -1,5 +1,6 @@
 package dev.headstart.broker.ingress;
 
+import dev.headstart.broker.shard.BatchId;
 import dev.headstart.core.control.Refusal;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -9,10 +10,12 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Counts the messages of every 429, for the metrics, the status and the autoscaler. Thread-safe.
+ * Counts the messages of every 429, for the metrics, the status, the history and the autoscaler.
+ * Thread-safe.
  */
 final class RefusalCounter {
   private final IngressGate gate;
+  private final RecentBatches refusedBatches = new RecentBatches();
   private final Map<Refusal.Reason, Counter> counters = new EnumMap<>(Refusal.Reason.class);
 
   RefusalCounter(IngressGate gate, MeterRegistry meters) {
@@ -27,8 +30,21 @@ final class RefusalCounter {
     }
   }
 
-  void countMessages(Refusal.Reason reason, double messageCount) {
+  void countRefusal(
+      String producer,
+      long sequence,
+      Refusal.Reason reason,
+      Map<String, ? extends Number> countsByMatch) {
+    double messageCount = countsByMatch.values().stream().mapToDouble(Number::doubleValue).sum();
+    if (refusedBatches.recordAttempt(producer, sequence)) {
+      gate.recordFirstRefusal(reason, countsByMatch);
+    }
     Objects.requireNonNull(counters.get(reason)).increment(messageCount);
     gate.recordRefusal(reason, messageCount);
+  }
+
+  /** Forgets the batch, and returns whether it was refused. */
+  boolean removeRefusal(BatchId id) {
+    return refusedBatches.removeAttempt(id.producer(), id.sequence());
   }
 }

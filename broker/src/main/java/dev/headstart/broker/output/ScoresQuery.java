@@ -4,8 +4,7 @@ import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.shard.OffsetRange;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
+import dev.headstart.core.config.Units;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -103,18 +102,9 @@ record ScoresQuery(
 
   /** Parses Unix milliseconds or ISO 8601, and returns nothing for the other forms of from. */
   private static OptionalLong parseTime(String from) {
-    if (from.matches("[0-9]{10,}")) {
-      return OptionalLong.of(ApiRequest.parseWholeNumber("from", from));
-    }
-    try {
-      // An unescaped + in a query arrives as a space.
-      return from.matches("[0-9]{4}-.*")
-          ? OptionalLong.of(OffsetDateTime.parse(from.replace(' ', '+')).toInstant().toEpochMilli())
-          : OptionalLong.empty();
-    } catch (DateTimeParseException e) {
-      throw new ApiException(
-          400,
-          "a time in from must have a zone, such as 2027-05-29T20:00Z, found \"" + from + "\"");
-    }
+    // An unescaped + in a query arrives as a space.
+    return from.matches("[0-9]{10,}|[0-9]{4}-.*")
+        ? OptionalLong.of(Units.parseTimeMs("from", from.replace(' ', '+')))
+        : OptionalLong.empty();
   }
 }

@@ -93,7 +93,7 @@ public final class Broker implements AutoCloseable {
                 dispatcher,
                 router));
     resources.add(replication); // State machines close before the services that they call.
-    IngressRoutes.registerRoutes(router, config.limits(), shards, control.getIngressGate(), meters);
+    IngressRoutes.registerRoutes(router, config, shards, control.getIngressGate(), meters);
     OutputRoutes.registerRoutes(router, config.limits(), shards, meters);
     MatchRoutes.registerRoutes(
         router, config.limits().maxConnections(), shards, shards.getSeries(), meters);

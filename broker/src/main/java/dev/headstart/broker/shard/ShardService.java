@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 public interface ShardService {
   int getShardCount();
 
+  HistoryStore getHistory();
+
   /**
    * Returns the producer's latest batch according to this broker's replica of its home shard. The
    * result may be stale, and is empty for an archived producer and on a broker without that

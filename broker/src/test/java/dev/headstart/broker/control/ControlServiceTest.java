@@ -94,7 +94,7 @@ class ControlServiceTest {
     control =
         resources.add(
             ControlService.start(context, replication, () -> layout, shards, dispatcher, router));
-    IngressRoutes.registerRoutes(router, config.limits(), shards, control.getIngressGate(), meters);
+    IngressRoutes.registerRoutes(router, config, shards, control.getIngressGate(), meters);
     resources.add(MetricsRoute.start(router, meters, control::getStatus));
     // Not started: it only adds its gauges.
     resources.add(new ClusterService(config, resources.add(new PeerRpc(config, address)), meters));

@@ -44,7 +44,10 @@ class SamplingGateTest {
     TrafficSampler sampler = new TrafficSampler("0");
 
     new SamplingGate(
-            sampler, new AdmissionGate("0", AdmissionConfig.DEFAULTS, 1000, 0), notice -> {})
+            sampler,
+            new AdmissionGate("0", AdmissionConfig.DEFAULTS, 1000, 0),
+            /* history= */ null,
+            notice -> {})
         .sampleBatch(
             new Batch(
                 totalCount,

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.HistoryStore;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
@@ -129,6 +130,11 @@ public final class InMemoryShards implements ShardService {
   @Override
   public CompletableFuture<OffsetRange> getOffsets(int shard) {
     return completedFuture(new OffsetRange(earliestOffset, endOffsets.get(shard)));
+  }
+
+  @Override
+  public HistoryStore getHistory() {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -10,7 +10,6 @@ import dev.headstart.broker.http.TestServer;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.core.config.HeadstartConfig;
-import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.message.Utf8Slice;
 import java.net.http.HttpResponse;
@@ -80,13 +79,21 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Override
+  public void recordFirstRefusal(
+      Refusal.Reason reason, Map<String, ? extends Number> countsByMatch) {}
+
+  @Override
+  public void recordSave(Map<String, Integer> countsByMatch, boolean wasRefused, long waitMs) {}
+
+  @Override
   public void observeSave(CompletableFuture<?> save) {
     observedSaveCount.incrementAndGet();
   }
 
   @BeforeEach
   void registerRoutes() {
-    IngressRoutes.registerRoutes(server.router, LimitsConfig.DEFAULTS, shards, this, server.meters);
+    IngressRoutes.registerRoutes(
+        server.router, HeadstartConfig.DEFAULTS, shards, this, server.meters);
   }
 
   @AfterEach
@@ -227,7 +234,7 @@ class IngressRoutesTest implements IngressGate {
     try (TestServer small = new TestServer(config);
         RawConnection first = small.openConnection();
         RawConnection second = small.openConnection()) {
-      IngressRoutes.registerRoutes(small.router, config.limits(), shards, this, small.meters);
+      IngressRoutes.registerRoutes(small.router, config, shards, this, small.meters);
       small.sendPut("/v1/producers/p/batches/1", BODY.getBytes(UTF_8));
       for (RawConnection connection : List.of(first, second)) {
         connection.sendText(

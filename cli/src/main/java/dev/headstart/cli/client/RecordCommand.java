@@ -95,10 +95,6 @@ public final class RecordCommand implements Callable<Integer> {
         summary.messageCount(),
         summary.eventCount(),
         summary.durationMs() / 1000);
-    if (summary.overloaded()) {
-      output.println(
-          "The cluster refused or delayed messages, so the trace understates the peaks.");
-    }
     if (summary.failure() != null) {
       output.println("The recording ended early: " + summary.failure());
     }

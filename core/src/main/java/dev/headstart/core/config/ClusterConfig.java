@@ -13,13 +13,16 @@ import java.util.stream.IntStream;
  * @param shards the shard count, fixed when the cluster is created
  * @param singleMachine lets replicas share a machine, which gives up the two-machine promise; only
  *     {@code headstart local} should set it
+ * @param shadow whether the cluster only observes mirrored traffic, with a simulated fleet, and
+ *     saves no message; fixed when the cluster is created
  */
-public record ClusterConfig(List<BrokerAddress> brokers, int shards, boolean singleMachine) {
+public record ClusterConfig(
+    List<BrokerAddress> brokers, int shards, boolean singleMachine, boolean shadow) {
   public static final int DEFAULT_PORT = 7400;
   public static final int REPLICA_COUNT = 3;
   private static final int MAX_SHARDS = 16;
   public static final ClusterConfig DEFAULTS =
-      new ClusterConfig(createLoopbackBrokers(DEFAULT_PORT, REPLICA_COUNT), 3, false);
+      new ClusterConfig(createLoopbackBrokers(DEFAULT_PORT, REPLICA_COUNT), 3, false, false);
 
   public ClusterConfig {
     brokers = List.copyOf(brokers);

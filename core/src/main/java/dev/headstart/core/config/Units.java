@@ -2,6 +2,8 @@ package dev.headstart.core.config;
 
 import dev.headstart.core.InvalidInputException;
 import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -36,6 +38,22 @@ public final class Units {
                     parseQuantity(part, NANOSECONDS, "a duration such as 250ms, 10s, 5m or 24h"))
             .sum();
     return Duration.ofNanos(Math.round(nanoseconds));
+  }
+
+  /** Parses the value of {@code name} as Unix milliseconds, or as ISO 8601 with a zone. */
+  public static long parseTimeMs(String name, String text) {
+    try {
+      return text.matches("[0-9]{11,18}|0")
+          ? Long.parseLong(text)
+          : OffsetDateTime.parse(text.toUpperCase(Locale.ROOT)).toInstant().toEpochMilli();
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw new InvalidInputException(
+          name
+              + " must be Unix milliseconds or a time with a zone, such as 2027-05-29T20:00Z, found '"
+              + text
+              + "'",
+          e);
+    }
   }
 
   public static Rate parseRate(String text) {

@@ -83,14 +83,20 @@ public record ClusterStatus(
 
   /** The answering broker's configured values, which a report states beside its figures. */
   public record Parameters(
-      long deadlineMs, long coldStartMs, long resumeMs, PricesConfig prices, String scorer) {
+      long deadlineMs,
+      long coldStartMs,
+      long resumeMs,
+      PricesConfig prices,
+      String scorer,
+      boolean shadow) {
     public static Parameters fromConfig(HeadstartConfig config) {
       return new Parameters(
           config.admission().deadline().toMillis(),
           config.autoscaler().coldStart().toMillis(),
           config.autoscaler().resume().toMillis(),
           config.prices(),
-          config.worker().scorer());
+          config.cluster().shadow() ? "simulated" : config.worker().scorer(),
+          config.cluster().shadow());
     }
   }
 

@@ -48,7 +48,8 @@ public record Readiness(Verdict verdict, List<Reason> reasons) {
     TEXTS_QUARANTINED(Verdict.DEGRADED),
     AGENT_UNUSABLE(Verdict.DEGRADED),
     STATE_LIMIT(Verdict.DEGRADED),
-    RESERVE_RELEASED(Verdict.IDLE);
+    RESERVE_RELEASED(Verdict.IDLE),
+    SHADOW(Verdict.READY);
 
     private final Verdict verdict;
 

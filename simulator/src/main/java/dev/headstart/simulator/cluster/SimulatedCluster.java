@@ -157,6 +157,9 @@ public final class SimulatedCluster {
     }
     interval.events().forEach(report::addEvent);
     for (MatchForecast match : response.matches()) {
+      if (!match.alertSignals().isEmpty()) {
+        report.addAlert(second, match.match());
+      }
       report.recordSignal(second, match.match(), "sentiment", match.signals().sentimentStrength());
       report.recordSignal(second, match.match(), "keyword", match.signals().keywordStrength());
     }

@@ -14,20 +14,22 @@ import java.util.List;
 import java.util.Optional;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens the data directories of release 0.1, whose brokers were killed with two batches in their
+ * Opens the data directories of each release, whose brokers were killed with two batches in their
  * snapshots and a third only in their logs. The archive also holds that batch and the release's
  * output.
  */
 class UpgradeTest {
   private final HttpClient client = HttpClient.newHttpClient();
 
-  @Test
-  void keepsTheOutputProducersKeysAndSettingsOfTheFirstRelease() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1", "0.2"})
+  void keepsTheOutputProducersKeysAndSettingsOfRelease(String release) throws Exception {
     Path directory = TestCluster.createDirectory("upgrade");
-    extractArchive("release-0.1.zip", directory);
+    extractArchive("release-" + release + ".zip", directory);
     List<String> expectedLines =
         Files.readAllLines(directory.resolve("scores.jsonl")).stream()
             .filter(line -> !line.isEmpty())
@@ -54,7 +56,11 @@ class UpgradeTest {
               () -> readScores(url).stream().filter(line -> line.contains("upgraded")).findFirst());
       assertThat(record)
           .as("the key had nine messages, and the retry added none")
-          .contains("\"key_sequence\":10,");
+          .contains("\"key_sequence\":10,", "\"received_ms\":", "\"model\":");
+      assertThat(sendRequest(url, "GET", "/v1/matches/m0/series?follow=false", "").strip())
+          .as("the series holds only the new message")
+          .hasLineCount(1)
+          .contains("\"count\":1,");
     }
   }
 

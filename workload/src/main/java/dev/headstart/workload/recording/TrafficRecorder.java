@@ -4,9 +4,12 @@ import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.ScoreConsumer;
 import dev.headstart.client.Subscription;
 import dev.headstart.core.InvalidInputException;
-import dev.headstart.core.Json;
 import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.history.HistoryNote;
+import dev.headstart.core.history.HistorySource;
+import dev.headstart.core.history.NotePage;
 import dev.headstart.workload.TaskGroup;
+import dev.headstart.workload.report.RemoteHistory;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceLine;
@@ -17,29 +20,35 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a sampled trace of a cluster's traffic. It is an ordinary consumer, so a message's time is
- * its arrival here, and refused messages are absent. One thread records; any may stop it.
+ * Writes a sampled trace of the traffic that was offered to a cluster. The saved messages come from
+ * its output, in the second of their receipt, and the refused ones and the events from its history.
+ * One thread records; any may stop it.
  */
 public final class TrafficRecorder {
-  private static final long WINDOW_MS = 250;
-  private static final int MAX_REMEMBERED_EVENTS = 10_000;
+  /**
+   * A second is written this much later, when its notes and scores have arrived even after a
+   * failover.
+   */
+  private static final long WRITE_DELAY_MS = 10_000;
+
+  /** The same for the last seconds, for which the user waits. */
+  private static final long FINAL_DELAY_MS = 1500;
+
+  private static final long POLL_INTERVAL_MS = 250;
 
   /**
    * What was recorded.
    *
-   * @param overloaded whether the cluster refused or delayed messages, so that the trace
-   *     understates the demand
    * @param failure why the recording ended early; the file is valid up to that time
    */
   public record Summary(
@@ -47,16 +56,19 @@ public final class TrafficRecorder {
       long messageCount,
       long eventCount,
       long lineCount,
-      boolean overloaded,
       @Nullable String failure) {}
 
   private final HeadstartClient client;
-  private final WindowSampler sampler;
-  private final Set<ClusterStatus.Event> seenEvents = new LinkedHashSet<>();
-  private final BlockingQueue<ClusterStatus.Event> newEvents =
-      new LinkedBlockingQueue<>(MAX_REMEMBERED_EVENTS);
-  private volatile boolean overloaded;
+  private final HistorySource history;
+  private final int linesPerSecond;
+
+  /**
+   * The events and the ids of the notes of the seconds that are not written yet. Both can repeat.
+   */
+  private final Map<Long, Set<Object>> itemsBySecond = new HashMap<>();
+
   private volatile boolean stopRequested;
+  private long notePosition;
   private long messageCount;
   private long eventCount;
   private long lineCount;
@@ -68,41 +80,57 @@ public final class TrafficRecorder {
           "lines per second must be between 1 and 1000000, found " + linesPerSecond);
     }
     this.client = client;
-    sampler = new WindowSampler((int) Math.ceil(linesPerSecond * WINDOW_MS / 1000.0));
+    this.linesPerSecond = linesPerSecond;
+    history = new RemoteHistory(client);
   }
 
-  /** Records until {@code duration} has passed or {@link #requestStop} is called. */
+  /** Records whole seconds until {@code duration} has passed or {@link #requestStop} is called. */
   public Summary recordTrace(Path file, Duration duration, Runnable startListener)
       throws IOException, InterruptedException {
-    ClusterStatus status = fetchStatus();
-    seenEvents.addAll(status.events());
-    Map<Integer, Long> startOffsets = client.fetchEndOffsets();
+    long statusTimeMs = history.readStatus().timeMs();
+    long startNs = System.nanoTime();
+    long startSecond = statusTimeMs / 1000;
+    long endSecond =
+        startSecond + (Math.min(duration.toMillis(), TraceReader.MAX_TIME_MS) + 999) / 1000;
+    long openSecond = startSecond;
+    WindowSampler sampler = new WindowSampler(linesPerSecond, startSecond);
     TaskGroup tasks = new TaskGroup();
-    long endMs = Math.min(duration.toMillis(), TraceReader.MAX_TIME_MS);
-    long timeMs = 0;
+    Throwable failure = null;
     try (TraceWriter writer = TraceWriter.create(file)) {
-      startOffsets.forEach(
-          (shard, offset) -> tasks.startLoop("read-" + shard, () -> sampleShard(shard, offset)));
-      tasks.startLoop("status", this::pollStatus);
-      long startNs = System.nanoTime();
+      client
+          .fetchEndOffsets()
+          .forEach(
+              (shard, offset) ->
+                  tasks.startLoop("read-" + shard, () -> sampleShard(shard, offset, sampler)));
       startListener.run();
-      while (timeMs < endMs && !stopRequested && tasks.getFailure() == null) {
-        long windowMs = Math.min(WINDOW_MS, endMs - timeMs);
-        TimeUnit.NANOSECONDS.sleep(
-            startNs + TimeUnit.MILLISECONDS.toNanos(timeMs + windowMs) - System.nanoTime());
-        writeWindow(writer, timeMs, windowMs);
-        timeMs += windowMs;
+      while (openSecond < endSecond) {
+        Thread.sleep(POLL_INTERVAL_MS);
+        long nowMs = statusTimeMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+        try {
+          readNotes(openSecond, sampler);
+          failure = tasks.getFailure();
+        } catch (IOException e) {
+          failure = e;
+        }
+        if (stopRequested || failure != null) {
+          endSecond = Math.min(endSecond, nowMs / 1000 + 1);
+        }
+        boolean isFinished = failure != null || nowMs >= endSecond * 1000 + FINAL_DELAY_MS;
+        for (;
+            openSecond
+                < (isFinished ? endSecond : Math.min(endSecond, (nowMs - WRITE_DELAY_MS) / 1000));
+            openSecond++) {
+          writeSecond(writer, sampler, openSecond, startSecond);
+        }
       }
     } finally {
       tasks.stopTasks(client::close);
     }
-    Throwable failure = tasks.getFailure();
     return new Summary(
-        timeMs,
+        (openSecond - startSecond) * 1000,
         messageCount,
         eventCount,
         lineCount,
-        overloaded,
         failure == null ? null : String.valueOf(failure.getMessage()));
   }
 
@@ -110,18 +138,49 @@ public final class TrafficRecorder {
     stopRequested = true;
   }
 
-  private void writeWindow(TraceWriter writer, long startMs, long windowMs) throws IOException {
-    List<MessageLine> messages = sampler.closeWindow(startMs, windowMs);
+  private void readNotes(long openSecond, WindowSampler sampler) throws IOException {
+    NotePage page;
+    do {
+      page = history.readNotes(openSecond * 1000, Long.MAX_VALUE, notePosition);
+      notePosition = page.next();
+      for (HistoryNote note : page.notes()) {
+        if (addItem(note.timeMs(), note.timeMs() + ":" + note.brokerId())) {
+          note.traffic()
+              .forEach(
+                  traffic ->
+                      sampler.adjustCount(
+                          note.timeMs(),
+                          traffic.match(),
+                          traffic.simulatedLatencyMs() == null
+                              ? traffic.countRefused() - traffic.readmitted()
+                              : traffic.offered()));
+          note.events().stream()
+              .filter(event -> event.timeMs() >= openSecond * 1000)
+              .forEach(event -> addItem(event.timeMs(), event));
+        }
+      }
+    } while (!page.complete());
+  }
+
+  private boolean addItem(long timeMs, Object item) {
+    return itemsBySecond.computeIfAbsent(timeMs / 1000, second -> new LinkedHashSet<>()).add(item);
+  }
+
+  private void writeSecond(TraceWriter writer, WindowSampler sampler, long second, long startSecond)
+      throws IOException {
+    List<MessageLine> messages = sampler.closeSecond();
     messageCount += (long) messages.stream().mapToDouble(MessageLine::weight).sum();
     List<TraceLine> lines = new ArrayList<>(messages);
-    for (ClusterStatus.Event event = newEvents.poll(); event != null; event = newEvents.poll()) {
-      lines.add(
-          new EventLine(
-              startMs,
-              event.match(),
-              Objects.requireNonNullElse(event.player(), ""),
-              event.event()));
-      eventCount++;
+    for (Object item : Objects.requireNonNullElse(itemsBySecond.remove(second), Set.of())) {
+      if (item instanceof ClusterStatus.Event event) {
+        lines.add(
+            new EventLine(
+                event.timeMs() - startSecond * 1000,
+                event.match(),
+                Objects.requireNonNullElse(event.player(), ""),
+                event.event()));
+        eventCount++;
+      }
     }
     lines.sort(Comparator.comparingLong(TraceLine::timeMs));
     for (TraceLine line : lines) {
@@ -130,35 +189,11 @@ public final class TrafficRecorder {
     lineCount += lines.size();
   }
 
-  private void sampleShard(int shard, long offset) throws IOException {
+  private void sampleShard(int shard, long offset, WindowSampler sampler) throws IOException {
     try (ScoreConsumer consumer = client.openConsumer(Subscription.startShardAt(shard, offset))) {
       while (!consumer.isFinished()) {
         sampler.addMessages(consumer.pollMessages());
       }
     }
-  }
-
-  private void pollStatus() throws IOException, InterruptedException {
-    while (true) {
-      ClusterStatus status = fetchStatus();
-      Double p99Ms = status.load().p99Ms();
-      if (status.load().refusedRate() > 0
-          || (p99Ms != null && p99Ms > status.parameters().deadlineMs())) {
-        overloaded = true;
-      }
-      for (ClusterStatus.Event event : status.events()) {
-        if (seenEvents.add(event)) {
-          newEvents.put(event);
-        }
-        if (seenEvents.size() > MAX_REMEMBERED_EVENTS) {
-          seenEvents.remove(seenEvents.iterator().next());
-        }
-      }
-      Thread.sleep(WINDOW_MS);
-    }
-  }
-
-  private ClusterStatus fetchStatus() throws IOException {
-    return Json.decode(client.getJson("/v1/status"), ClusterStatus.class);
   }
 }

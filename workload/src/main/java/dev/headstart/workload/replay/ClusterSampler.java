@@ -11,8 +11,6 @@ import dev.headstart.workload.report.FleetSample;
 import dev.headstart.workload.report.Report;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Samples the pools, signals, cost and decisions while the trace runs. One thread runs it; any may
@@ -86,6 +84,9 @@ final class ClusterSampler {
       }
     }
     recordDecisions();
+    addMeasurement(
+        new Measurement.Totals(
+            opening.signalRecords(), latest.signalRecords(), computeOpeningCost()));
   }
 
   /** Returns the cost during the trace, plus one cold start per worker of the opening fleet. */
@@ -93,12 +94,14 @@ final class ClusterSampler {
     if (!context.settings().isFirstPart()) {
       return CostStatus.ZERO;
     }
+    return latest.cost().minus(opening.cost()).plus(CostStatus.of(0, computeOpeningCost(), 0, 0));
+  }
+
+  private double computeOpeningCost() {
     ClusterStatus.Parameters parameters = opening.parameters();
-    double openingCost =
-        (opening.workers().hot() + opening.workers().warm())
-            * (parameters.coldStartMs() / 1000.0)
-            * parameters.prices().starting();
-    return latest.cost().minus(opening.cost()).plus(CostStatus.of(0, openingCost, 0, 0));
+    return (opening.workers().hot() + opening.workers().warm())
+        * (parameters.coldStartMs() / 1000.0)
+        * parameters.prices().starting();
   }
 
   long countLateScores() {
@@ -124,6 +127,9 @@ final class ClusterSampler {
                 (int) (coldStarts - coldStartsBeforeSecond),
                 status.load().capacity())));
     for (MatchStatus match : status.matches()) {
+      if (match.alert()) {
+        addMeasurement(new Measurement.Alert(second, match.match()));
+      }
       match
           .signals()
           .forEach(
@@ -141,9 +147,7 @@ final class ClusterSampler {
           && timeMs >= 0
           && timeMs < context.durationS() * 1000L) {
         lastDecisionIndex = decision.index();
-        addMeasurement(
-            new Measurement.Decision(
-                new Report.Decision(timeMs, describeActions(decision), decision.reason())));
+        addMeasurement(new Measurement.Decision(Report.Decision.of(decision, openingTimeMs)));
       }
     }
   }
@@ -152,19 +156,6 @@ final class ClusterSampler {
     if (context.settings().isFirstPart()) {
       context.recorder().addMeasurement(measurement);
     }
-  }
-
-  private static String describeActions(ScalingDecision decision) {
-    ScalingDecision.Actions actions = decision.actions();
-    String description =
-        Stream.of(
-                "launch " + actions.launch(),
-                "resume " + actions.resume(),
-                "suspend " + actions.suspend(),
-                "terminate " + actions.terminate())
-            .filter(action -> !action.endsWith(" 0"))
-            .collect(Collectors.joining(", "));
-    return description.isEmpty() ? decision.phase() : description;
   }
 
   private static ClusterStatus fetchStatus(HeadstartClient client) throws IOException {

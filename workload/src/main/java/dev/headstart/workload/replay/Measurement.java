@@ -1,6 +1,7 @@
 package dev.headstart.workload.replay;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.workload.audit.AuditResult;
 import dev.headstart.workload.report.Contract;
@@ -8,6 +9,7 @@ import dev.headstart.workload.report.FleetSample;
 import dev.headstart.workload.report.Report;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +31,9 @@ sealed interface Measurement {
       Map<String, Object> parameters,
       @Nullable GroundTruth truth)
       implements Measurement {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
-    /** Version 1 lacks {@link End#lateScores}. */
+    /** Version 1 lacks {@link End#lateScores}, and version 2 {@link Alert} and {@link Totals}. */
     static final int MIN_VERSION = 1;
   }
 
@@ -49,6 +51,15 @@ sealed interface Measurement {
   record Fleet(int second, FleetSample sample) implements Measurement {}
 
   record Signal(int second, String match, String name, double level) implements Measurement {}
+
+  record Alert(int second, String match) implements Measurement {}
+
+  /** {@code openingCost} is the part of the cost that pays for the opening fleet's cold starts. */
+  record Totals(
+      List<ClusterStatus.SignalRecord> openingSignals,
+      List<ClusterStatus.SignalRecord> closingSignals,
+      double openingCost)
+      implements Measurement {}
 
   record Event(EventLine line) implements Measurement {}
 

@@ -11,9 +11,13 @@ import dev.headstart.workload.audit.AuditResult;
 import dev.headstart.workload.audit.Auditor;
 import dev.headstart.workload.audit.SendLedger;
 import dev.headstart.workload.report.Contract;
+import dev.headstart.workload.report.RangeReport;
+import dev.headstart.workload.report.RemoteHistory;
+import dev.headstart.workload.report.Report;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
 import dev.headstart.workload.trace.TraceExpander;
+import dev.headstart.workload.trace.TraceReader;
 import dev.headstart.workload.trace.TraceSummary;
 import java.io.IOException;
 import java.net.URI;
@@ -65,6 +69,13 @@ public final class Replayer {
       ClusterStatus status = ClusterSampler.awaitCurrentStatus(client);
       Map<Integer, Long> startOffsets = client.fetchEndOffsets();
       startOffsets.keySet().removeIf(shard -> !settings.includesShard(shard));
+      if (status.parameters().shadow()) {
+        if (settings.part() != null) {
+          throw new InvalidInputException("a shadow cluster takes a replay in one part only");
+        }
+        client.allowShadowCluster();
+        startOffsets.clear();
+      }
       Measurement.Start start = describeStart(settings, status, summary.durationS(), truth);
       try (MeasurementRecorder recorder = new MeasurementRecorder(start, settings.part())) {
         ReplayContext context =
@@ -103,14 +114,7 @@ public final class Replayer {
       parameters.put("texts_above", settings.ownTextRate());
     }
     parameters.put("producers", settings.producerCount());
-    parameters.put("scorer", cluster.scorer());
-    parameters.put("brokers", status.brokers().size());
-    parameters.put("agents", status.fleet().agents());
-    parameters.put("replicas_share_machine", status.replicasShareMachine());
-    parameters.put("cold_start_s", cluster.coldStartMs() / 1000.0);
-    parameters.put("resume_s", cluster.resumeMs() / 1000.0);
-    parameters.put("warm_price", cluster.prices().warm());
-    parameters.put("broker_cores", cluster.prices().brokerCores());
+    parameters.putAll(RangeReport.describeCluster(status));
     return new Measurement.Start(
         Measurement.Start.VERSION,
         startTime.toEpochMilli(),
@@ -132,6 +136,9 @@ public final class Replayer {
       CompletableFuture<Void> sampling = tasks.startTask("status", sampler::sampleUntilEnd);
       CompletableFuture<Void> sending = generator.startSending(tasks, events);
       waitUntil(() -> sending.isDone() && sampling.isDone());
+      if (context.initialStatus().parameters().shadow() && tasks.getFailure() == null) {
+        return reportShadowRun();
+      }
       drainOutput();
     } finally {
       tasks.stopTasks(context.client()::close);
@@ -152,6 +159,19 @@ public final class Replayer {
                 context.client().getFailedAttemptCount(),
                 sampler.countLateScores(),
                 failure == null ? null : String.valueOf(failure.getMessage())));
+  }
+
+  /** A shadow cluster has no output to audit, so its own history gives the report. */
+  private ReplayResult reportShadowRun() throws IOException {
+    long startMs = System.currentTimeMillis() - context.clock().getTimeUs() / 1000;
+    Report report =
+        RangeReport.buildReport(
+            new RemoteHistory(context.client()),
+            startMs,
+            startMs + context.durationS() * 1000L,
+            Duration.ofMillis(TraceReader.MAX_TIME_MS));
+    return new ReplayResult(
+        report, new AuditResult(0, 0, 0, Map.of(), List.of(), Map.of()), List.of());
   }
 
   /** Waits for the acknowledged messages for as long as they keep arriving. */

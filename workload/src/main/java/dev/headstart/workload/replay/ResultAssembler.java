@@ -30,6 +30,11 @@ final class ResultAssembler {
       report.setFleet(fleet.second(), fleet.sample());
     } else if (measurement instanceof Measurement.Signal signal) {
       report.recordSignal(signal.second(), signal.match(), signal.name(), signal.level());
+    } else if (measurement instanceof Measurement.Alert alert) {
+      report.addAlert(alert.second(), alert.match());
+    } else if (measurement instanceof Measurement.Totals totals) {
+      report.setSignalRecords(totals.openingSignals(), totals.closingSignals());
+      report.setParameter("opening_fleet_core_seconds", totals.openingCost());
     } else if (measurement instanceof Measurement.Event event) {
       report.addEvent(event.line());
     } else if (measurement instanceof Measurement.Decision decision) {

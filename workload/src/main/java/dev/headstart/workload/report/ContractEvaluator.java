@@ -62,6 +62,24 @@ public final class ContractEvaluator {
     return evaluator.windows;
   }
 
+  /** Returns the windows of {@code match}, and the failed ones of all matches during them. */
+  static List<ContractWindow> selectWindows(List<ContractWindow> windows, String match) {
+    List<ContractWindow> own =
+        windows.stream().filter(window -> window.match().equals(match)).toList();
+    return windows.stream()
+        .filter(
+            window ->
+                window.match().equals(match)
+                    || (!window.held()
+                        && window.match().equals(ALL_MATCHES)
+                        && own.stream()
+                            .anyMatch(
+                                other ->
+                                    other.startS() < window.endS()
+                                        && window.startS() < other.endS())))
+        .toList();
+  }
+
   static int getStartS(GroundTruth.Burst burst) {
     return (int) (burst.onsetMs() / 1000);
   }
@@ -166,7 +184,8 @@ public final class ContractEvaluator {
               sums.refused,
               sums.required,
               sums.onTime,
-              held));
+              held,
+              null));
     }
   }
 }

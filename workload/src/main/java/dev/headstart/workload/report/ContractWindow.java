@@ -1,5 +1,7 @@
 package dev.headstart.workload.report;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The verdict on one interval of the contract.
  *
@@ -8,6 +10,7 @@ package dev.headstart.workload.report;
  * @param match the match, or {@code *} for a window over all matches
  * @param endS the first second after the window
  * @param required the messages of which 99% must be on time: offered, less permitted refusals
+ * @param cause why the window failed
  */
 public record ContractWindow(
     String kind,
@@ -18,7 +21,13 @@ public record ContractWindow(
     long refused,
     long required,
     long onTime,
-    boolean held) {
+    boolean held,
+    @Nullable String cause) {
+  ContractWindow withCause(String newCause) {
+    return new ContractWindow(
+        kind, match, startS, endS, offered, refused, required, onTime, held, newCause);
+  }
+
   public double computeOnTimeShare() {
     return required == 0 ? 1 : (double) onTime / required;
   }

@@ -1,16 +1,21 @@
 package dev.headstart.workload.report;
 
+import dev.headstart.core.control.ScalingDecision;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The report of a replay or a simulation. {@link ReportFiles} writes it with snake_case names.
  *
- * @param mode {@code live} or {@code simulated}
+ * @param mode {@code live}, {@code simulated} or {@code shadow}
  * @param parameters what a reader needs to interpret the figures: trace, scale, prices, delays
+ * @param costByReason see {@link FleetHistory#divideCost}
+ * @param costByTier the parts of {@code cost.warm}; only in a report of a cluster's history
  * @param audit present in live reports only
  */
 public record Report(
@@ -18,10 +23,13 @@ public record Report(
     String policy,
     boolean contractHeld,
     Cost cost,
+    Map<String, Double> costByReason,
+    Map<String, Double> costByTier,
     @Nullable Audit audit,
     Totals totals,
     Contract contract,
     Map<String, Object> parameters,
+    List<MatchVerdict> matches,
     List<ContractWindow> windows,
     List<SignalAccuracy> signals,
     List<GroundTruth.Burst> bursts,
@@ -71,7 +79,23 @@ public record Report(
       long coldStarts) {}
 
   /** One scaling decision: what was done, and why. */
-  public record Decision(long timeMs, String action, String reason) {}
+  public record Decision(long timeMs, String action, String reason) {
+    public static Decision of(ScalingDecision decision, long startMs) {
+      ScalingDecision.Actions actions = decision.actions();
+      String description =
+          Stream.of(
+                  "launch " + actions.launch(),
+                  "resume " + actions.resume(),
+                  "suspend " + actions.suspend(),
+                  "terminate " + actions.terminate())
+              .filter(action -> !action.endsWith(" 0"))
+              .collect(Collectors.joining(", "));
+      return new Decision(
+          decision.timeMs() - startMs,
+          description.isEmpty() ? decision.phase() : description,
+          decision.reason());
+    }
+  }
 
   public List<ContractWindow> listFailedWindows() {
     return windows.stream().filter(window -> !window.held()).toList();

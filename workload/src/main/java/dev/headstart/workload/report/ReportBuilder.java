@@ -1,5 +1,6 @@
 package dev.headstart.workload.report;
 
+import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
 import java.util.AbstractList;
@@ -7,10 +8,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,17 +21,18 @@ public final class ReportBuilder {
 
   private final String mode;
   private final String policy;
-  private final Contract contract;
+  private Contract contract;
   private final int durationS;
   private final TrafficCounts traffic;
   private final LatencyCounts latencies;
-  private final NavigableMap<Integer, FleetSample> fleetBySecond = new TreeMap<>();
+  private final FleetHistory fleets = new FleetHistory();
+  private final Map<String, Double> costByTier = new LinkedHashMap<>();
   private final SignalHistory signals = new SignalHistory();
   private final List<EventLine> events = new ArrayList<>();
   private final List<Report.Decision> decisions = new ArrayList<>();
   private final Map<String, Object> parameters = new LinkedHashMap<>();
 
-  /** Starts a report with {@code durationS} rows; {@code mode} is "live" or "simulated". */
+  /** Starts a report with {@code durationS} rows; {@code mode} is that of the {@link Report}. */
   public ReportBuilder(String mode, String policy, Contract contract, int durationS) {
     this.mode = mode;
     this.policy = policy;
@@ -61,7 +61,36 @@ public final class ReportBuilder {
 
   /** Sets the pools of one second. A second without a sample repeats the previous pool sizes. */
   public synchronized void setFleet(int second, FleetSample sample) {
-    fleetBySecond.put(second, sample);
+    fleets.setSample(second, sample);
+  }
+
+  /** Records that the autoscaler held an alert for {@code match}. */
+  public synchronized void addAlert(int second, String match) {
+    fleets.addAlert(second, match);
+  }
+
+  /** Records a sentence for the cause of any failed window that includes {@code second}. */
+  synchronized void addProblem(int second, String description) {
+    fleets.addProblem(second, description);
+  }
+
+  /** The highest ceiling of a run counts, so that none excuses a refusal under another. */
+  synchronized void raiseCeiling(double ceilingPerSecond) {
+    contract =
+        new Contract(
+            contract.deadlineMs(), Math.max(contract.ceilingPerSecond(), ceilingPerSecond));
+  }
+
+  synchronized void addTierCost(String tier, double coreSeconds) {
+    costByTier.merge(tier, coreSeconds, Double::sum);
+  }
+
+  /**
+   * Takes each signal's hits and false alarms from the status at the start and the end of the run.
+   */
+  public synchronized void setSignalRecords(
+      List<ClusterStatus.SignalRecord> opening, List<ClusterStatus.SignalRecord> closing) {
+    signals.setRecords(opening, closing);
   }
 
   /** Records a signal's level as a multiple of its threshold: it fires at 1 and above. */
@@ -96,8 +125,15 @@ public final class ReportBuilder {
       Report.Cost cost, Report.@Nullable Audit audit, Optional<GroundTruth> truth) {
     List<GroundTruth.Burst> injected = truth.map(GroundTruth::bursts).orElse(List.of());
     List<GroundTruth.Burst> bursts = truth.isPresent() ? injected : BurstFinder.findBursts(traffic);
+    long[] offeredRates = traffic.streamSeconds(traffic.sumMatches()::getOffered).toArray();
     List<ContractWindow> windows =
-        ContractEvaluator.evaluateWindows(traffic, contract.ceilingPerSecond(), injected);
+        ContractEvaluator.evaluateWindows(traffic, contract.ceilingPerSecond(), injected).stream()
+            .map(
+                window ->
+                    window.held()
+                        ? window
+                        : window.withCause(fleets.describeMiss(window, offeredRates)))
+            .toList();
     boolean held =
         windows.stream().allMatch(ContractWindow::held)
             && (audit == null || audit.countViolations() == 0);
@@ -119,10 +155,13 @@ public final class ReportBuilder {
         policy,
         held,
         cost,
+        fleets.divideCost(cost, offeredRates, bursts),
+        new LinkedHashMap<>(costByTier),
         audit,
         computeTotals(bursts),
         contract,
         new LinkedHashMap<>(parameters),
+        traffic.getMatches().stream().map(match -> judgeMatch(match, windows)).toList(),
         windows,
         signals.computeStatistics(bursts),
         bursts,
@@ -132,16 +171,25 @@ public final class ReportBuilder {
         timeline);
   }
 
+  private MatchVerdict judgeMatch(String match, List<ContractWindow> windows) {
+    TrafficCounts.Series series = traffic.getSeries(match);
+    return new MatchVerdict(
+        match,
+        ContractEvaluator.selectWindows(windows, match).stream().allMatch(ContractWindow::held),
+        traffic.streamSeconds(series::getOffered).sum(),
+        traffic.streamSeconds(series::getRefused).sum(),
+        traffic.streamSeconds(series::getOnTime).sum());
+  }
+
   private synchronized TimelineRow buildRow(int second) {
-    Map.Entry<Integer, FleetSample> entry = fleetBySecond.floorEntry(second);
-    FleetSample fleet = entry == null ? new FleetSample(0, 0, 0, 0, 0) : entry.getValue();
+    FleetSample fleet = fleets.getSample(second);
     boolean hasLatency = latencies.hasLatency(second);
     return new TimelineRow(
         second,
         fleet.hot(),
         fleet.starting(),
         fleet.warm(),
-        fleetBySecond.containsKey(second) ? fleet.coldStarts() : 0,
+        fleets.getColdStarts(second),
         Math.round(fleet.capacityPerSecond()),
         hasLatency ? latencies.computePercentileMs(50, second, second + 1) : null,
         hasLatency ? latencies.computePercentileMs(99, second, second + 1) : null,
@@ -168,8 +216,6 @@ public final class ReportBuilder {
         offered - onTime,
         latencies.computePercentileMs(99, 0, durationS),
         worstBurstP99Ms,
-        fleetBySecond.subMap(0, durationS).values().stream()
-            .mapToLong(FleetSample::coldStarts)
-            .sum());
+        traffic.streamSeconds(fleets::getColdStarts).sum());
   }
 }

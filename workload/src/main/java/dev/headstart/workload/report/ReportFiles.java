@@ -6,6 +6,8 @@ import dev.headstart.core.io.Resources;
 import dev.headstart.workload.trace.OutputFiles;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringReader;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +41,32 @@ public final class ReportFiles {
       throws IOException {
     prepareOutput(jsonFile, List.of());
     Json.MAPPER.writeValue(jsonFile.toFile(), document);
+    try (Reader json = Files.newBufferedReader(jsonFile);
+        Writer html = Files.newBufferedWriter(resolvePageFile(jsonFile))) {
+      writePage(json, script, html);
+    }
+    return resolvePageFile(jsonFile);
+  }
+
+  public static Path writeStatement(MatchStatement statement, Path jsonFile) throws IOException {
+    return writeDocument(statement, readResource("statement.js"), jsonFile);
+  }
+
+  public static String formatPage(Report report) throws IOException {
+    return formatPage(report, readResource("report.js"));
+  }
+
+  public static String formatPage(MatchStatement statement) throws IOException {
+    return formatPage(statement, readResource("statement.js"));
+  }
+
+  private static String formatPage(Object document, String script) throws IOException {
+    StringWriter html = new StringWriter();
+    writePage(new StringReader(Json.MAPPER.writeValueAsString(document)), script, html);
+    return html.toString();
+  }
+
+  private static void writePage(Reader json, String script, Writer html) throws IOException {
     String page =
         readResource("page.html")
             .replace(
@@ -51,17 +79,13 @@ public final class ReportFiles {
                     + readResource("page.js")
                     + script);
     int dataIndex = page.indexOf(DATA_PLACEHOLDER);
-    try (Reader json = Files.newBufferedReader(jsonFile);
-        Writer html = Files.newBufferedWriter(resolvePageFile(jsonFile))) {
-      html.write(page, 0, dataIndex);
-      char[] buffer = new char[1 << 16];
-      for (int length = json.read(buffer); length >= 0; length = json.read(buffer)) {
-        // Escaping "<" keeps the data from closing its script element.
-        html.write(new String(buffer, 0, length).replace("<", "\\u003c"));
-      }
-      html.write(page.substring(dataIndex + DATA_PLACEHOLDER.length()));
+    html.write(page, 0, dataIndex);
+    char[] buffer = new char[1 << 16];
+    for (int length = json.read(buffer); length >= 0; length = json.read(buffer)) {
+      // Escaping "<" keeps the data from closing its script element.
+      html.write(new String(buffer, 0, length).replace("<", "\\u003c"));
     }
-    return resolvePageFile(jsonFile);
+    html.write(page.substring(dataIndex + DATA_PLACEHOLDER.length()));
   }
 
   private static Path resolvePageFile(Path jsonFile) {

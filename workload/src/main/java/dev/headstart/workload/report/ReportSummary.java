@@ -3,6 +3,8 @@ package dev.headstart.workload.report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** The few lines that {@code replay} and {@code simulate} print about a report. */
 public final class ReportSummary {
@@ -33,6 +35,17 @@ public final class ReportSummary {
             cost.warm(),
             cost.broker(),
             totals.coldStarts()));
+    lines.add(
+        "Cost by reason: "
+            + report.costByReason().entrySet().stream()
+                .map(
+                    entry ->
+                        String.format(
+                            Locale.ROOT,
+                            "%s %,.0f",
+                            entry.getKey().replace('_', ' '),
+                            entry.getValue()))
+                .collect(Collectors.joining(", ")));
     Report.Audit audit = report.audit();
     if (audit != null) {
       lines.add(
@@ -64,12 +77,12 @@ public final class ReportSummary {
   public static String formatWindow(ContractWindow window) {
     return String.format(
         Locale.ROOT,
-        "Failed window: %s, match %s, %d s to %d s: %.2f%% on time, %,d refused",
+        "Failed window: %s, match %s, %d s to %d s: %.2f%% on time. %s",
         window.kind(),
         window.match().replaceAll("\\p{Cc}", "?"),
         window.startS(),
         window.endS(),
         100 * window.computeOnTimeShare(),
-        window.refused());
+        Objects.toString(window.cause(), ""));
   }
 }

@@ -3,7 +3,8 @@ package dev.headstart.workload.report;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How well one signal predicted bursts.
+ * How well one signal predicted bursts. For a live cluster, {@code firings} and {@code hits} are
+ * the warnings that its status counted during the run.
  *
  * @param firings the times the signal began to fire, outside the minute after a burst's peak
  * @param hits firings between the warning and the peak of a burst in the same match

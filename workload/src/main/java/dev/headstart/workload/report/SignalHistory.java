@@ -1,5 +1,6 @@
 package dev.headstart.workload.report;
 
+import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.workload.trace.GroundTruth;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,6 +20,9 @@ final class SignalHistory {
   private final Map<Integer, Map<String, Double>> levelsBySecond = new HashMap<>();
   private final Map<String, Map<String, BitSet>> firingSecondsBySignal = new TreeMap<>();
 
+  /** The counts of a live cluster, which replace those derived from the levels. */
+  private @Nullable Map<String, ClusterStatus.SignalRecord> recordsBySignal;
+
   void recordLevel(int second, String match, String signal, double level) {
     levelsBySecond
         .computeIfAbsent(second, key -> new TreeMap<>())
@@ -32,6 +36,29 @@ final class SignalHistory {
     }
   }
 
+  void setRecords(
+      List<ClusterStatus.SignalRecord> opening, List<ClusterStatus.SignalRecord> closing) {
+    Map<String, ClusterStatus.SignalRecord> differences = new HashMap<>();
+    closing.forEach(record -> differences.put(record.signal(), record));
+    // A count that has fallen was reset during the run.
+    opening.forEach(
+        first ->
+            differences.computeIfPresent(
+                first.signal(),
+                (signal, last) ->
+                    last.hits() < first.hits() || last.falseAlarms() < first.falseAlarms()
+                        ? last
+                        : new ClusterStatus.SignalRecord(
+                            signal,
+                            last.hits() - first.hits(),
+                            last.falseAlarms() - first.falseAlarms(),
+                            last.totalLeadMs() - first.totalLeadMs())));
+    differences
+        .keySet()
+        .forEach(signal -> firingSecondsBySignal.computeIfAbsent(signal, key -> new TreeMap<>()));
+    recordsBySignal = differences;
+  }
+
   Map<String, Double> getLevels(int second) {
     return levelsBySecond.getOrDefault(second, Map.of());
   }
@@ -42,7 +69,7 @@ final class SignalHistory {
         .toList();
   }
 
-  private static SignalAccuracy evaluateSignal(
+  private SignalAccuracy evaluateSignal(
       String signal, Map<String, BitSet> firingSecondsByMatch, List<GroundTruth.Burst> bursts) {
     int firingCount = 0;
     int hitCount = 0;
@@ -60,6 +87,11 @@ final class SignalHistory {
           firingCount++;
         }
       }
+    }
+    if (recordsBySignal != null) {
+      ClusterStatus.SignalRecord record = recordsBySignal.get(signal);
+      hitCount = record == null ? 0 : (int) record.hits();
+      firingCount = record == null ? 0 : (int) (record.hits() + record.falseAlarms());
     }
     return new SignalAccuracy(
         signal,

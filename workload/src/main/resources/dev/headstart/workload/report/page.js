@@ -35,6 +35,39 @@ function appendTable(section, rows, columns, getRowClass = () => "") {
   return container;
 }
 
+/** Appends a row of tiles, and returns the function that appends one to it. */
+function appendTiles() {
+  const tiles = appendElement(main, "div", "", "tiles");
+  return (label, value, detail, className) => {
+    const tile = appendElement(tiles, "div", label, "tile");
+    appendElement(tile, "strong", value, className);
+    appendElement(tile, "span", detail);
+  };
+}
+
+/** Appends the failed windows with their causes, and then all windows. */
+function appendWindows(windows, startMs) {
+  const columns = {
+    Window: (entry) => `${formatRunTime(entry.start_s, startMs)} to ${formatRunTime(entry.end_s, startMs)}`,
+    Kind: (entry) => entry.kind,
+    Match: (entry) => (entry.match === "*" ? "all" : entry.match),
+    Offered: (entry) => formatNumber(entry.offered),
+    Refused: (entry) => formatNumber(entry.refused),
+    "On time": (entry) => formatPercent(entry.required ? entry.on_time / entry.required : 1, 3),
+  };
+  appendTable(appendSection("Missed windows"), windows.filter((entry) => !entry.held),
+    { ...columns, Cause: (entry) => entry.cause }, () => "failed");
+  appendTable(appendSection("All windows", "Each is judged alone, and one failed window fails the contract. Above the ceiling, refusals are permitted."),
+    windows, { ...columns, Verdict: (entry) => (entry.held ? "held" : "failed") }, (entry) => (entry.held ? "" : "failed"));
+}
+
+/** Formats a time in a run: as UTC if the run has a `startMs`, and otherwise as minutes since its start. */
+function formatRunTime(seconds, startMs) {
+  if (seconds == null) return "–";
+  if (startMs) return new Date(startMs + 1000 * seconds).toISOString().slice(11, 19);
+  return `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
+}
+
 function appendParameters(parameters) {
   appendTable(appendSection("Parameters"), Object.entries(parameters), {
     Name: ([name]) => name,

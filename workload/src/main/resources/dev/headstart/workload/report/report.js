@@ -2,10 +2,8 @@ const rows = data.timeline;
 const MAX_LABELED_MARKERS = 14;
 const MAX_PLOTTED_SIGNAL_LEVEL = 5;
 
-function formatTime(seconds) {
-  if (seconds == null) return "–";
-  return `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
-}
+const startMs = data.parameters.start_ms;
+const formatTime = (seconds) => formatRunTime(seconds, startMs);
 
 function sumMatches(row, field) {
   return Object.values(row.matches).reduce((sum, counts) => sum + counts[field], 0);
@@ -69,15 +67,11 @@ function appendTimeline(title, description, series, { height = 170, withLabels =
 function appendSummary() {
   const { totals, cost, audit, windows } = data;
   appendElement(main, "h1", `Headstart: ${data.mode} run, policy ${data.policy}`);
-  appendElement(main, "p", `${formatNumber(totals.offered)} messages offered in ${formatNumber(rows.length)} s.`
+  appendElement(main, "p", `${formatNumber(totals.offered)} messages offered in ${formatNumber(rows.length)} s${startMs ? ` from ${new Date(startMs).toUTCString()}` : ""}.`
+    + (data.mode === "shadow" ? " The workers were simulated, and no message was saved." : "")
     + ` The contract: up to ${formatNumber(data.contract.ceiling_per_second)} messages/s, 99% of each window's`
     + ` messages are scored within ${formatNumber(data.contract.deadline_ms)} ms.`);
-  const tiles = appendElement(main, "div", "", "tiles");
-  const appendTile = (label, value, detail, className) => {
-    const tile = appendElement(tiles, "div", label, "tile");
-    appendElement(tile, "strong", value, className);
-    appendElement(tile, "span", detail);
-  };
+  const appendTile = appendTiles();
   appendTile("Contract", data.contract_held ? "Held" : "Missed",
     `${windows.filter((entry) => entry.held).length} of ${windows.length} windows held`,
     data.contract_held ? "passed" : "failed");
@@ -122,11 +116,36 @@ function appendTimelines() {
     { label: "Warm", stroke: COLORS.teal, getValue: (row) => row.warm },
     { label: "Cold starts", stroke: COLORS.red, getValue: (row) => row.cold_starts },
   ]);
-  appendTimeline("Latency", "Milliseconds from the scheduled send time to the consumer, for scored messages.", [
+  appendTimeline("Latency", `Milliseconds from ${startMs ? "receipt to score" : "the scheduled send time to the consumer"}, for scored messages.`, [
     { label: "p50", stroke: COLORS.gray, getValue: (row) => row.p50_ms },
     { label: "p99", stroke: COLORS.purple, getValue: (row) => row.p99_ms },
     { label: "Deadline", ...threshold, getValue: () => data.contract.deadline_ms },
   ]);
+}
+
+function appendVerdicts() {
+  appendTable(appendSection("Matches"), data.matches, {
+    Match: (entry) => entry.match,
+    Verdict: (entry) => (entry.held ? "held" : "missed"),
+    Offered: (entry) => formatNumber(entry.offered),
+    Refused: (entry) => formatNumber(entry.refused),
+    "On time": (entry) => formatPercent(entry.on_time / entry.offered, 3),
+  }, (entry) => (entry.held ? "" : "failed"));
+  appendWindows(data.windows, startMs);
+}
+
+function appendCosts() {
+  const { hot, starting, warm, broker, core_seconds: total } = data.cost;
+  const tiers = Object.entries(data.cost_by_tier).map(([tier, cost]) => [`warm: ${tier}`, cost]);
+  const getColumns = (heading) => ({
+    [heading]: ([name]) => name.replace("_", " "),
+    "Core-seconds": ([, cost]) => formatNumber(cost),
+    Share: ([, cost]) => formatPercent(cost / total, 1),
+  });
+  appendTable(appendSection("Cost by reason", "Load is the busy workers. Alerts are the idle ones beyond their usual number,"
+    + " and true if a burst of that match followed. All other workers are the reserve."), Object.entries(data.cost_by_reason), getColumns("Reason"));
+  appendTable(appendSection("Cost by tier"),
+    [["hot", hot], ["starting", starting], ...(tiers.length ? tiers : [["warm", warm]]), ["brokers", broker]], getColumns("Tier"));
 }
 
 function appendTables() {
@@ -134,7 +153,8 @@ function appendTables() {
     ? "between a burst's injected warning and its peak"
     : "between 90 s before a burst's onset and its peak; bursts are inferred from the offered rate";
   appendTable(appendSection("Signal hit rate and lead time",
-    `A hit is a firing in the same match ${hitInterval}.`),
+    data.mode === "simulated" ? `A hit is a firing in the same match ${hitInterval}.`
+      : "Firings and hits are the closed warnings that the cluster's status counted."),
   data.signals, {
     Signal: (entry) => entry.signal,
     Firings: (entry) => entry.firings,
@@ -143,18 +163,6 @@ function appendTables() {
     "Median lead to onset (s)": (entry) => formatNumber(entry.median_lead_to_onset_s, 1),
     "Median lead to peak (s)": (entry) => formatNumber(entry.median_lead_to_peak_s, 1),
   });
-  const getShare = (entry) => (entry.required ? entry.on_time / entry.required : 1);
-  appendTable(appendSection("Contract windows",
-    "Each burst, and each minute outside one, is judged alone. One failed window fails the run. Worst first."),
-    [...data.windows].sort((left, right) => left.held - right.held || getShare(left) - getShare(right)), {
-      Window: (entry) => `${formatTime(entry.start_s)} to ${formatTime(entry.end_s)}`,
-      Kind: (entry) => entry.kind,
-      Match: (entry) => entry.match,
-      Offered: (entry) => formatNumber(entry.offered),
-      Refused: (entry) => formatNumber(entry.refused),
-      "On time": (entry) => formatPercent(getShare(entry), 3),
-      Verdict: (entry) => (entry.held ? "held" : "failed"),
-    }, (entry) => (entry.held ? "" : "failed"));
   appendTable(appendSection("Scaling decisions"), data.decisions, {
     Time: (decision) => formatTime(decision.time_ms / 1000),
     Action: (decision) => decision.action,
@@ -164,5 +172,7 @@ function appendTables() {
 
 appendSummary();
 appendTimelines();
+appendVerdicts();
+appendCosts();
 appendTables();
 appendParameters(data.parameters);

@@ -13,39 +13,47 @@ import org.junit.jupiter.api.Test;
 
 class WindowSamplerTest {
   @Property(seed = "1", tries = 100)
-  void weightsAddUpToTheMessageCount(
-      @ForAll @IntRange(max = 5000) int count,
+  void weightsAddUpToTheOfferedCount(
+      @ForAll @IntRange(min = 1, max = 5000) int scoredCount,
+      @ForAll @IntRange(max = 5000) int refusedCount,
       @ForAll @IntRange(min = 1, max = 60) int sampleSize) {
-    WindowSampler sampler = new WindowSampler(sampleSize);
-    sampler.addMessages(createMessages("text", count));
-    List<MessageLine> lines = sampler.closeWindow(1000, 250);
+    WindowSampler sampler = new WindowSampler(sampleSize, 99);
+    sampler.addMessages(createMessages("text", scoredCount));
+    sampler.adjustCount(100_250, "m", refusedCount);
+    assertThat(sampler.closeSecond()).isEmpty();
+    List<MessageLine> lines = sampler.closeSecond();
     assertThat(lines)
-        .hasSize(Math.min(count, sampleSize))
-        .allMatch(line -> line.timeMs() >= 1000 && line.timeMs() < 1250);
-    assertThat(lines.stream().mapToDouble(MessageLine::weight).sum()).isEqualTo(count);
+        .hasSize(Math.min(scoredCount, sampleSize))
+        .allMatch(line -> line.timeMs() >= 1000 && line.timeMs() < 2000);
+    assertThat(lines.stream().mapToDouble(MessageLine::weight).sum())
+        .isEqualTo(scoredCount + refusedCount);
   }
 
   @Test
   void samplesEarlyAndLateMessagesAlike() {
-    WindowSampler sampler = new WindowSampler(400);
+    WindowSampler sampler = new WindowSampler(400, 100);
     sampler.addMessages(createMessages("early", 30_000));
     sampler.addMessages(createMessages("late", 10_000));
-    assertThat(sampler.closeWindow(0, 250))
+    assertThat(sampler.closeSecond())
         .filteredOn(line -> line.text().equals("late"))
         .hasSizeBetween(70, 130);
   }
 
   @Test
-  void marksTheStartOfASilenceOnce() {
-    WindowSampler sampler = new WindowSampler(1);
+  void repeatsTheTextsOfARefusedSecondAndMarksASilenceOnce() {
+    WindowSampler sampler = new WindowSampler(1, 100);
     sampler.addMessages(createMessages("text", 9));
-    assertThat(sampler.closeWindow(0, 250)).containsExactly(new MessageLine(0, "m", "", "text", 9));
-    assertThat(sampler.closeWindow(250, 250)).containsExactly(new MessageLine(250, "m", "", "", 0));
-    assertThat(sampler.closeWindow(500, 250)).isEmpty();
+    sampler.adjustCount(101_000, "m", 50);
+    assertThat(sampler.closeSecond()).containsExactly(new MessageLine(0, "m", "", "text", 9));
+    assertThat(sampler.closeSecond()).containsExactly(new MessageLine(1000, "m", "", "text", 50));
+    assertThat(sampler.closeSecond()).containsExactly(new MessageLine(2000, "m", "", "", 0));
+    assertThat(sampler.closeSecond()).isEmpty();
   }
 
   private static List<ScoredMessage> createMessages(String text, int count) {
     return Collections.nCopies(
-        count, new ScoredMessage(0, 0, "m", null, null, null, text, 0f, null, 1, 0.0));
+        count,
+        new ScoredMessage(
+            0, 0, "m", null, null, null, text, 0f, null, 1, 0.0, 100_500L, "model:1", null));
   }
 }

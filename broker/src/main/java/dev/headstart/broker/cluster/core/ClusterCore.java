@@ -83,7 +83,9 @@ public final class ClusterCore {
     this.random = random;
     selfId = self.id();
     startedAtNs = nowNs;
-    topology = new TopologyTracker(clusterConfig.shards(), savedTopology, actions::add);
+    topology =
+        new TopologyTracker(
+            clusterConfig.shards(), clusterConfig.shadow(), savedTopology, actions::add);
     peers = new PeerTracker(self, clusterConfig.brokers(), actions::add);
     moves = new MoveCoordinator(config, actions::add, nowNs);
     commands = new ClusterCommandQueue(topology, actions::add);

@@ -40,7 +40,8 @@ final class ClusterFormation {
     }
     Topology topology =
         new Topology(
-            new UUID(random.nextLong(), random.nextLong()).toString(),
+            (config.shadow() ? TopologyTracker.SHADOW_ID_PREFIX : "")
+                + new UUID(random.nextLong(), random.nextLong()).toString(),
             config.brokers().stream()
                 .map(address -> new Topology.Member(address, Topology.MemberState.ACTIVE, 0))
                 .toList(),

@@ -16,15 +16,23 @@ import org.slf4j.LoggerFactory;
 final class TopologyTracker {
   private static final Logger LOG = LoggerFactory.getLogger(TopologyTracker.class);
 
+  /**
+   * Starts the id of a shadow cluster, so that neither its disks nor its brokers can join another.
+   */
+  static final String SHADOW_ID_PREFIX = "shadow-";
+
   private final int shardCount;
+  private final boolean isShadow;
   private final Consumer<ClusterAction> actions;
   private final Set<Integer> rejectedIds = new HashSet<>();
   private @Nullable Topology current;
   private @Nullable Topology saved;
   private boolean saving;
 
-  TopologyTracker(int shardCount, @Nullable Topology saved, Consumer<ClusterAction> actions) {
+  TopologyTracker(
+      int shardCount, boolean isShadow, @Nullable Topology saved, Consumer<ClusterAction> actions) {
     this.shardCount = shardCount;
+    this.isShadow = isShadow;
     this.saved = saved;
     this.actions = actions;
     if (saved != null) {
@@ -51,6 +59,11 @@ final class TopologyTracker {
       throw new InvalidInputException(
           "cluster.shards is %d, but the cluster was created with %d"
               .formatted(shardCount, other.getShardCount()));
+    }
+    if (other.clusterId().startsWith(SHADOW_ID_PREFIX) != isShadow) {
+      throw new InvalidInputException(
+          "cluster.shadow is %s, but the cluster was created with %s"
+              .formatted(isShadow, !isShadow));
     }
     if (current == null) {
       current = other;

@@ -9,6 +9,7 @@ import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.signal.SignalKind;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.FleetIntent;
+import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.WarmTier;
@@ -111,15 +112,7 @@ public final class StatusCalculator {
   }
 
   static List<ClusterStatus.Event> describeEvents(ControlState state) {
-    return state.events().getLastItems(MAX_EVENTS).stream()
-        .map(
-            recorded ->
-                new ClusterStatus.Event(
-                    recorded.timeMs(),
-                    recorded.event().match(),
-                    recorded.event().event(),
-                    recorded.event().player()))
-        .toList();
+    return state.events().getLastItems(MAX_EVENTS).stream().map(RecordedEvent::toStatus).toList();
   }
 
   static List<ClusterStatus.SignalRecord> describeSignals(ControlState state) {

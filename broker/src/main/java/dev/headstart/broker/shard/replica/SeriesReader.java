@@ -2,18 +2,26 @@ package dev.headstart.broker.shard.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.headstart.broker.shard.HistoryStore;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
 import dev.headstart.broker.shard.segment.DamagedFileException;
+import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.state.FileRepairer;
+import dev.headstart.broker.shard.state.NoteCodec;
 import dev.headstart.broker.shard.state.ShardState;
+import dev.headstart.core.history.HistoryNote;
+import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.NotePage;
 import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -23,8 +31,16 @@ public final class SeriesReader {
   /** A little longer than the time between two seconds that become final. */
   public static final long MAX_WAIT_MS = 1200;
 
-  /** A read within this many seconds of the open one does not queue behind reads of history. */
+  /** A read within this many seconds of the present does not queue behind reads of history. */
   private static final int RECENT_SECONDS = 10;
+
+  /** How far the clock of a note's broker may be ahead of that of this shard's leader. */
+  private static final long MAX_CLOCK_DIFFERENCE_MS = 2000;
+
+  private static final int MAX_NOTE_PAGE_BYTES = 128 << 10;
+
+  /** The arguments of {@link HistoryStore#readNotes}. */
+  public record NoteQuery(long fromMs, long toMs, long after) {}
 
   private final ShardState state;
   private final FileRepairer repairer;
@@ -51,12 +67,18 @@ public final class SeriesReader {
 
   /** Waits until the query's first second is final or the wait ends, then reads. */
   public CompletableFuture<SeriesPage> readPage(SeriesQuery query) {
-    boolean isRecent = query.fromSecond() >= state.getSeries().getOpenSecond() - RECENT_SECONDS;
-    return awaitFinalSecond(
-            query.fromSecond(), System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MS))
+    return readWhenFinal(query.fromSecond(), () -> state.getSeries().readPage(query));
+  }
+
+  public CompletableFuture<LatencyPage> readLatencies(long fromSecond) {
+    return readWhenFinal(fromSecond, () -> state.getSeries().readLatencies(fromSecond));
+  }
+
+  public CompletableFuture<NotePage> readNotes(NoteQuery query) {
+    return readBarrier
+        .get()
         .thenApplyAsync(
-            unused -> runRead(() -> state.getSeries().readPage(query)),
-            isRecent ? executors.getSeriesExecutor() : executors.getCatchUpExecutor());
+            unused -> runRead(() -> scanNotes(query)), selectExecutor(query.fromMs() / 1000));
   }
 
   public CompletableFuture<List<String>> listMatches(NamePage page) {
@@ -77,7 +99,9 @@ public final class SeriesReader {
     return readBarrier
         .get()
         .thenApplyAsync(
-            unused -> runRead(() -> searchOffset(timeMs)), executors.getCatchUpExecutor());
+            unused ->
+                runRead(() -> searchOffset(state.getMessageLog(), state.getOffsets(), timeMs)),
+            executors.getCatchUpExecutor());
   }
 
   /** Must be called on the apply thread after each entry. */
@@ -108,13 +132,53 @@ public final class SeriesReader {
             .thenCompose(unused -> awaitFinalSecond(second, deadlineNs));
   }
 
-  private long searchOffset(long timeMs) throws IOException {
-    OffsetRange range = state.getOffsets();
+  private <T> CompletableFuture<T> readWhenFinal(long fromSecond, DiskRead<T> read) {
+    return awaitFinalSecond(
+            fromSecond, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MS))
+        .thenApplyAsync(unused -> runRead(read), selectExecutor(fromSecond));
+  }
+
+  private Executor selectExecutor(long fromSecond) {
+    return fromSecond >= state.getTimeMs() / 1000 - RECENT_SECONDS
+        ? executors.getSeriesExecutor()
+        : executors.getCatchUpExecutor();
+  }
+
+  private NotePage scanNotes(NoteQuery query) throws IOException {
+    SegmentLog log = state.getHistoryLog();
+    long endOffset = log.getEndOffset();
+    long offset =
+        query.after() > 0
+            ? Math.max(query.after(), log.getFirstOffset())
+            : searchOffset(
+                log,
+                new OffsetRange(log.getFirstOffset(), endOffset),
+                query.fromMs() - MAX_CLOCK_DIFFERENCE_MS);
+    List<HistoryNote> notes = new ArrayList<>();
+    for (SegmentRecord record : log.read(offset, endOffset, MAX_NOTE_PAGE_BYTES)) {
+      if (record.getTimeMs() - HistoryStore.MAX_NOTE_DELAY_MS >= query.toMs()) {
+        return new NotePage(notes, offset, true);
+      }
+      NoteCodec.decodeNotes(record.openPayload()).stream()
+          .filter(note -> note.timeMs() >= query.fromMs() && note.timeMs() < query.toMs())
+          .forEach(notes::add);
+      offset = record.getEndOffset();
+    }
+    return new NotePage(notes, offset, offset >= endOffset);
+  }
+
+  /**
+   * Returns the first offset of {@code range} whose record has at least {@code timeMs}, or its end.
+   * The steps grow from the end, so a recent time reads no file.
+   */
+  private static long searchOffset(SegmentLog log, OffsetRange range, long timeMs)
+      throws IOException {
     long lowOffset = range.earliest();
     long highOffset = range.end();
     while (lowOffset < highOffset) {
-      long offset = (lowOffset + highOffset) >>> 1;
-      List<SegmentRecord> records = state.getMessageLog().read(offset, offset + 1, 1);
+      long offset =
+          Math.max((lowOffset + highOffset) >>> 1, highOffset - 1 - 4 * (range.end() - highOffset));
+      List<SegmentRecord> records = log.read(offset, offset + 1, 1);
       if (records.isEmpty()) {
         lowOffset = offset + 1; // Retention has just removed it.
       } else if (records.get(0).getTimeMs() < timeMs) {

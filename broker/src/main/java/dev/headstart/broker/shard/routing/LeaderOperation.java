@@ -19,12 +19,15 @@ import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.leader.ShardLeader;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ReadRequest;
+import dev.headstart.broker.shard.replica.SeriesReader;
 import dev.headstart.broker.shard.replica.ShardReplica;
 import dev.headstart.broker.shard.state.BatchCodec;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.Json;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.NotePage;
 import dev.headstart.core.net.TrafficClass;
 import dev.headstart.core.record.StoredRecords;
 import dev.headstart.replication.GroupId;
@@ -131,6 +134,22 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           createCodec(SeriesPage::writeTo, SeriesPage::readFrom),
           (replica, leader, query) -> replica.getSeriesReader().readPage(query));
 
+  static final LeaderOperation<Long, LatencyPage> READ_LATENCIES =
+      declareQuery(
+          233,
+          "shard-read-latencies",
+          Long.class,
+          Codec.ofJson(LatencyPage.class),
+          (replica, leader, fromSecond) -> replica.getSeriesReader().readLatencies(fromSecond));
+
+  static final LeaderOperation<SeriesReader.NoteQuery, NotePage> READ_NOTES =
+      declareQuery(
+          234,
+          "shard-read-notes",
+          SeriesReader.NoteQuery.class,
+          Codec.ofJson(NotePage.class),
+          (replica, leader, query) -> replica.getSeriesReader().readNotes(query));
+
   static final LeaderOperation<NamePage, List<String>> LIST_MATCHES =
       declareQuery(
           231,
@@ -158,6 +177,8 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           FIND_MATCH_GAPS,
           SUMMARIZE_MATCH,
           READ_SERIES,
+          READ_LATENCIES,
+          READ_NOTES,
           LIST_MATCHES,
           FIND_OFFSET);
 

@@ -1,11 +1,17 @@
 package dev.headstart.broker.shard.routing;
 
 import dev.headstart.broker.rpc.ClusterClock;
+import dev.headstart.broker.shard.HistoryStore;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
 import dev.headstart.broker.shard.SeriesService;
 import dev.headstart.broker.shard.replica.SeriesReader;
+import dev.headstart.broker.shard.state.NoteCodec;
+import dev.headstart.broker.shard.state.ShardCommand;
+import dev.headstart.core.history.HistoryNote;
+import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.NotePage;
 import dev.headstart.core.message.ShardHash;
 import java.util.List;
 import java.util.Map;
@@ -14,11 +20,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
- * The {@link SeriesService} of one broker. Equal queries share one call to the shards. All
- * followers of a series wait for the same second, so the shards' work does not grow with their
- * number.
+ * The {@link SeriesService} and {@link HistoryStore} of one broker. Equal queries share one call to
+ * the shards. All followers of a series wait for the same second, so the shards' work does not grow
+ * with their number.
  */
-final class SeriesRouter implements SeriesService {
+final class SeriesRouter implements SeriesService, HistoryStore {
+  private static final int HISTORY_SHARD = 0;
+
   private final Map<SeriesQuery, CompletableFuture<SeriesPage>> pendingReads =
       new ConcurrentHashMap<>();
   private final ShardClient leaders;
@@ -61,6 +69,33 @@ final class SeriesRouter implements SeriesService {
                   }
                 });
     return result;
+  }
+
+  @Override
+  public CompletableFuture<Void> addNotes(List<HistoryNote> notes) {
+    return leaders
+        .call(
+            LeaderOperation.SUBMIT,
+            HISTORY_SHARD,
+            new ShardCommand.AddNotes(NoteCodec.encodeNotes(notes)))
+        .thenAccept(result -> {});
+  }
+
+  @Override
+  public CompletableFuture<NotePage> readNotes(long fromMs, long toMs, long after) {
+    return leaders.call(
+        LeaderOperation.READ_NOTES, HISTORY_SHARD, new SeriesReader.NoteQuery(fromMs, toMs, after));
+  }
+
+  @Override
+  public CompletableFuture<LatencyPage> readLatencies(long fromSecond) {
+    return leaders
+        .callShards(
+            LeaderOperation.READ_LATENCIES,
+            IntStream.range(0, shardCount),
+            fromSecond,
+            SeriesReader.MAX_WAIT_MS)
+        .thenApply(LatencyPage::merge);
   }
 
   @Override

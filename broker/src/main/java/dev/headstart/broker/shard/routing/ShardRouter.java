@@ -6,6 +6,7 @@ import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.HistoryStore;
 import dev.headstart.broker.shard.KeySummary;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetGap;
@@ -46,7 +47,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private final ReservedKeyCache reservedKeys = new ReservedKeyCache(System::nanoTime);
   private final int shardCount;
   private final ClusterClock clock;
-  private final SeriesService series;
+  private final SeriesRouter series;
   private final LocalReplicas replicas;
   private final ShardClient leaders;
   private final ShardReports reports;
@@ -93,6 +94,11 @@ public final class ShardRouter implements ShardService, AutoCloseable {
         .flatMap(Optional::stream)
         .map(leader -> leader.getStatistics(brokerId))
         .toList();
+  }
+
+  @Override
+  public HistoryStore getHistory() {
+    return series;
   }
 
   public SeriesService getSeries() {

@@ -1,7 +1,6 @@
 package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.MessageKey;
-import dev.headstart.broker.shard.SeriesTotals;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.record.KeyState;
 import dev.headstart.core.record.ScoreRun;
@@ -67,12 +66,17 @@ final class ScoreApplier {
     byte[] keyIndexes = new byte[Math.min(scores.length - start, ScoreRun.MAX_MESSAGES)];
     Map<MessageKey, Integer> indexByKey = new LinkedHashMap<>();
     List<KeyState> states = new ArrayList<>();
-    SeriesTotals[] totalsByIndex = new SeriesTotals[ScoreRun.MAX_KEYS];
+    SeriesLog.OpenKey[] openKeys = new SeriesLog.OpenKey[ScoreRun.MAX_KEYS];
+    long receivedMs = SegmentRecord.NO_TIME;
+    int latencyIndex = 0;
     int count = 0;
     while (count < keyIndexes.length && states.size() < ScoreRun.MAX_KEYS) {
-      long receivedMs = scanner.peekTimeMs();
-      if (series.openSecond(receivedMs, clockMs)) {
-        Arrays.fill(totalsByIndex, null);
+      if (scanner.peekTimeMs() != receivedMs) {
+        receivedMs = scanner.peekTimeMs();
+        latencyIndex = LatencyBuckets.findIndex(timeMs - receivedMs);
+        if (series.openSecond(receivedMs, clockMs)) {
+          Arrays.fill(openKeys, null);
+        }
       }
       MessageKey key = scanner.readKey();
       Integer index = indexByKey.get(key);
@@ -84,10 +88,10 @@ final class ScoreApplier {
             row == null ? new KeyState(0, Double.NaN) : new KeyState(row.sequence(), row.score()));
       }
       if (receivedMs != SegmentRecord.NO_TIME) {
-        if (totalsByIndex[index] == null) {
-          totalsByIndex[index] = series.getOpenTotals(key);
+        if (openKeys[index] == null) {
+          openKeys[index] = series.getOpenKey(key);
         }
-        totalsByIndex[index].addScore(scores[start + count]);
+        openKeys[index].addMessage(scores[start + count], latencyIndex);
       }
       keyIndexes[count++] = index.byteValue();
     }

@@ -8,17 +8,21 @@ import dev.headstart.broker.shard.SeriesTotals;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The totals of each key in each second of {@code received_ms}. The apply thread writes; any thread
- * reads.
+ * The totals of each key, and the latencies of each match, in each second of {@code received_ms}.
+ * The apply thread writes; any thread reads.
  *
  * <p>Messages are scored in the order in which they were received, so only one second is open, and
  * all earlier ones are final. A second with scores becomes one record, in a log whose offsets are
@@ -32,9 +36,23 @@ public final class SeriesLog {
 
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
+  /** A key's totals in the open second, and the latencies of its match. */
+  record OpenKey(SeriesTotals totals, LatencyBuckets latencies) {
+    void addMessage(float score, int latencyIndex) {
+      totals.addScore(score);
+      latencies.addMessage(Float.isNaN(score) ? LatencyBuckets.ERROR_INDEX : latencyIndex);
+    }
+  }
+
+  /** A section is one match's latencies in one second, and then its keys' totals. */
+  private interface SectionVisitor {
+    void visitSection(long second, String match, BinaryReader section);
+  }
+
   private final SegmentLog log;
   private final MatchIndex index = new MatchIndex();
-  private final Map<MessageKey, SeriesTotals> openTotals = new LinkedHashMap<>();
+  private final Map<MessageKey, OpenKey> openKeys = new LinkedHashMap<>();
+  private final Map<String, LatencyBuckets> openLatencies = new LinkedHashMap<>();
   private SegmentLog.RollPolicy policy =
       new SegmentLog.RollPolicy(Integer.MAX_VALUE, Long.MAX_VALUE);
   private volatile long openSecond;
@@ -58,27 +76,27 @@ public final class SeriesLog {
 
   /** Reads final rows. It blocks on the disk for old ones. */
   public SeriesPage readPage(SeriesQuery query) throws IOException {
-    long finalEndSecond = openSecond; // Read first, so that the log holds every earlier second.
-    long endSecond = log.getEndOffset();
-    List<OffsetGap> gaps = index.findGaps(query.match(), endSecond);
     List<SeriesPage.Row> rows = new ArrayList<>();
-    long second = query.fromSecond();
-    for (int readBytes = 0; rows.size() < MAX_PAGE_ROWS && readBytes < MAX_PAGE_BYTES; ) {
-      second = Math.max(second, log.getFirstOffset());
-      for (OffsetGap gap : gaps) {
-        second = second >= gap.firstOffset() ? Math.max(second, gap.endOffset()) : second;
-      }
-      if (second >= endSecond) {
-        second = Math.max(second, finalEndSecond);
-        break;
-      }
-      for (SegmentRecord record : log.read(second, second + 1, 1)) {
-        second = record.getEndOffset();
-        readBytes += record.getBytes().length;
-        selectRows(record, query, rows);
-      }
-    }
-    return new SeriesPage(log.getFirstOffset(), second, rows);
+    long nextSecond =
+        scanSections(
+            query.fromSecond(),
+            query.match(),
+            () -> rows.size() >= MAX_PAGE_ROWS,
+            (second, match, section) -> selectRows(second, section, query, rows));
+    return new SeriesPage(log.getFirstOffset(), nextSecond, rows);
+  }
+
+  /** Like {@link #readPage}, for the latencies of all matches. */
+  public LatencyPage readLatencies(long fromSecond) throws IOException {
+    List<LatencyPage.Row> rows = new ArrayList<>();
+    long nextSecond =
+        scanSections(
+            fromSecond,
+            null,
+            () -> false,
+            (second, match, section) ->
+                rows.add(LatencyBuckets.readFrom(section).toRow(second, match)));
+    return new LatencyPage(rows, nextSecond);
   }
 
   /** Loads the result of {@link #encode}, which is empty in a checkpoint without series. */
@@ -87,9 +105,19 @@ public final class SeriesLog {
       BinaryReader reader = new BinaryReader(encoded);
       openSecond = reader.readLong();
       index.restore(reader.readBytes(), 0);
-      for (int keyCount = reader.readInt(); keyCount > 0; keyCount--) {
-        openTotals.put(MessageKey.wrap(reader.readBytes()), SeriesTotals.readFrom(reader));
-      }
+      readSections(
+          reader,
+          openSecond,
+          null,
+          (second, match, section) -> {
+            openLatencies.put(match, LatencyBuckets.readFrom(section));
+            for (SeriesPage.Row row :
+                section.readList(element -> SeriesPage.Row.readFrom(element, second))) {
+              getOpenKey(MessageKey.of(Utf8Slice.of(match), Utf8Slice.of(row.player())))
+                  .totals()
+                  .addTotals(row.totals());
+            }
+          });
     }
   }
 
@@ -97,12 +125,7 @@ public final class SeriesLog {
     BinaryWriter writer = new BinaryWriter(1024);
     writer.writeLong(openSecond);
     writer.writeBytes(index.encode());
-    writer.writeInt(openTotals.size());
-    openTotals.forEach(
-        (key, totals) -> {
-          writer.writeBytes(key.toByteArray());
-          totals.writeTo(writer);
-        });
+    writeOpenSections(writer);
     return writer.toByteArray();
   }
 
@@ -120,14 +143,17 @@ public final class SeriesLog {
     return true;
   }
 
-  /** Returns the totals of {@code key}, which may be a view, in the open second. */
-  SeriesTotals getOpenTotals(MessageKey key) {
-    SeriesTotals totals = openTotals.get(key);
-    if (totals == null) {
-      totals = new SeriesTotals();
-      openTotals.put(key.copy(), totals);
+  /** Returns the counters of {@code key}, which may be a view, in the open second. */
+  OpenKey getOpenKey(MessageKey key) {
+    OpenKey open = openKeys.get(key);
+    if (open == null) {
+      open =
+          new OpenKey(
+              new SeriesTotals(),
+              openLatencies.computeIfAbsent(key.getMatch(), match -> new LatencyBuckets()));
+      openKeys.put(key.copy(), open);
     }
-    return totals;
+    return open;
   }
 
   void expireSeconds(long throughClockMs) {
@@ -137,62 +163,91 @@ public final class SeriesLog {
   }
 
   private void appendOpenSecond(long clockMs) {
-    Map<String, List<SeriesPage.Row>> rowsByMatch = new LinkedHashMap<>();
-    openTotals.forEach(
-        (key, totals) -> {
-          if (totals.getCount() > 0) {
-            rowsByMatch
-                .computeIfAbsent(key.getMatch(), match -> new ArrayList<>())
-                .add(new SeriesPage.Row(openSecond, key.getPlayer(), totals));
-          }
-        });
-    openTotals.clear();
-    if (!rowsByMatch.isEmpty()) {
+    if (!openLatencies.isEmpty()) {
       // A record counts its offsets in 31 bits, and the first one starts at 1970.
       while (openSecond - log.getEndOffset() >= Integer.MAX_VALUE) {
-        log.append(Integer.MAX_VALUE, clockMs, encodeRows(Map.of()), policy);
+        log.append(Integer.MAX_VALUE, clockMs, new byte[Integer.BYTES], policy);
       }
-      rowsByMatch.keySet().forEach(match -> index.addRun(match, openSecond, openSecond + 1));
+      openLatencies.keySet().forEach(match -> index.addRun(match, openSecond, openSecond + 1));
+      BinaryWriter writer = new BinaryWriter(1024);
+      writeOpenSections(writer);
       log.append(
-          (int) (openSecond + 1 - log.getEndOffset()), clockMs, encodeRows(rowsByMatch), policy);
+          (int) (openSecond + 1 - log.getEndOffset()), clockMs, writer.toByteArray(), policy);
+      openKeys.clear();
+      openLatencies.clear();
     }
   }
 
-  private static byte[] encodeRows(Map<String, List<SeriesPage.Row>> rowsByMatch) {
-    BinaryWriter writer = new BinaryWriter(1024);
-    writer.writeInt(rowsByMatch.size());
-    rowsByMatch.forEach(
-        (match, rows) -> {
+  private void writeOpenSections(BinaryWriter writer) {
+    Map<String, List<SeriesPage.Row>> rowsByMatch = new HashMap<>();
+    openKeys.forEach(
+        (key, open) ->
+            rowsByMatch
+                .computeIfAbsent(key.getMatch(), match -> new ArrayList<>())
+                .add(new SeriesPage.Row(openSecond, key.getPlayer(), open.totals())));
+    writer.writeInt(openLatencies.size());
+    openLatencies.forEach(
+        (match, latencies) -> {
+          BinaryWriter section = new BinaryWriter(256);
+          latencies.writeTo(section);
+          section.writeList(rowsByMatch.getOrDefault(match, List.of()), SeriesPage.Row::writeTo);
           writer.writeString(match);
-          BinaryWriter rowWriter = new BinaryWriter(64 * rows.size());
-          rowWriter.writeList(rows, SeriesPage.Row::writeTo);
-          writer.writeBytes(rowWriter.toByteArray());
+          writer.writeBytes(section.toByteArray());
         });
-    return writer.toByteArray();
+  }
+
+  /**
+   * Visits the sections of {@code match}, or of all matches, and returns the next second to read.
+   */
+  private long scanSections(
+      long fromSecond, @Nullable String match, BooleanSupplier isFull, SectionVisitor visitor)
+      throws IOException {
+    long finalEndSecond = openSecond; // Read first, so that the log holds every earlier second.
+    long endSecond = log.getEndOffset();
+    List<OffsetGap> gaps = match == null ? List.of() : index.findGaps(match, endSecond);
+    long second = fromSecond;
+    for (int readBytes = 0; !isFull.getAsBoolean() && readBytes < MAX_PAGE_BYTES; ) {
+      second = Math.max(second, log.getFirstOffset());
+      for (OffsetGap gap : gaps) {
+        second = second >= gap.firstOffset() ? Math.max(second, gap.endOffset()) : second;
+      }
+      if (second >= endSecond) {
+        return Math.max(second, finalEndSecond);
+      }
+      for (SegmentRecord record : log.read(second, second + 1, 1)) {
+        second = record.getEndOffset();
+        readBytes += record.getBytes().length;
+        readSections(record.openPayload(), second - 1, match, visitor);
+      }
+    }
+    return second;
+  }
+
+  private static void readSections(
+      BinaryReader reader, long second, @Nullable String requestedMatch, SectionVisitor visitor) {
+    for (int matchCount = reader.readInt(); matchCount > 0; matchCount--) {
+      String match = reader.readString();
+      byte[] section = reader.readBytes();
+      if (requestedMatch == null || requestedMatch.equals(match)) {
+        visitor.visitSection(second, match, new BinaryReader(section));
+      }
+    }
   }
 
   private static void selectRows(
-      SegmentRecord record, SeriesQuery query, List<SeriesPage.Row> selected) {
-    long second = record.getEndOffset() - 1;
-    BinaryReader reader = record.openPayload();
-    for (int matchCount = reader.readInt(); matchCount > 0; matchCount--) {
-      boolean isRequested = reader.readString().equals(query.match());
-      byte[] encodedRows = reader.readBytes();
-      if (isRequested) {
-        List<SeriesPage.Row> rows =
-            new BinaryReader(encodedRows).readList(row -> SeriesPage.Row.readFrom(row, second));
-        if (query.player() != null) {
-          rows.stream()
-              .filter(row -> Objects.equals(query.player(), row.player()))
-              .forEach(selected::add);
-        } else if (query.byPlayer()) {
-          selected.addAll(rows);
-        } else {
-          SeriesTotals totals = new SeriesTotals();
-          rows.forEach(row -> totals.addTotals(row.totals()));
-          selected.add(new SeriesPage.Row(second, null, totals));
-        }
-      }
+      long second, BinaryReader section, SeriesQuery query, List<SeriesPage.Row> selected) {
+    var unused = LatencyBuckets.readFrom(section);
+    List<SeriesPage.Row> rows = section.readList(row -> SeriesPage.Row.readFrom(row, second));
+    rows.removeIf(
+        row ->
+            row.totals().getCount() == 0
+                || (query.player() != null && !query.player().equals(row.player())));
+    if (query.player() != null || query.byPlayer()) {
+      selected.addAll(rows);
+    } else if (!rows.isEmpty()) {
+      SeriesTotals totals = new SeriesTotals();
+      rows.forEach(row -> totals.addTotals(row.totals()));
+      selected.add(new SeriesPage.Row(second, null, totals));
     }
   }
 }

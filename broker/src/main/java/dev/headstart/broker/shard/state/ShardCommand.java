@@ -33,6 +33,7 @@ public sealed interface ShardCommand {
               reader.readList(Append::readChunk));
       case Scores.TYPE_WITHOUT_MODELS -> new Scores(reader.readLong(), reader.readFloats());
       case Scores.TYPE -> Scores.readFields(reader);
+      case AddNotes.TYPE -> new AddNotes(reader.readBytes());
       case SetRetention.UNVERSIONED_TYPE ->
           new SetRetention(RetentionOverride.readUnversioned(reader));
       case SetRetention.TYPE -> new SetRetention(RetentionOverride.readFrom(reader));
@@ -170,6 +171,23 @@ public sealed interface ShardCommand {
           + Integer.BYTES
           + scores.length * Float.BYTES
           + ModelNames.getEncodedBytes(models);
+    }
+  }
+
+  /** Appends a record of {@link NoteCodec} to the history, whose readers ignore a repeated note. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record AddNotes(byte[] payload) implements ShardCommand {
+    private static final int TYPE = 12;
+
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeBytes(payload);
+    }
+
+    @Override
+    public int getEncodedBytes() {
+      return Byte.BYTES + Integer.BYTES + payload.length;
     }
   }
 

@@ -43,6 +43,7 @@ public final class ShardState {
   private final SegmentLog messages;
   private final SegmentLog scores;
   private final SeriesLog series;
+  private final SegmentLog history;
   private final List<SegmentLog> logs;
   private final MessageScanner scanner;
   private final ScoreApplier scoreApplier;
@@ -61,7 +62,8 @@ public final class ShardState {
     SegmentLog registered = new SegmentLog(directory, "registered", PRODUCER_CACHE_BYTES);
     SegmentLog appended = new SegmentLog(directory, "appended", PRODUCER_CACHE_BYTES);
     SegmentLog seconds = new SegmentLog(directory, "series", SERIES_CACHE_BYTES);
-    logs = List.of(messages, scores, registered, appended, seconds);
+    history = new SegmentLog(directory, "history", SERIES_CACHE_BYTES);
+    logs = List.of(messages, scores, registered, appended, seconds, history);
     series = new SeriesLog(seconds);
     registeredBatches = new ProducerTable(new ProducerArchive(registered, repairer));
     appendedBatches = new ProducerTable(new ProducerArchive(appended, repairer));
@@ -100,8 +102,7 @@ public final class ShardState {
     clockMs = Math.max(clockMs, entry.clockMs());
     producerClockMs = Math.max(producerClockMs, entry.producerClockMs());
     timeMs = Math.max(timeMs, entry.timeMs());
-    long seriesRetentionMs =
-        Math.max(getRetentionMs(entry.settings()), entry.settings().seriesRetentionMs());
+    long seriesRetentionMs = getSeriesRetentionMs(entry.settings());
     series.setRollPolicy(createRollPolicy(entry.settings(), seriesRetentionMs));
     List<Registration> results = new ArrayList<>(entry.commands().size());
     for (ShardCommand command : entry.commands()) {
@@ -112,6 +113,7 @@ public final class ShardState {
     oldestUnscoredClockMs = hasBacklog ? scanner.peekClockMs() : Long.MAX_VALUE;
     series.openSecond(hasBacklog ? scanner.peekTimeMs() : timeMs, clockMs);
     series.expireSeconds(clockMs - seriesRetentionMs);
+    history.dropThroughClock(clockMs - seriesRetentionMs);
     return results;
   }
 
@@ -171,6 +173,10 @@ public final class ShardState {
     return messages;
   }
 
+  public SegmentLog getHistoryLog() {
+    return history;
+  }
+
   public SegmentLog getScoreLog() {
     return scores;
   }
@@ -208,6 +214,10 @@ public final class ShardState {
     return retention.resolveRetentionMs(settings.retentionMs());
   }
 
+  private long getSeriesRetentionMs(LogEntry.Settings settings) {
+    return Math.max(getRetentionMs(settings), settings.seriesRetentionMs());
+  }
+
   private Registration applyCommand(
       ShardCommand command, LogEntry.Settings settings, ObjLongConsumer<BatchId> chunkListener)
       throws IOException {
@@ -239,6 +249,13 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.Scores newScores
         && newScores.getEndOffset() <= getAdmittedCount()) {
       scoreApplier.applyScores(newScores, clockMs, timeMs, policy);
+    } else if (command instanceof ShardCommand.AddNotes notes) {
+      history.append(
+          1,
+          clockMs,
+          timeMs,
+          notes.payload(),
+          createRollPolicy(settings, getSeriesRetentionMs(settings)));
     } else if (command instanceof ShardCommand.SetRetention change
         && !retention.version().isAfter(change.retention().version())) {
       retention = change.retention();

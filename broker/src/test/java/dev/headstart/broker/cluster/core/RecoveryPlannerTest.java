@@ -116,7 +116,7 @@ class RecoveryPlannerTest {
     cluster.brokers.get(3).highestEpoch = 700;
     RecoveryCommand command =
         new RecoveryCommand(new CompletableFuture<>(), RECOVERY_ID, ReplicationConfig.DEFAULTS);
-    TopologyTracker topology = new TopologyTracker(1, cluster.topology, action -> {});
+    TopologyTracker topology = new TopologyTracker(1, false, cluster.topology, action -> {});
     assertThatThrownBy(
             () -> {
               for (; cluster.nowNs < SECONDS.toNanos(50); cluster.nowNs += SECONDS.toNanos(1)) {

@@ -1,0 +1,151 @@
+package dev.headstart.broker.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.headstart.broker.http.AccessRole;
+import dev.headstart.broker.http.ApiException;
+import dev.headstart.broker.http.ApiRequest;
+import dev.headstart.broker.http.ApiResponse;
+import dev.headstart.broker.http.HttpRouter;
+import dev.headstart.broker.shard.HistoryStore;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.history.HistoryNote;
+import dev.headstart.core.history.HistorySource;
+import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.NotePage;
+import dev.headstart.workload.report.MatchStatement;
+import dev.headstart.workload.report.RangeReport;
+import dev.headstart.workload.report.Report;
+import dev.headstart.workload.report.ReportFiles;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** {@code GET /v1/history}, the pages below it, and {@code /v1/report}. */
+public final class HistoryRoutes implements HistorySource {
+  private static final long RECENT_MS = Duration.ofMinutes(15).toMillis();
+
+  /** Bounds the broker's memory. The {@code report} command takes longer ranges. */
+  private static final Duration MAX_REPORT_DURATION = Duration.ofHours(12);
+
+  private final HistoryStore store;
+  private final Supplier<ClusterStatus> status;
+  private final Executor reportExecutor =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new ArrayBlockingQueue<>(2),
+          new DefaultThreadFactory("report", true),
+          (task, executor) -> {
+            throw ApiException.ofUnavailable("this broker is already building reports");
+          });
+
+  private HistoryRoutes(HistoryStore store, Supplier<ClusterStatus> status) {
+    this.store = store;
+    this.status = status;
+  }
+
+  public static void registerRoutes(
+      HttpRouter router, HistoryStore store, Supplier<ClusterStatus> status) {
+    HistoryRoutes routes = new HistoryRoutes(store, status);
+    router.addRoute("GET", "/v1/history?after_ms", AccessRole.CONSUME, routes::getRecentSamples);
+    router.addRoute(
+        "GET",
+        "/v1/history/notes?from_ms&to_ms&after",
+        AccessRole.CONSUME,
+        request ->
+            store
+                .readNotes(
+                    request.getWholeNumber("from_ms", 0),
+                    request.getWholeNumber("to_ms", Long.MAX_VALUE),
+                    request.getWholeNumber("after", 0))
+                .thenApply(ApiResponse::ofJson));
+    router.addRoute(
+        "GET",
+        "/v1/history/latencies?from_second",
+        AccessRole.CONSUME,
+        request ->
+            store
+                .readLatencies(request.getWholeNumber("from_second", 0))
+                .thenApply(ApiResponse::ofJson));
+    router.addRoute("GET", "/v1/report?from_ms&to_ms&match", AccessRole.CONSUME, routes::getReport);
+  }
+
+  @Override
+  public ClusterStatus readStatus() {
+    return status.get();
+  }
+
+  @Override
+  public NotePage readNotes(long fromMs, long toMs, long after) {
+    return store.readNotes(fromMs, toMs, after).join();
+  }
+
+  @Override
+  public LatencyPage readLatencies(long fromSecond) {
+    return store.readLatencies(fromSecond).join();
+  }
+
+  private CompletableFuture<ApiResponse> getRecentSamples(ApiRequest request) {
+    long afterMs = Math.max(request.getWholeNumber("after_ms", 0), store.getTimeMs() - RECENT_MS);
+    NavigableMap<Long, HistoryNote.Sample> samplesByTime = new TreeMap<>();
+    // A sample ends the second in which its note starts.
+    return collectSamples(afterMs - 1000, 0, samplesByTime)
+        .thenApply(
+            unused ->
+                ApiResponse.ofJson(
+                    Map.of("samples", samplesByTime.tailMap(afterMs, false).values())));
+  }
+
+  private CompletableFuture<Void> collectSamples(
+      long fromMs, long after, Map<Long, HistoryNote.Sample> samplesByTime) {
+    return store
+        .readNotes(fromMs, Long.MAX_VALUE, after)
+        .thenCompose(
+            page -> {
+              page.notes().stream()
+                  .flatMap(note -> Stream.ofNullable(note.sample()))
+                  .forEach(sample -> samplesByTime.put(sample.timeMs(), sample));
+              return page.complete()
+                  ? completedFuture(null)
+                  : collectSamples(fromMs, page.next(), samplesByTime);
+            });
+  }
+
+  private CompletableFuture<ApiResponse> getReport(ApiRequest request) {
+    long toMs = Math.min(request.getWholeNumber("to_ms", Long.MAX_VALUE), store.getTimeMs());
+    long fromMs = request.getWholeNumber("from_ms", toMs - Duration.ofHours(3).toMillis());
+    Optional<String> match = request.getQueryParameter("match");
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            Report report = RangeReport.buildReport(this, fromMs, toMs, MAX_REPORT_DURATION);
+            String page =
+                match.isPresent()
+                    ? ReportFiles.formatPage(MatchStatement.of(report, match.get()))
+                    : ReportFiles.formatPage(report);
+            return ApiResponse.ofBytes(200, "text/html; charset=utf-8", page.getBytes(UTF_8))
+                .withHeader("Content-Disposition", "attachment; filename=headstart-report.html")
+                .withHeader("Content-Security-Policy", "sandbox allow-scripts");
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        reportExecutor);
+  }
+}

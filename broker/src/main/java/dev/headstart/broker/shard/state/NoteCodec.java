@@ -1,0 +1,31 @@
+package dev.headstart.broker.shard.state;
+
+import dev.headstart.core.Json;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.history.HistoryNote;
+import dev.headstart.core.message.ZstdBlocks;
+import java.util.List;
+
+/**
+ * The payload of a history record: the format version, and a JSON list of notes in a Zstandard
+ * frame.
+ */
+public final class NoteCodec {
+  private static final int FORMAT_VERSION = 1;
+
+  private NoteCodec() {}
+
+  public static byte[] encodeNotes(List<HistoryNote> notes) {
+    byte[] json = Json.encode(notes);
+    BinaryWriter writer = new BinaryWriter(json.length);
+    writer.writeByte(FORMAT_VERSION);
+    writer.writeBytes(ZstdBlocks.compress(json, 0, json.length));
+    return writer.toByteArray();
+  }
+
+  public static List<HistoryNote> decodeNotes(BinaryReader reader) {
+    reader.readVersion("a history record", FORMAT_VERSION, FORMAT_VERSION);
+    return List.of(Json.decode(ZstdBlocks.decompress(reader.readBytes()), HistoryNote[].class));
+  }
+}

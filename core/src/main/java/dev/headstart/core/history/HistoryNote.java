@@ -1,0 +1,91 @@
+package dev.headstart.core.history;
+
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.CostStatus;
+import dev.headstart.core.control.LoadStatus;
+import dev.headstart.core.control.MatchStatus;
+import dev.headstart.core.control.Refusal;
+import dev.headstart.core.control.ScalingDecision;
+import dev.headstart.core.control.TierStatus;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one broker has added to the cluster's history. It is stored as JSON, so a later release must
+ * keep reading these fields, and those of the status records in it.
+ *
+ * @param timeMs the start of the interval of {@code traffic}, which lies within one second. With
+ *     {@code brokerId} it identifies the note, which may be stored twice.
+ * @param sample once a second, from the controller's broker, like {@code events} and {@code
+ *     decisions}. A new controller repeats the latest of those two.
+ */
+public record HistoryNote(
+    long timeMs,
+    int brokerId,
+    List<Traffic> traffic,
+    @Nullable Sample sample,
+    List<ClusterStatus.Event> events,
+    List<ScalingDecision> decisions) {
+  /** Stands for the matches that a broker has no room to count by name. */
+  public static final String OTHER_MATCHES = "(other matches)";
+
+  /**
+   * One match's messages at this broker's ingress.
+   *
+   * @param offered what the detectors saw, including a retry from another broker
+   * @param refused the messages of the batches whose first attempt got 429
+   * @param readmitted the messages of the batches that were saved after such an attempt
+   * @param countsByWaitMs the other messages whose acknowledgement took at least 300 ms
+   * @param simulatedLatencyMs in a shadow cluster, that of the messages that were not refused
+   */
+  public record Traffic(
+      String match,
+      long offered,
+      Map<Refusal.Reason, Long> refused,
+      long readmitted,
+      Map<Long, Long> countsByWaitMs,
+      @Nullable Long simulatedLatencyMs) {
+    public long countRefused() {
+      return refused.values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
+
+  /**
+   * The figures of {@link ClusterStatus} that change over time.
+   *
+   * @param problems the codes of the readiness reasons
+   */
+  public record Sample(
+      long timeMs,
+      String phase,
+      double ceiling,
+      ClusterStatus.Workers workers,
+      LoadStatus load,
+      double coreSeconds,
+      List<MatchStatus> matches,
+      CostStatus cost,
+      List<TierStatus> tiers,
+      long coldStarts,
+      List<ClusterStatus.SignalRecord> signalRecords,
+      List<String> problems) {
+    public static Sample of(ClusterStatus status, long timeMs) {
+      return new Sample(
+          timeMs,
+          status.phase(),
+          status.ceiling(),
+          status.workers(),
+          status.load(),
+          status.cost().coreSeconds(),
+          status.matches(),
+          status.cost(),
+          status.fleet().tiers(),
+          status.fleet().coldStarts(),
+          status.signalRecords(),
+          status.readiness().reasons().stream()
+              .map(reason -> reason.code().getWireName())
+              .distinct()
+              .toList());
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.headstart.workload.report;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.message.Identifiers;
+import java.util.List;
+
+/**
+ * The part of a report that can go to one match's broadcaster. It has no cost and no other match.
+ */
+public record MatchStatement(
+    String mode,
+    long startMs,
+    int durationS,
+    long deadlineMs,
+    MatchVerdict verdict,
+    List<ContractWindow> windows) {
+  public static MatchStatement of(Report report, String match) {
+    String name = Identifiers.normalize(match);
+    MatchVerdict verdict =
+        report.matches().stream()
+            .filter(candidate -> candidate.match().equals(name))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new InvalidInputException(
+                        "match \"" + match + "\" has no message in this range"));
+    return new MatchStatement(
+        report.mode(),
+        ((Number) report.parameters().getOrDefault(RangeReport.START_PARAMETER, 0L)).longValue(),
+        report.timeline().size(),
+        report.contract().deadlineMs(),
+        verdict,
+        ContractEvaluator.selectWindows(report.windows(), name));
+  }
+}

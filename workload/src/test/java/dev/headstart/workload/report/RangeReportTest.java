@@ -1,0 +1,203 @@
+package dev.headstart.workload.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.Json;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.CostStatus;
+import dev.headstart.core.control.FleetStatus;
+import dev.headstart.core.control.LoadStatus;
+import dev.headstart.core.control.Readiness;
+import dev.headstart.core.control.Refusal;
+import dev.headstart.core.history.HistoryNote;
+import dev.headstart.core.history.HistorySource;
+import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.NotePage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class RangeReportTest implements HistorySource {
+  private static final long START_SECOND = 1_800_000_000;
+  private static final int DURATION_S = 120;
+
+  private final List<HistoryNote> notes = new ArrayList<>();
+  private final List<LatencyPage.Row> rows = new ArrayList<>();
+  private long finalEndSecond = START_SECOND + DURATION_S + 10;
+
+  @Test
+  void countsARefusedMessageOnceAndAsLateAlthoughItsRetryWasOnTime() throws IOException {
+    addSeconds(second -> true, second -> second == 71 ? 1800 : 1000);
+    HistoryNote refusal =
+        createTrafficNote(
+            70,
+            new HistoryNote.Traffic(
+                "m1", 800, Map.of(Refusal.Reason.CAPACITY, 800L), 0, Map.of(), null));
+    notes.addAll(
+        List.of(
+            refusal,
+            refusal,
+            createTrafficNote(
+                71, new HistoryNote.Traffic("m1", 0, Map.of(), 800, Map.of(), null))));
+
+    Report report = buildReport();
+
+    assertThat(report.matches())
+        .containsExactly(new MatchVerdict("m1", false, 120_800, 800, 120_000));
+    assertThat(report.listFailedWindows())
+        .singleElement()
+        .satisfies(
+            window -> {
+              assertThat(window.startS()).isEqualTo(60);
+              assertThat(window.cause()).contains("800 messages were refused", "\"capacity\"");
+            });
+    assertThat(report.cost().coreSeconds()).isEqualTo(3 * DURATION_S);
+    assertThat(report.costByReason()).containsEntry("brokers", 1.0 * DURATION_S);
+    assertThat(report.costByReason().get("load")).isCloseTo(DURATION_S + 0.8, within(1e-6));
+  }
+
+  @Test
+  void countsTheMessagesThatWaitedInProducersDuringAnOutageAsLate() throws IOException {
+    IntPredicate isRunning = second -> second < 30 || second >= 38;
+    addSeconds(
+        isRunning,
+        second -> !isRunning.test(second) ? 0 : second == 38 || second == 39 ? 5000 : 1000);
+
+    Report report = buildReport();
+
+    assertThat(report.totals().offered()).isEqualTo(120_000);
+    assertThat(report.totals().late()).isBetween(6000L, 8000L);
+    assertThat(report.listFailedWindows())
+        .singleElement()
+        .extracting(ContractWindow::cause)
+        .asString()
+        .contains("could not take messages");
+  }
+
+  @Test
+  void addsTheWaitForAnAcknowledgementToTheLatency() throws IOException {
+    addSeconds(second -> true, second -> 1000);
+    notes.add(
+        createTrafficNote(
+            20,
+            new HistoryNote.Traffic("m1", 0, Map.of(), 0, Map.of(1800L, 200L, 2500L, 700L), null)));
+    assertThat(buildReport().matches())
+        .containsExactly(new MatchVerdict("m1", false, 120_000, 0, 119_300));
+  }
+
+  @Test
+  void takesAPauseOfAMatchOnARunningClusterForNoOutage() throws IOException {
+    addSeconds(
+        second -> true, second -> second >= 30 && second < 38 ? 0 : second == 38 ? 1900 : 1000);
+    assertThat(buildReport().totals().late()).isZero();
+  }
+
+  @Test
+  void saysThatItEndsBeforeUnscoredMessages() throws IOException {
+    addSeconds(second -> true, second -> 1000);
+    finalEndSecond = START_SECOND + 50;
+    Report report = buildReport();
+    assertThat(report.timeline()).hasSize(50);
+    assertThat(report.parameters()).containsKey("ended_early");
+  }
+
+  @Test
+  void refusesARangeWithoutHistory() {
+    assertThatThrownBy(this::buildReport)
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("no finished history");
+  }
+
+  @Override
+  public ClusterStatus readStatus() {
+    return new ClusterStatus(
+        (START_SECOND + 1000) * 1000,
+        0L,
+        null,
+        List.of(),
+        new ClusterStatus.Workers(2, 0, 0),
+        "signal",
+        "quiet",
+        10_000,
+        LoadStatus.EMPTY,
+        FleetStatus.EMPTY,
+        CostStatus.ZERO,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        ClusterStatus.Parameters.fromConfig(HeadstartConfig.DEFAULTS),
+        false,
+        Readiness.fromReasons(List.of()),
+        List.of());
+  }
+
+  @Override
+  public NotePage readNotes(long fromMs, long toMs, long after) {
+    int endIndex = Math.min(notes.size(), (int) after + 50);
+    return new NotePage(notes.subList((int) after, endIndex), endIndex, endIndex == notes.size());
+  }
+
+  @Override
+  public LatencyPage readLatencies(long fromSecond) {
+    long nextSecond = Math.min(finalEndSecond, fromSecond + 25);
+    return new LatencyPage(
+        rows.stream()
+            .filter(row -> row.second() >= fromSecond && row.second() < nextSecond)
+            .toList(),
+        nextSecond);
+  }
+
+  private Report buildReport() throws IOException {
+    return RangeReport.buildReport(
+        this, START_SECOND * 1000, (START_SECOND + DURATION_S) * 1000, Duration.ofHours(1));
+  }
+
+  /** Two hot workers can score 2,000/s, and the brokers cost one core. */
+  private void addSeconds(IntPredicate hasSample, IntUnaryOperator messageCount) {
+    LoadStatus load = Json.decode("{\"capacity\": 2000}".getBytes(UTF_8), LoadStatus.class);
+    for (int second = -1; second < DURATION_S; second++) {
+      long timeMs = (START_SECOND + second) * 1000;
+      CostStatus cost = CostStatus.of(2 * second, 0, 0, second);
+      if (hasSample.test(second)) {
+        notes.add(
+            new HistoryNote(
+                timeMs,
+                0,
+                List.of(),
+                new HistoryNote.Sample(
+                    timeMs + 1000,
+                    "quiet",
+                    10_000,
+                    new ClusterStatus.Workers(2, 0, 0),
+                    load,
+                    cost.coreSeconds(),
+                    List.of(),
+                    cost,
+                    List.of(),
+                    0,
+                    List.of(),
+                    List.of()),
+                List.of(),
+                List.of()));
+      }
+      int count = messageCount.applyAsInt(second);
+      rows.add(new LatencyPage.Row(START_SECOND + second, "m1", count, Map.of(100, count)));
+    }
+  }
+
+  private static HistoryNote createTrafficNote(int second, HistoryNote.Traffic traffic) {
+    return new HistoryNote(
+        (START_SECOND + second) * 1000, 1, List.of(traffic), null, List.of(), List.of());
+  }
+}
