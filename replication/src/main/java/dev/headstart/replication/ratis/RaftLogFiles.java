@@ -100,6 +100,11 @@ public final class RaftLogFiles {
     termFile.raiseTo(new Vote(minTerm, ""));
   }
 
+  /** After a truncation, Ratis can create a new segment with the name of the deleted one. */
+  void forgetSyncedSegmentName() {
+    syncedOpenSegment = null;
+  }
+
   /** Ratis syncs a new segment's content but not its directory entry, so this does. */
   void syncNewSegmentName() throws IOException {
     Path synced = syncedOpenSegment;
@@ -123,7 +128,7 @@ public final class RaftLogFiles {
     getStagedLog().installLog();
     createDirectory();
     checkUnlocked();
-    syncedOpenSegment = null;
+    forgetSyncedSegmentName();
     FileContent manifest = snapshots.readProof();
     EntryPosition last = truncateAtDamage(snapshots.getPosition(), manifest);
     Vote vote = termFile.raiseTo(new Vote(last.term(), ""));
@@ -198,7 +203,8 @@ public final class RaftLogFiles {
 
   /**
    * Cuts the log back to its longest intact run that continues {@code snapshot}, and returns the
-   * last entry of that run, or {@code snapshot}. An intact log remains unchanged.
+   * last entry of that run, or {@code snapshot}. An intact log loses only its preallocated zeros:
+   * if a {@code stat} fails, Ratis keeps them and appends after them, where no reader looks.
    *
    * @param manifest the proof of {@code snapshot}
    */
@@ -211,6 +217,7 @@ public final class RaftLogFiles {
     EntryPosition last = snapshot;
     long nextIndex = -1;
     boolean isRunOpen = false;
+    boolean isDamaged = false;
     for (SegmentFile segment : SegmentFile.listSegments(logDirectory)) {
       if (isRunOpen || segment.startIndex() != nextIndex) {
         if (segment.startIndex() > snapshot.index() + 1 || nextIndex > snapshot.index() + 1) {
@@ -222,8 +229,9 @@ public final class RaftLogFiles {
         run.clear();
       }
       SegmentFile.ValidPrefix prefix = segment.readValidPrefix();
-      if (prefix.damage() != null) {
-        proof.add(prefix.damage());
+      isDamaged |= prefix.isDamaged();
+      if (prefix.proof() != null) {
+        proof.add(prefix.proof());
         truncated.put(segment, prefix);
       }
       (prefix.positions().isEmpty() ? discarded : run).add(segment);
@@ -243,7 +251,7 @@ public final class RaftLogFiles {
       }
     }
     long endIndex = last.index();
-    if (proof.size() > 1 || discarded.stream().anyMatch(next -> next.startIndex() > endIndex + 1)) {
+    if (isDamaged || discarded.stream().anyMatch(next -> next.startIndex() > endIndex + 1)) {
       LOG.warn(
           "The log in {} is intact up to index {}; the other replicas supply the rest",
           storageDirectory,

@@ -39,9 +39,14 @@ record SegmentFile(Path path, long startIndex, long endIndex) {
   /**
    * The entries before the first one that fails its checksum, and the bytes that hold them.
    *
-   * @param damage the file's content if it has other bytes or lacks an entry, otherwise null
+   * @param proof the file's content if it has other bytes or lacks an entry, otherwise null
+   * @param isDamaged false if the only other bytes are the zeros that Ratis preallocates
    */
-  record ValidPrefix(List<EntryPosition> positions, int lengthBytes, @Nullable FileContent damage) {
+  record ValidPrefix(
+      List<EntryPosition> positions,
+      int lengthBytes,
+      @Nullable FileContent proof,
+      boolean isDamaged) {
     EntryPosition getLast() {
       return positions.isEmpty() ? EntryPosition.NONE : positions.get(positions.size() - 1);
     }
@@ -95,11 +100,14 @@ record SegmentFile(Path path, long startIndex, long endIndex) {
       positions.add(entry.position());
       lengthBytes = entry.endOffset();
     }
-    // Ratis preallocates with zeros.
     boolean isIntact =
         (isOpen() || !mayContain(startIndex + positions.size()))
             && IntStream.range(lengthBytes, bytes.length).allMatch(offset -> bytes[offset] == 0);
-    return new ValidPrefix(positions, lengthBytes, isIntact ? null : content);
+    return new ValidPrefix(
+        positions,
+        lengthBytes,
+        isIntact && lengthBytes == bytes.length ? null : content,
+        !isIntact);
   }
 
   /**

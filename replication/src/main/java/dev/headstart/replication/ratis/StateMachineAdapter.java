@@ -174,6 +174,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   @Override
   public CompletableFuture<Void> truncate(long index) {
     truncationIndex = Math.min(truncationIndex, index);
+    context.logFiles().forgetSyncedSegmentName();
     return CompletableFuture.allOf();
   }
 

@@ -233,7 +233,7 @@ public final class Replica implements AutoCloseable {
     try {
       opened.openStateMachine(factory);
       verifyFilesAtStart = false;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       verifyFilesAtStart = true;
       opened.close();
       throw e;

@@ -101,6 +101,7 @@ final class ReplicaStorage {
       LOG.warn("Rebuilding {} from the other replicas: its manifest fails its checksum", group);
     }
     if (snapshots.installStaged(logFiles::discardIfConflicting)) {
+      fetcher.forgetFailedSyncs();
       context.getCounter("snapshots.installed", group).increment();
     }
     snapshots.load();
@@ -117,7 +118,7 @@ final class ReplicaStorage {
     Set<String> damagedNames = new HashSet<>();
     for (StoredFile file : snapshots.getFiles()) {
       boolean intact = verifyContent ? snapshots.isIntact(file) : snapshots.hasListedLength(file);
-      if (!intact && !repairInPlace(file)) {
+      if ((!intact || fetcher.hasFailedSync(file)) && !repairInPlace(file)) {
         damagedNames.add(file.name());
       }
     }

@@ -12,8 +12,6 @@ import dev.headstart.replication.snapshot.SnapshotManifest.StoredFile;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -44,6 +42,9 @@ public final class SnapshotFetcher {
 
   /** Verified files in the staging directory, so that a failed transfer resumes where it ended. */
   private final Map<String, StoredFile> stagedFiles = new HashMap<>();
+
+  /** Linux can drop a file's pages after a failed fsync, and let a second fsync succeed. */
+  private final Set<Path> filesWithFailedSync = new HashSet<>();
 
   public SnapshotFetcher(
       SnapshotStore store, BooleanSupplier cancelled, LongConsumer fetchedBytesCounter) {
@@ -86,15 +87,29 @@ public final class SnapshotFetcher {
     DurableFiles.createDirectories(store.getStagingDirectory());
     DurableFiles.createDirectories(store.getStateDirectory());
     Path staged = stageFile(source, file);
-    try (FileChannel target =
-        FileChannel.open(
-            store.getStateDirectory().resolve(file.name()),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
-      Files.copy(staged, Channels.newOutputStream(target));
-      target.force(false);
+    Path local = store.getStateDirectory().resolve(file.name());
+    try (OutputStream output =
+        Files.newOutputStream(local, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      Files.copy(staged, output);
     }
+    syncFile(local);
     FileEraser.deleteTemporary(staged);
+  }
+
+  /** True if the state file must be written again, even if its content appears intact. */
+  public boolean hasFailedSync(StoredFile file) {
+    return filesWithFailedSync.contains(store.getStateDirectory().resolve(file.name()));
+  }
+
+  /** Must be called after a staged snapshot is installed, which has replaced those files. */
+  public void forgetFailedSyncs() {
+    filesWithFailedSync.clear();
+  }
+
+  private void syncFile(Path file) throws IOException {
+    filesWithFailedSync.add(file);
+    StateFiles.syncFile(file);
+    filesWithFailedSync.remove(file);
   }
 
   private static SnapshotManifest fetchManifest(SnapshotSource source) throws IOException {
@@ -118,6 +133,7 @@ public final class SnapshotFetcher {
         continue;
       }
       if (!damagedNames.contains(file.name())
+          && !hasFailedSync(file)
           && (localFiles.contains(file) || syncIfIntact(file))) {
         localFiles.add(file);
         FileEraser.deleteTemporary(staged);
@@ -140,7 +156,7 @@ public final class SnapshotFetcher {
     if (!store.isIntact(file)) {
       return false;
     }
-    StateFiles.syncFile(store.getStateDirectory().resolve(file.name()));
+    syncFile(store.getStateDirectory().resolve(file.name()));
     return true;
   }
 
@@ -149,6 +165,9 @@ public final class SnapshotFetcher {
     Path staged = store.getStagingDirectory().resolve(file.name());
     Path local = store.getStateDirectory().resolve(file.name());
     stagedFiles.remove(file.name());
+    if (filesWithFailedSync.contains(staged)) {
+      FileEraser.deleteTemporary(staged);
+    }
     if (!FileTrees.exists(staged)
         && FileTrees.exists(local)
         && Files.size(local) < file.lengthBytes()) {
@@ -158,7 +177,7 @@ public final class SnapshotFetcher {
     if (!isExtended && !downloadRemainder(source, file, staged)) {
       throw new IOException(file.name() + " from " + source + " fails its checksum");
     }
-    StateFiles.syncFile(staged);
+    syncFile(staged);
     stagedFiles.put(file.name(), file);
     return staged;
   }

@@ -43,7 +43,8 @@ class FileFaultTest {
   private static final long SEED = Long.getLong("faults.seed", 1);
 
   /** A case mostly waits for the replica's retry delay. */
-  private static final int THREAD_COUNT = 16;
+  private static final int THREAD_COUNT =
+      Math.max(16, Math.min(64, 4 * Runtime.getRuntime().availableProcessors()));
 
   private static final int SNAPSHOT_INDEX = 10;
 
@@ -96,6 +97,8 @@ class FileFaultTest {
           "it is initialized", () -> replica.getReplica().createReport().isInitialized());
       saveSnapshot(replica, new EntryPosition(1, SNAPSHOT_INDEX));
     }
+    // A killed process leaves the zeros that Ratis has preallocated.
+    appendToOpenSegment(template.resolve(GROUP.toString()), new byte[64]);
     snapshotSource = new ScriptedReplica(copyTemplate(), true, null);
     appendFinalEntries(snapshotSource);
     saveSnapshot(snapshotSource, FINAL_END);
@@ -119,6 +122,8 @@ class FileFaultTest {
 
                 // Ratis would delete the open segment as empty.
                 new Fault(Phase.START, "length .*/log_inprogress_.*", 0, 1),
+                // Ratis would append after the preallocated zeros, where no reader looks.
+                new Fault(Phase.START, "length .*/log_inprogress_.*", 1, 1),
                 // Ratis would start in term 0.
                 new Fault(Phase.START, "exists .*/raft-meta", 2, 1),
                 new Fault(Phase.START, "newInputStream .*/log_.*", 1, 3),
@@ -134,6 +139,18 @@ class FileFaultTest {
   }
 
   @Test
+  void writesAFileAgainAfterItsFsyncHasFailed() throws Exception {
+    List<Outcome> outcomes =
+        runCases(
+            List.of(
+                new Fault(Phase.START, "force .*/log_inprogress_.*", 1, 1),
+                new Fault(Phase.SNAPSHOT, "force .*/state/.*", 0, 1),
+                new Fault(Phase.INSTALL_SNAPSHOT, "force .*/staging/.*", 0, 1),
+                new Fault(Phase.REPAIR, "force .*/state/.*", 0, 1)));
+    assertThat(outcomes).allSatisfy(outcome -> assertThat(outcome.failedOperations()).isNotEmpty());
+  }
+
+  @Test
   void rewritesAnUnreadableFileWithoutARestart() throws Exception {
     Path directory = copyTemplate();
     try (FileFaults faults = new FileFaults(directory);
@@ -144,6 +161,21 @@ class FileFaultTest {
       node.repairFile("values-0").join();
       assertThat(faults.getFailedOperations()).hasSize(1);
       assertThat(replica.getReplica().findNode()).containsSame(node);
+    }
+  }
+
+  @Test
+  void syncsTheNameOfASegmentThatReplacesOneWithTheSameName() throws Exception {
+    Path directory = copyTemplate();
+    try (FileFaults faults = new FileFaults(directory);
+        ScriptedReplica replica = new ScriptedReplica(directory, false, null)) {
+      long index = INITIAL_END.index() + 1;
+      replica.appendEntry(2, index, 1);
+      faults.failFrom(operation -> false, 0);
+      replica.appendEntry(3, index, 1);
+      assertThat(faults.getOperations())
+          .anyMatch(operation -> operation.matches("delete .*/log_inprogress_" + index))
+          .anyMatch(operation -> operation.matches("force .*/current"));
     }
   }
 
@@ -236,6 +268,7 @@ class FileFaultTest {
           faults.stopFailing();
           operationCount = faults.getOperations().size();
           assertComplete(replica, phase, end);
+          assertThat(faults.listFilesWithDroppedPages()).as("files with dropped pages").isEmpty();
         }
         try (ScriptedReplica restarted = new ScriptedReplica(directory, false, null)) {
           assertComplete(restarted, phase, end);
@@ -254,7 +287,8 @@ class FileFaultTest {
     Replica replica = scripted.getReplica();
     switch (phase) {
       case START, REPAIR -> {
-        return INITIAL_END;
+        scripted.appendEntry(1, INITIAL_END.index() + 1, 1);
+        return new EntryPosition(1, INITIAL_END.index() + 1);
       }
       case SNAPSHOT -> {
         // The fifth snapshot purges the log.
@@ -335,13 +369,14 @@ class FileFaultTest {
 
   /** Tears the log's tail, and truncates a state file. */
   private static void damageFiles(Path replicaDirectory) throws IOException {
+    appendToOpenSegment(replicaDirectory, new byte[] {5, 8, 1, 16, 3, 7, 1, 2, 3, 4, 9});
+    Files.write(replicaDirectory.resolve("state/values-0"), new byte[3]);
+  }
+
+  private static void appendToOpenSegment(Path replicaDirectory, byte[] bytes) throws IOException {
     RaftLogFiles log = new RaftLogFiles(replicaDirectory, GROUP);
     List<String> names = log.listSegmentNames();
-    Files.write(
-        log.resolveSegment(names.get(names.size() - 1)),
-        new byte[] {5, 8, 1, 16, 3, 7, 1, 2, 3, 4, 9},
-        StandardOpenOption.APPEND);
-    Files.write(replicaDirectory.resolve("state/values-0"), new byte[3]);
+    Files.write(log.resolveSegment(names.get(names.size() - 1)), bytes, StandardOpenOption.APPEND);
   }
 
   private static Path copyTemplate() throws IOException {

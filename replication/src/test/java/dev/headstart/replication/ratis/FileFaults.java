@@ -13,11 +13,17 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
+import java.nio.file.FileSystems;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -43,7 +49,7 @@ final class FileFaults implements AutoCloseable {
         (method, path) -> {
           for (FileFaults faults : INSTANCES.values()) {
             if (path.startsWith(faults.prefix)) {
-              return faults.recordOperation(method + " " + path.substring(faults.prefix.length()));
+              return faults.recordOperation(method, path);
             }
           }
           return false;
@@ -87,6 +93,7 @@ final class FileFaults implements AutoCloseable {
   private final String prefix;
   private final List<String> operations = new ArrayList<>();
   private final List<String> failedOperations = new ArrayList<>();
+  private final Set<Object> fileKeysWithDroppedPages = ConcurrentHashMap.newKeySet();
   private Predicate<String> isFirstFailure = operation -> false;
   private int remainingCount;
 
@@ -117,12 +124,62 @@ final class FileFaults implements AutoCloseable {
     return List.copyOf(failedOperations);
   }
 
+  /**
+   * Returns the files whose fsync has failed, and that nothing has written since. Linux marks the
+   * unwritten pages as clean, so reads and a second fsync succeed without them.
+   */
+  List<Path> listFilesWithDroppedPages() throws IOException {
+    List<Path> files = new ArrayList<>();
+    Files.walkFileTree(
+        Path.of(prefix),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            if (fileKeysWithDroppedPages.contains(attributes.fileKey())
+                && !file.toString().matches(".*(\\.tmp|/staging/.*)")) {
+              files.add(file);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException deletedMeanwhile) {
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    return files;
+  }
+
   @Override
   public void close() {
     INSTANCES.remove(prefix);
   }
 
-  private synchronized boolean recordOperation(String operation) {
+  private synchronized boolean recordOperation(String method, String path) {
+    boolean isFailing = isFailing(method + " " + path.substring(prefix.length()));
+    if (isFailing && method.equals("force")) {
+      findFileKey(path).ifPresent(fileKeysWithDroppedPages::add);
+    } else if (!isFailing && method.equals("write")) {
+      findFileKey(path).ifPresent(fileKeysWithDroppedPages::remove);
+    }
+    return isFailing;
+  }
+
+  /** Asks the provider, which is not instrumented. Empty unless {@code path} is a regular file. */
+  private static Optional<Object> findFileKey(String path) {
+    try {
+      return Optional.of(
+              FileSystems.getDefault()
+                  .provider()
+                  .readAttributes(Path.of(path), BasicFileAttributes.class))
+          .filter(BasicFileAttributes::isRegularFile)
+          .map(BasicFileAttributes::fileKey);
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean isFailing(String operation) {
     operations.add(operation);
     if (remainingCount == 0 || (failedOperations.isEmpty() && !isFirstFailure.test(operation))) {
       return false;

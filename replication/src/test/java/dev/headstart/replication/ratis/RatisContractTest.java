@@ -192,7 +192,8 @@ class RatisContractTest extends RaftTestBase {
             new SegmentFile.ValidPrefix(
                 List.of(new EntryPosition(2, 1), new EntryPosition(2, 2)),
                 (int) Files.size(segment.path()),
-                null));
+                null,
+                false));
     group.startNode(1, RaftTestGroup.MAX_ELECTION_TIMEOUT);
     assertThat(group.getLog(1).getNextIndex()).isEqualTo(3);
   }
