@@ -55,3 +55,19 @@ of 10, for 1.2% more cost. A ramp or lead within 25% of the configured one is no
 stay, because they cover slow and failed workers, of which a trace says nothing. Rivals tune both away. Where signals
 are worth nothing, a rival tuned with hindsight on the scored nights is therefore cheaper: about 2 points on 20 s ramps.
 With a 2 s or a 36 s resume the best fit saved only 2.1% and 1.5%, by disabling text signals; the 3% rule rejects both.
+
+## Safe by default
+
+Release 0.2's calibration chose the cheapest fit to the recorded nights. On unseen real traces that raised the cost from 33.2% to
+36.6% and held no more. It also cut the reserve below the ceiling, and three nights without a burst disabled every signal.
+
+| Option | Result |
+|---|---|
+| Repeat the whole search without each night | Not built: N + 1 calibrations. |
+| Refit only the winning method without each night, and fall back to the next (kept) | About one more run per night, because most folds give the same settings and are cached. The choice of method has seen every night, so the result is slightly optimistic. |
+| Lower a cover where the nights allow it | Removed. The hardest night is by definition not among the others. |
+| The "brief signals" candidate | Removed with its second pass over the warnings. |
+
+Counts were cached for every night, 40 MiB each. They are now read again for each run: 30 nights fit in a 128 MiB heap.
+
+Trained rivals used to get no margin, and `hedged` held 25 of 40 reference nights. With calibration's least margins it holds 38.

@@ -97,3 +97,18 @@ Losing the busiest of 21 machines now takes 3 hot workers and resumes 3, with no
 | The baseline hot | 44 | Not run; available as `min_workers` |
 
 That first minute still misses the contract. With a future fixture loaded, the standby is released too.
+
+## Each signal's own lead
+
+`signal_leads` defers the hedge of a signal that warns earlier than `min_lead`. It cannot lower the quiet level, which the
+shortest lead of all decides. Two other changes do, on `real-shapes` with EC2's limits (six nights, one failover per burst):
+
+| Change | % of `static` |
+|---|---|
+| Release 0.2's calibration: events only, but an earliest onset of 10 s and a 3 s delay for text detection | 81.8 (its three training nights) |
+| With text signals off, a warning is known after 0.6 s | 75.0 (the same) |
+| The earliest onset is calibrated through `max_ramp`: 14.5 s; 16 s, which has no margin | 64.1; 58.4 |
+| 15.2 s, with a suspension spare of a quarter of the reserve instead of half (kept) | 59.0 |
+
+Each second of lead is worth 3.8 points there, which is why `plan` and `calibrate` price a longer one. Hill's estimator gave
+an earliest onset of 12.3 s from 18 values between 16 and 25 s. That counts the margin twice, since `min_lead` has its own.

@@ -26,10 +26,13 @@ class ReserveTest {
     driver.runSeconds(300);
     assertThat(driver.countWorkers(PoolState.HOT) + driver.countWorkers(PoolState.WARM))
         .isEqualTo(630);
+    assertThat(driver.countWorkers(PoolState.HOT))
+        .as("hot for the opening load")
+        .isBetween(55L, 70L);
   }
 
   @Test
-  void holdsTheOpeningLoadHotForAnAnnouncedKickoff() {
+  void sizesTheReserveForAFixturesExpectedPeak() {
     driver.rate = 0;
     long kickoffMs = driver.nowMs + 1_600_000;
     driver.settings =
@@ -39,7 +42,6 @@ class ReserveTest {
             null);
     driver.runSeconds(1600);
 
-    assertThat(driver.countWorkers(PoolState.HOT)).isBetween(50L, 70L);
     assertThat(driver.countWorkers(PoolState.HOT) + driver.countWorkers(PoolState.WARM))
         .isEqualTo(210);
   }

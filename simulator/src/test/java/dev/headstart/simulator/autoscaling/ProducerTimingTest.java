@@ -26,13 +26,14 @@ class ProducerTimingTest {
   private static final int STEP_MS = 50;
   @TempDir Path directory;
 
-  private Report simulateRates(int durationS, int goalS, IntToDoubleFunction rateByTimeMs)
+  private Report simulateRates(
+      int durationS, MatchEventType event, int eventS, IntToDoubleFunction rateByTimeMs)
       throws IOException {
     Path file = directory.resolve("trace.jsonl");
     try (TraceWriter writer = TraceWriter.create(file)) {
       for (int timeMs = 0; timeMs < 1000 * durationS; timeMs += STEP_MS) {
-        if (timeMs == 1000 * goalS) {
-          writer.writeLine(new EventLine(timeMs, "m1", "", MatchEventType.GOAL));
+        if (timeMs == 1000 * eventS) {
+          writer.writeLine(new EventLine(timeMs, "m1", "", event));
         }
         writer.writeLine(
             new MessageLine(
@@ -49,6 +50,7 @@ class ProducerTimingTest {
     Report report =
         simulateRates(
             110,
+            MatchEventType.GOAL,
             25,
             timeMs ->
                 (40_000 + 23 * Math.min(20_000, Math.max(0, timeMs - 45_000)))
@@ -59,9 +61,23 @@ class ProducerTimingTest {
   }
 
   @Test
+  void anAnnouncedKickoffHasNothingLate() throws IOException {
+    Report report =
+        simulateRates(
+            1500, MatchEventType.KICKOFF, 1300, timeMs -> timeMs < 1_400_000 ? 0 : 40_000);
+
+    assertThat(report.totals().offered()).isEqualTo(4_000_000);
+    assertThat(report.totals().late()).isZero();
+  }
+
+  @Test
   void theEndOfAPauseIsNoOnset() throws IOException {
     Report report =
-        simulateRates(120, -1, timeMs -> timeMs >= 60_000 && timeMs < 63_000 ? 0 : 40_000);
+        simulateRates(
+            120,
+            MatchEventType.GOAL,
+            -1,
+            timeMs -> timeMs >= 60_000 && timeMs < 63_000 ? 0 : 40_000);
 
     assertThat(report.timeline().subList(50, 120)).allMatch(row -> row.starting() == 0);
   }
@@ -80,6 +96,7 @@ class ProducerTimingTest {
     Report report =
         simulateRates(
             300,
+            MatchEventType.GOAL,
             -1,
             timeMs ->
                 continuousRate

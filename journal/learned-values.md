@@ -1,0 +1,36 @@
+# Learned values that age, and demand that is not the producers' timing
+
+## Problem
+
+Each estimator had its own idea of forgetting: per sample, per burst, or per second with traffic. All three were wrong somewhere.
+
+| Symptom | Cause | Now |
+|---|---|---|
+| One episode of slow resumes kept the fleet hot for good | A hot fleet resumes nothing, so no sample ever replaced the old ones | A 1 h half-life, and a probe every 30 s |
+| A hanging tier was used again | A resume that never ends gave no delay, only a failure shared by all tiers | It counts as a 2 min delay of its tier |
+| A backfill tripled the next night's cost | Rises aged only in seconds with traffic | A 1 h half-life by the wall clock |
+| An idle day's trickle erased the peak | The trickle counted as traffic | A 28-day half-life; under 2% of the mean is ignored |
+| A small burst undid a learned ramp | Every burst moved it a fifth of the way back | Only time does |
+
+A separate health state for each tier was not built: as a delay, the hang is already saved, shown, aged, probed and reset. The plan
+drops a tier that is slower than a later one. Live, with every resume of the fast tier hanging, the first burst was 52% on time
+and the second 100%.
+
+Probes first stopped at 25% above the configured delay. The estimate then stayed at 13 s, which held 173 workers hot instead
+of 53. They now stop at 1 s above it. A probe is one resume, so it cannot see a provider's limit on many at once: such a tier
+is unlearned within minutes, and `resume` should be configured with that limit in mind.
+
+## Pauses and flushes
+
+A 2 s pause at a burst's plateau suspended 531 of 551 workers, and its end looked like an onset.
+
+| Option | Result |
+|---|---|
+| Never shrink faster than a 10 s half-life | Not built. It leaves 87% after 2 s, and the return still looks like an onset. |
+| Shrink to the highest load of the last seconds | Not built. About 0.1 points per second, in every decay. |
+| Replace the rate by each flush cycle's mean | Steady, but it hides an onset for 1 s, and missed producers of which only 30% flush. |
+| Remove only a flush that is due, and fill a sudden fall with the rate before it (kept) | 547 of 551 stay hot. No onset is delayed outside the second in which a flush is due. |
+
+The end of a bot spike is also a sudden fall. Filling it would turn 5 s into a confirmed burst, so an unwarned rise under 7 s
+is not held. A flush of 3 s of traffic must be scored at once, so 40,000/s then need about 140 hot workers. That is the
+producers' cost, and no thrash.
