@@ -59,11 +59,11 @@ class NodeLoggingTest {
     assertThat(listProblems(broker, -30))
         .hasSize(3)
         .allMatch(line -> line.contains("not valid before"));
-    assertThat(listProblems(broker, 5 * 365 - 10))
-        .hasSize(3)
-        .allMatch(line -> line.contains("expires at"));
-    assertThat(listProblems(generator.getCredentials("agent"), 6 * 365))
+    assertThat(listProblems(generator.getCredentials("agent"), 5 * 365 - 10))
         .hasSize(2)
+        .allMatch(line -> line.contains("expires at"));
+    assertThat(listProblems(broker, 6 * 365))
+        .hasSize(3)
         .allMatch(line -> line.contains("has expired"));
   }
 
