@@ -2,12 +2,8 @@ package dev.headstart.connect;
 
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.Role;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.source.SourceRecord;
@@ -19,10 +15,8 @@ import org.apache.kafka.connect.source.SourceTask;
  */
 @SuppressWarnings("NullAway.Init") // Connect calls start() first.
 public final class HeadstartSourceTask extends SourceTask {
-  private static final int QUEUE_CAPACITY = 64;
-
   private final TaskThreads threads = new TaskThreads();
-  private final BlockingQueue<List<SourceRecord>> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
+  private final RecordQueue queue = new RecordQueue();
   private ClusterConnection connection;
 
   @Override
@@ -58,14 +52,7 @@ public final class HeadstartSourceTask extends SourceTask {
   @Override
   public List<SourceRecord> poll() throws InterruptedException {
     threads.throwIfFailed();
-    List<SourceRecord> records = new ArrayList<>();
-    List<SourceRecord> first = queue.poll(100, TimeUnit.MILLISECONDS);
-    if (first != null) {
-      List<List<SourceRecord>> chunks = new ArrayList<>(List.of(first));
-      queue.drainTo(chunks);
-      chunks.forEach(records::addAll);
-    }
-    return records;
+    return queue.takeRecords(100);
   }
 
   @Override

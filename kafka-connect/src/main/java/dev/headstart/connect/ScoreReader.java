@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -23,9 +22,8 @@ record ScoreReader(
     AbstractConfig settings,
     ClusterConnection connection,
     OffsetStorageReader offsets,
-    BlockingQueue<List<SourceRecord>> queue) {
+    RecordQueue queue) {
   private static final String NEXT_OFFSET = "next_offset";
-  private static final int MAX_CHUNK_SIZE = 1024;
 
   void readShard(int shard) throws RequestRejectedException, InterruptedException {
     Map<String, Object> stored = offsets.offset(Map.of("shard", shard));
@@ -47,21 +45,17 @@ record ScoreReader(
                 .withShards(List.of(shard)))) {
       while (!Thread.interrupted()) {
         position.set(consumer.formatPosition());
-        List<ScoredMessage> messages = consumer.pollMessages();
-        for (int start = 0; start < messages.size(); start += MAX_CHUNK_SIZE) {
-          List<SourceRecord> chunk = new ArrayList<>();
-          for (ScoredMessage message :
-              messages.subList(start, Math.min(messages.size(), start + MAX_CHUNK_SIZE))) {
-            chunk.add(
-                SourceRecords.createRecord(
-                    sourcePartition,
-                    Map.of(NEXT_OFFSET, message.offset() + 1),
-                    topic,
-                    new SourceRecords.RecordKey(message.match(), message.player()),
-                    message));
-          }
-          queue.put(chunk);
+        List<SourceRecord> records = new ArrayList<>();
+        for (ScoredMessage message : consumer.pollMessages()) {
+          records.add(
+              SourceRecords.createRecord(
+                  sourcePartition,
+                  Map.of(NEXT_OFFSET, message.offset() + 1),
+                  topic,
+                  new SourceRecords.RecordKey(message.match(), message.player()),
+                  message));
         }
+        queue.addRecords(records);
       }
       throw new InterruptedException();
     } catch (OffsetSequenceException e) {

@@ -12,18 +12,15 @@ import dev.headstart.client.SeriesSubscription;
 import dev.headstart.core.message.SeriesRow;
 import java.io.IOException;
 import java.net.URLEncoder;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.apache.kafka.common.config.AbstractConfig;
-import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 
 /**
@@ -36,7 +33,6 @@ final class SeriesReader {
   private static final long LIST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long DORMANT_AFTER_MS = TimeUnit.MINUTES.toMillis(20);
   private static final int DORMANT_POLL_COUNT = 10;
-  private static final int MAX_CHUNK_SIZE = 1024;
   private static final String START_MS = "start_ms";
   private static final String ROW_COUNT = "row_count";
 
@@ -58,14 +54,14 @@ final class SeriesReader {
   private final boolean byPlayer;
   private final ClusterConnection connection;
   private final OffsetStorageReader offsets;
-  private final BlockingQueue<List<SourceRecord>> queue;
+  private final RecordQueue queue;
   private final Map<String, Position> positions = new HashMap<>();
 
   SeriesReader(
       AbstractConfig settings,
       ClusterConnection connection,
       OffsetStorageReader offsets,
-      BlockingQueue<List<SourceRecord>> queue) {
+      RecordQueue queue) {
     topic = settings.getString(HeadstartSourceConnector.SERIES_TOPIC);
     byPlayer = settings.getBoolean(HeadstartSourceConnector.SERIES_BY_PLAYER);
     this.connection = connection;
@@ -118,7 +114,6 @@ final class SeriesReader {
 
   private Void readNewRows(HeadstartClient client, Position position)
       throws IOException, InterruptedException {
-    List<SourceRecord> chunk = new ArrayList<>();
     long repeatedCount = position.rowCount;
     try (SeriesConsumer consumer =
         client.openSeries(
@@ -134,29 +129,17 @@ final class SeriesReader {
         repeatedCount = 0;
         position.rowCount = row.startMs() == position.startMs ? position.rowCount + 1 : 1;
         position.startMs = row.startMs();
-        chunk.add(
-            SourceRecords.createRecord(
-                createSourcePartition(position.match),
-                Map.of(START_MS, position.startMs, ROW_COUNT, position.rowCount),
-                topic,
-                new SourceRecords.RecordKey(position.match, row.player()),
-                new MatchRow(position.match, row)));
-        if (chunk.size() == MAX_CHUNK_SIZE) {
-          flushChunk(chunk);
-        }
+        queue.addRecords(
+            List.of(
+                SourceRecords.createRecord(
+                    createSourcePartition(position.match),
+                    Map.of(START_MS, position.startMs, ROW_COUNT, position.rowCount),
+                    topic,
+                    new SourceRecords.RecordKey(position.match, row.player()),
+                    new MatchRow(position.match, row))));
       }
-    } finally {
-      flushChunk(chunk);
     }
     return null;
-  }
-
-  private void flushChunk(List<SourceRecord> chunk) throws InterruptedException {
-    List<SourceRecord> records = List.copyOf(chunk);
-    chunk.clear();
-    if (!records.isEmpty()) {
-      queue.put(records);
-    }
   }
 
   /** Connect stores the map as a JSON key, so it has one entry, whose order cannot vary. */
