@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -70,6 +71,8 @@ public final class GenerateCommand implements Callable<Integer> {
       description = "For recorded: the smoothing window (default: 10s).")
   Duration smoothingWindow = Duration.ofSeconds(10);
 
+  @Mixin BackgroundOption background = new BackgroundOption();
+
   /** Lists the scenarios at the end of the usage text. */
   static final class ScenarioList implements picocli.CommandLine.IModelTransformer {
     @Override
@@ -102,11 +105,14 @@ public final class GenerateCommand implements Callable<Integer> {
   }
 
   private void writeScenario(Scenario scenario) throws IOException {
-    TracePlan plan =
+    Vocabulary vocabulary =
         vocabularyName == null
-            ? scenario.createPlan(seed)
-            : scenario.createPlan(
-                seed, Names.parseName(Vocabulary.class, "vocabulary", vocabularyName));
+            ? scenario.selectVocabulary(Vocabulary.TUNING)
+            : Names.parseName(Vocabulary.class, "vocabulary", vocabularyName);
+    if (background.trace != null) {
+      OutputFiles.requireDistinct(background.trace, output);
+    }
+    TracePlan plan = background.createPlan(scenario, seed, vocabulary);
     long lineCount = plan.writeFiles(output);
     System.out.printf(
         Locale.ROOT,
