@@ -9,7 +9,7 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>headstart-scorer</artifactId>
-  <description>The Scorer service interface, the ONNX model and the lexicon</description>
+  <description>The Scorer service interface, the built-in scorers and the lexicon</description>
 
   <dependencies>
     <dependency>

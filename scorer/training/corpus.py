@@ -1,7 +1,9 @@
 """Reads the labelled texts, and gets their features from the Java scorer."""
 
+import csv
 import html
 import json
+import re
 import subprocess
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,14 +15,24 @@ TRAINING_DIRECTORY = Path(__file__).parent
 RESOURCE_DIRECTORY = TRAINING_DIRECTORY.parent / "src/main/resources/dev/headstart/scorer"
 OTHER_LANGUAGES = ("arabic", "french", "german", "hindi", "italian", "portuguese", "spanish")
 
-# The UMSAB sets whose sources permit shipping the weights. The others are for evaluation only.
-LICENSED_LANGUAGES = ("arabic", "german")
-
 # A rating of this magnitude, on the scale of -4 to 4, equals a positive or negative class label.
 FULL_SCALE_RATING = 2.5
 
 # XED's anger, disgust, fear, joy, sadness and trust. Anticipation and surprise are neutral.
 EMOTION_SCORES = {1: -1, 3: -1, 4: -1, 5: 1, 6: -1, 8: 1}
+
+POSITIVE_EMOTIONS = "admiration amusement excitement gratitude joy love optimism pride relief"
+NEGATIVE_EMOTIONS = "anger annoyance disappointment disapproval disgust fear grief sadness"
+EMOTION_NAME_SCORES = (
+    dict.fromkeys(POSITIVE_EMOTIONS.split(), 1.0)
+    | dict.fromkeys(NEGATIVE_EMOTIONS.split(), -1.0)
+    | dict.fromkeys(("approval", "caring", "desire"), 0.5)
+    | dict.fromkeys(("embarrassment", "nervousness", "remorse"), -0.5)
+)
+CLASS_SCORES = {"negative": -1, "neutral": 0, "positive": 1}
+
+EXPORT_CHUNK_SIZE = 100_000
+MARKUP = re.compile(r"https?:/\S*|(?:\bRT )?@\w+:?|#(?=\w)")
 
 
 @dataclass
@@ -39,10 +51,12 @@ def run_exporter(class_path: str, examples: list[Example], *options: str) -> lis
 
 
 def add_features(class_path: str, examples: list[Example]) -> None:
-    for example, features in zip(examples, run_exporter(class_path, examples), strict=True):
-        example.token_ids = features["tokenIds"]
-        example.ngram_ids = np.array(features["ngramIds"], np.int32)
-        example.lexicon_features = features["lexiconFeatures"]
+    for start in range(0, len(examples), EXPORT_CHUNK_SIZE):
+        chunk = examples[start : start + EXPORT_CHUNK_SIZE]
+        for example, features in zip(chunk, run_exporter(class_path, chunk), strict=True):
+            example.token_ids = features["tokenIds"]
+            example.ngram_ids = np.array(features["ngramIds"], np.int32)
+            example.lexicon_features = features["lexiconFeatures"]
 
 
 def get_labels(examples: list[Example]) -> np.ndarray:
@@ -112,6 +126,61 @@ def read_xed(data_directory: Path, language_code: str) -> list[Example]:
     return [Example(row[0], label) for row, label in zip(rows, labels - labels.mean())]
 
 
+def score_emotions(names: list[str]) -> float:
+    return float(np.clip(sum(EMOTION_NAME_SCORES.get(name, 0) for name in names), -1, 1))
+
+
+def read_goemotions(data_directory: Path, split: str) -> list[Example]:
+    directory = data_directory / "GoEmotions-pytorch/data/original"
+    names = (directory / "labels.txt").read_text().split()
+    return [
+        Example(
+            text.replace("[NAME]", "Alex").strip('"'),
+            score_emotions([names[int(index)] for index in indexes.split(",")]),
+        )
+        for text, indexes, _ in read_rows(directory / f"{split}.tsv")
+    ]
+
+
+def read_brighter(data_directory: Path, *language_codes: str) -> list[Example]:
+    directory = data_directory / "SemEval2025-Task11/task-dataset/semeval-2025-task11-dataset"
+    examples = []
+    for code in language_codes:
+        for path in sorted(directory.glob(f"track_a/*/{code}.csv")):
+            with path.open(encoding="utf-8", newline="") as file:
+                for row in csv.DictReader(file):
+                    names = [name for name, value in row.items() if value == "1"]
+                    examples.append(Example(row["text"], score_emotions(names)))
+    return examples
+
+
+def read_afrisenti(data_directory: Path, *language_codes: str) -> list[Example]:
+    return [
+        Example(row[0], CLASS_SCORES[row[-1]])
+        for code in language_codes
+        for path in sorted((data_directory / "afrisent-semeval-2023/data" / code).glob("*.tsv"))
+        for row in read_rows(path)
+        if row[-1] in CLASS_SCORES
+    ]
+
+
+def write_examples(path: Path, examples: list[Example]) -> None:
+    path.write_text(json.dumps([(example.text, float(example.label)) for example in examples]))
+
+
+def read_examples(path: Path) -> list[Example]:
+    return [Example(text, label) for text, label in json.loads(path.read_text())]
+
+
+def remove_markup(text: str) -> str:
+    return " ".join(MARKUP.sub(" ", text).split())
+
+
+def read_chat_terms() -> list[Example]:
+    rows = read_rows(TRAINING_DIRECTORY / "chat-terms.tsv")
+    return [Example(term, convert_rating(row[0])) for row in rows for term in row[1].split(", ")]
+
+
 def read_lexicon(file_name: str) -> list[Example]:
     """Returns each term of a lexicon resource, except modifiers, as a text."""
     examples = []
@@ -122,3 +191,30 @@ def read_lexicon(file_name: str) -> list[Example]:
                 label = convert_rating(valence)
                 examples += [Example(stem + suffix, label) for suffix in suffixes or [""]]
     return examples
+
+
+def read_umsab_without_overlaps(data_directory: Path, split: str, language: str) -> list[Example]:
+    """The split `val` includes `train` for the languages whose `train` the model never sees."""
+    examples = read_umsab(data_directory, split, language)
+    if split == "val" and language != "arabic":
+        examples += read_umsab(data_directory, "train", language)
+    english = [read_tweeteval(data_directory, name) for name in ("train", "val", "test")]
+    return remove_overlaps(examples, [example for source in english for example in source])
+
+
+def compute_overlap_key(text: str) -> str:
+    """Ignores markup, case, punctuation, and what follows the first 50 letters and digits."""
+    text = re.sub(r"(?i)https?\S*|\brt\b|@\w+", "", text)
+    return "".join(filter(str.isalnum, text.lower()))[:50]
+
+
+def remove_overlaps(examples: list[Example], others: list[Example]) -> list[Example]:
+    """Drops each example that repeats an earlier one, or one of `others`."""
+    keys = {compute_overlap_key(example.text) for example in others}
+    remaining = []
+    for example in examples:
+        key = compute_overlap_key(example.text)
+        if key not in keys:
+            keys.add(key)
+            remaining.append(example)
+    return remaining

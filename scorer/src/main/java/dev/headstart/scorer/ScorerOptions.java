@@ -2,7 +2,9 @@ package dev.headstart.scorer;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /** Validates and parses a provider's options. Errors are {@link IllegalArgumentException}s. */
 public final class ScorerOptions {
@@ -50,7 +52,31 @@ public final class ScorerOptions {
     return (int) value;
   }
 
-  private String describeError(String key, String expected) {
+  /** Returns the option {@code key} without surrounding white space, unless it is blank. */
+  public Optional<String> findString(String key) {
+    return Optional.ofNullable(options.get(key)).map(String::strip).filter(text -> !text.isEmpty());
+  }
+
+  /** Returns the option {@code key}, which is required and described by {@code expected}. */
+  public String getString(String key, String expected) {
+    return findString(key)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "scorer '%s' needs the option '%s': %s".formatted(scorerName, key, expected)));
+  }
+
+  /** Returns the option {@code key} in lower case: one of {@code choices}, by default the first. */
+  public String getChoice(String key, List<String> choices) {
+    String choice = findString(key).orElse(choices.get(0)).toLowerCase(Locale.ROOT);
+    if (!choices.contains(choice)) {
+      throw new IllegalArgumentException(describeError(key, "one of " + choices));
+    }
+    return choice;
+  }
+
+  /** Returns the message for an option {@code key} whose value is not {@code expected}. */
+  public String describeError(String key, String expected) {
     return "option '%s' of scorer '%s' must be %s, but is '%s'"
         .formatted(key, scorerName, expected, options.get(key));
   }

@@ -34,14 +34,46 @@ class ScorersTest {
     runTool("jar", "cf", jar.toString(), "-C", classes, ".", "-C", EXAMPLE + "/resources", ".");
     try (Scorer scorer = Scorers.load("Excitement", Map.of("max_marks", "2"), Optional.of(jar))) {
       assertThat(scorer.score(List.of("goal", "goal!", "goal!!!"))).containsExactly(0, 0.5f, 1);
+      assertThat(scorer.getModelId()).isEqualTo("excitement:" + Digests.computeVersion(jar));
     }
+  }
+
+  @Test
+  void setsContextClassLoaderForJar() throws IOException {
+    Path classes = Files.createDirectories(directory.resolve("classes/META-INF/services"));
+    Files.writeString(classes.resolve(ScorerProvider.class.getName()), "Probe");
+    Path source =
+        Files.writeString(
+            directory.resolve("Probe.java"),
+            """
+            public class Probe implements dev.headstart.scorer.ScorerProvider {
+              public String getName() { return "probe"; }
+              public dev.headstart.scorer.Scorer create(java.util.Map<String, String> options) {
+                float atCreation = probe();
+                return texts -> new float[] {atCreation, probe()};
+              }
+              static float probe() {
+                ClassLoader loader = Thread.currentThread().getContextClassLoader();
+                return loader.getResource("Probe.class") == null ? 0 : 1;
+              }
+            }
+            """);
+    String root = directory.resolve("classes").toString();
+    Path jar = directory.resolve("probe.jar");
+    runTool("javac", "-cp", "target/classes", "-d", root, source.toString());
+    runTool("jar", "cf", jar.toString(), "-C", root, ".");
+    ClassLoader original = Thread.currentThread().getContextClassLoader();
+    try (Scorer scorer = Scorers.load("probe", Map.of(), Optional.of(jar))) {
+      assertThat(scorer.score(List.of("a", "b"), List.of("", "en"))).containsExactly(1, 1);
+    }
+    assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(original);
   }
 
   @Test
   void listsAvailableScorersForUnknownName() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Scorers.load("bert", Map.of()))
-        .withMessage("unknown scorer 'bert'; available scorers: [minilm, paced]");
+        .withMessage("unknown scorer 'bert'; available scorers: [http, minilm, onnx, paced]");
   }
 
   @ParameterizedTest

@@ -22,7 +22,6 @@ final class SmallMachine {
     }
     return config
         .with("storage.entry_interval", "50ms")
-        .with("replication.election_timeout", "300ms")
-        .with("worker.jvm_options", listJvmOptions(coreCount).toString());
+        .with("replication.election_timeout", "300ms");
   }
 }

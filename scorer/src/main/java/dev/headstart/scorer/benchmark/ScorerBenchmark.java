@@ -17,8 +17,8 @@ import java.util.Map;
 public final class ScorerBenchmark {
   private static final String USAGE = "usage: ScorerBenchmark FILE [SCORER [OPTION=VALUE]...]";
 
-  /** About one dispatcher task. */
-  private static final int TEXTS_PER_CALL = 50;
+  /** The tasks of a lightly loaded worker, and then of a busy one. */
+  private static final List<Integer> TEXTS_PER_CALL = List.of(1, 5, 50);
 
   private static final int WARM_UP_TEXT_COUNT = 1_000;
 
@@ -44,15 +44,17 @@ public final class ScorerBenchmark {
     try (Scorer scorer = Scorers.load(name, options)) {
       output.printf(
           Locale.ROOT,
-          "scorer %s loaded in %d ms; %d texts, %d per call%n",
+          "scorer %s loaded in %d ms; %d texts%n",
           name,
           (System.nanoTime() - loadStartNs) / 1_000_000,
-          texts.size(),
-          TEXTS_PER_CALL);
+          texts.size());
       List<String> warmUpTexts = texts.subList(0, Math.min(texts.size(), WARM_UP_TEXT_COUNT));
-      double warmUpRate = measureRate(scorer, warmUpTexts, minDuration.dividedBy(2));
+      double warmUpRate = measureRate(scorer, warmUpTexts, 50, minDuration.dividedBy(2));
       output.printf(Locale.ROOT, "warm-up: %.0f/s%n", warmUpRate);
-      output.printf(Locale.ROOT, "%.1f messages/s%n", measureRate(scorer, texts, minDuration));
+      for (int textsPerCall : TEXTS_PER_CALL) {
+        double rate = measureRate(scorer, texts, textsPerCall, minDuration);
+        output.printf(Locale.ROOT, "%d per call: %.1f messages/s%n", textsPerCall, rate);
+      }
     }
   }
 
@@ -68,12 +70,13 @@ public final class ScorerBenchmark {
     return options;
   }
 
-  private static double measureRate(Scorer scorer, List<String> texts, Duration minDuration) {
+  private static double measureRate(
+      Scorer scorer, List<String> texts, int textsPerCall, Duration minDuration) {
     long startNs = System.nanoTime();
     long messageCount = 0;
     do {
-      for (int from = 0; from < texts.size(); from += TEXTS_PER_CALL) {
-        int to = Math.min(texts.size(), from + TEXTS_PER_CALL);
+      for (int from = 0; from < texts.size(); from += textsPerCall) {
+        int to = Math.min(texts.size(), from + textsPerCall);
         messageCount += scorer.score(texts.subList(from, to)).length;
       }
     } while (System.nanoTime() - startNs < minDuration.toNanos());

@@ -1,7 +1,6 @@
 package dev.headstart.scorer.minilm;
 
 import dev.headstart.scorer.Lexicon;
-import java.util.regex.Pattern;
 
 /**
  * Computes the model's input, for training and scoring alike, so a change here needs retraining.
@@ -9,35 +8,32 @@ import java.util.regex.Pattern;
  */
 final class FeatureExtractor {
   static final int DEFAULT_MAX_TOKENS = 64;
-  static final int LEXICON_FEATURE_COUNT = 3;
-
-  /**
-   * Links, mentions with their repost markers, and the sign of a hashtag. A word boundary in place
-   * of the lookbehind would take quadratic time on a run of combining marks.
-   */
-  private static final Pattern MARKUP =
-      Pattern.compile("https?://\\S*|(?:R(?<![\\p{L}\\p{Mn}\\p{Nd}_]R)T )?@\\w+:?|#(?=\\w)");
 
   private static final int MAX_NGRAM_TEXT_CHARS = 512;
 
-  private final WordPieceTokenizer tokenizer;
+  private final int maxTokens;
+  private final ChatTokenizer tokenizer;
   private final Lexicon englishLexicon = Lexicon.getDefault();
   private final Lexicon multilingualLexicon = Lexicon.loadMultilingual();
 
   FeatureExtractor(int maxTokens) {
-    tokenizer = new WordPieceTokenizer(maxTokens);
+    this.maxTokens = maxTokens;
+    tokenizer = new ChatTokenizer(maxTokens);
   }
 
   TextFeatures extractFeatures(String text) {
-    String normalizedText = WordPieceTokenizer.normalizeText(MARKUP.matcher(text).replaceAll(" "));
+    String normalizedText = TextNormalizer.normalizeText(text);
+    int[] tokenIds = tokenizer.tokenizeText(normalizedText);
+    float englishScore = englishLexicon.score(text);
     float[] lexiconFeatures = {
-      englishLexicon.score(text),
+      englishScore,
       multilingualLexicon.score(normalizedText),
-      englishLexicon.score(maskLetters(normalizedText))
+      englishLexicon.score(maskLetters(normalizedText)),
+      tokenIds.length == maxTokens ? englishScore : 0
     };
     int ngramTextLength = Math.min(normalizedText.length(), MAX_NGRAM_TEXT_CHARS);
     return new TextFeatures(
-        tokenizer.tokenizeText(normalizedText),
+        tokenIds,
         NgramHasher.hashNgrams(normalizedText.substring(0, ngramTextLength)),
         lexiconFeatures);
   }

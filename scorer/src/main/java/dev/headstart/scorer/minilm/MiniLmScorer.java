@@ -1,17 +1,13 @@
 package dev.headstart.scorer.minilm;
 
 import dev.headstart.scorer.Scorer;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 
-/**
- * Scores texts with {@link SentimentModel}. Padding costs as much as real tokens, so texts of
- * similar length are batched together. Not thread-safe.
- */
+/** Scores each text by itself with {@link SentimentModel}. Not thread-safe. */
 final class MiniLmScorer implements Scorer {
-  private static final int MAX_BATCH_SIZE = 16;
-  private static final int MAX_PADDING_TOKENS = 2;
+  /** Raise the version with every change that alters scores. */
+  private static final String MODEL_ID = "minilm:3";
 
   private final FeatureExtractor extractor;
   private final SentimentModel model = new SentimentModel();
@@ -22,36 +18,21 @@ final class MiniLmScorer implements Scorer {
 
   @Override
   public float[] score(List<String> texts) {
-    List<TextFeatures> features = texts.stream().map(extractor::extractFeatures).toList();
-    List<Integer> order =
-        IntStream.range(0, features.size())
-            .boxed()
-            .sorted(Comparator.comparingInt(index -> features.get(index).tokenIds().length))
-            .toList();
-    List<TextFeatures> sorted = order.stream().map(features::get).toList();
-    float[] scores = new float[sorted.size()];
-    int start = 0;
-    while (start < sorted.size()) {
-      int maxLength = sorted.get(start).tokenIds().length + MAX_PADDING_TOKENS;
-      int maxEnd = Math.min(sorted.size(), start + MAX_BATCH_SIZE);
-      int end = start + 1;
-      while (end < maxEnd && sorted.get(end).tokenIds().length <= maxLength) {
-        end++;
-      }
-      for (float score : model.scoreBatch(sorted.subList(start, end))) {
-        scores[order.get(start++)] = score;
-      }
+    return score(texts, Collections.nCopies(texts.size(), ""));
+  }
+
+  @Override
+  public float[] score(List<String> texts, List<String> languages) {
+    float[] scores = new float[texts.size()];
+    for (int index = 0; index < scores.length; index++) {
+      TextFeatures features = extractor.extractFeatures(texts.get(index));
+      scores[index] = model.scoreText(features, languages.get(index));
     }
     return scores;
   }
 
   @Override
   public String getModelId() {
-    return "minilm:2";
-  }
-
-  @Override
-  public void close() {
-    model.close();
+    return MODEL_ID;
   }
 }

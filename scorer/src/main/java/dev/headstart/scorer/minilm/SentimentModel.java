@@ -1,85 +1,99 @@
 package dev.headstart.scorer.minilm;
 
-import ai.onnxruntime.OnnxTensor;
-import ai.onnxruntime.OrtEnvironment;
-import ai.onnxruntime.OrtException;
-import ai.onnxruntime.OrtSession;
-import dev.headstart.scorer.ClassPathResources;
-import java.nio.FloatBuffer;
-import java.nio.IntBuffer;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
+import java.util.Locale;
+import java.util.Set;
 
 /**
- * Runs the graph that scorer/training/export.py writes, on the calling thread: a pruned MiniLM
- * encoder, an n-gram table and one linear head per language group. Not thread-safe.
+ * A bidirectional LSTM, an n-gram table and one linear head per language group. The n-grams also
+ * give the groups' probabilities, which weight the heads. Not thread-safe.
  */
-final class SentimentModel implements AutoCloseable {
-  private static final String RESOURCE_NAME = "/dev/headstart/scorer/minilm/model.onnx";
-  private static final int PADDING_ID = -1;
+final class SentimentModel {
+  private static final String RESOURCE_NAME = "/dev/headstart/scorer/minilm/model.bin";
 
-  private final OrtEnvironment environment;
-  private final OrtSession session;
+  // The groups, and the columns of their logits in the n-gram table. Sentiment is the last.
+  private static final int ENGLISH = 0;
+  private static final int MULTILINGUAL = 1;
+  private static final int UNSUPPORTED = 2;
+  private static final int GROUP_COUNT = 3;
+
+  private static final Set<String> MULTILINGUAL_CODES =
+      Set.of("ar", "de", "es", "fr", "hi", "it", "pt");
+  private static final Set<String> UNDETERMINED_CODES = Set.of("", "und", "mul", "zxx");
+
+  /** A message's language is evidence, not proof: it may be the locale of the author's device. */
+  private static final float LANGUAGE_HINT_LOGIT = 3;
+
+  /** Equals COUNT_OFFSET in scorer/training/ngrams.py. */
+  private static final int NGRAM_COUNT_OFFSET = 20;
+
+  private final ModelReader.Table embeddings;
+  private final Lstm forwardLstm;
+  private final Lstm backwardLstm;
+  private final float encoderBias;
+  private final ModelReader.Table ngrams;
+  private final float[][] heads;
 
   SentimentModel() {
-    try {
-      environment = OnnxEnvironment.getEnvironment();
-      try (OrtSession.SessionOptions options = new OrtSession.SessionOptions()) {
-        options.setIntraOpNumThreads(1);
-        options.setInterOpNumThreads(1);
-        session = environment.createSession(ClassPathResources.readBytes(RESOURCE_NAME), options);
+    ModelReader reader = new ModelReader(RESOURCE_NAME);
+    embeddings = reader.readTable();
+    forwardLstm = new Lstm(reader);
+    backwardLstm = new Lstm(reader);
+    encoderBias = reader.readVector()[0];
+    ngrams = reader.readTable();
+    heads = reader.readMatrix();
+  }
+
+  /** Returns a score in [-1, 1]. {@code language} is a tag such as "pt-BR", or "". */
+  float scoreText(TextFeatures features, String language) {
+    float[] sums = new float[ngrams.getColumnCount()];
+    for (int id : features.ngramIds()) {
+      ngrams.addRow(id, sums);
+    }
+    float norm = (float) Math.sqrt(features.ngramIds().length + NGRAM_COUNT_OFFSET);
+    for (int column = 0; column < sums.length; column++) {
+      sums[column] /= norm;
+    }
+    float[] inputs = Arrays.copyOf(features.lexiconFeatures(), heads[0].length);
+    inputs[inputs.length - 2] = sums[GROUP_COUNT];
+    inputs[inputs.length - 1] = runEncoder(features.tokenIds());
+
+    int hintedGroup = findGroup(language);
+    double score = 0;
+    double totalWeight = 0;
+    for (int group = 0; group < GROUP_COUNT; group++) {
+      double weight =
+          StrictMath.exp(sums[group] + (group == hintedGroup ? LANGUAGE_HINT_LOGIT : 0));
+      if (features.ngramIds().length == 0) {
+        weight = group == ENGLISH ? 1 : 0; // Emoji and emoticons alone.
       }
-    } catch (OrtException e) {
-      throw new IllegalStateException("cannot load model " + RESOURCE_NAME, e);
+      score += weight * Lstm.computeDotProduct(inputs, heads[group]);
+      totalWeight += weight;
     }
+    return (float) Math.max(-1, Math.min(1, score / totalWeight));
   }
 
-  /** Returns one score in [-1, 1] for each element of {@code batch}, which must not be empty. */
-  float[] scoreBatch(List<TextFeatures> batch) {
-    try (OnnxTensor tokenIds = createIdTensor(batch, TextFeatures::tokenIds);
-        OnnxTensor ngramIds = createIdTensor(batch, TextFeatures::ngramIds);
-        OnnxTensor lexiconFeatures = createLexiconTensor(batch);
-        OrtSession.Result result =
-            session.run(
-                Map.of(
-                    "token_ids", tokenIds,
-                    "ngram_ids", ngramIds,
-                    "lexicon_features", lexiconFeatures))) {
-      return (float[]) result.get(0).getValue();
-    } catch (OrtException e) {
-      throw new IllegalStateException("inference failed for " + batch.size() + " texts", e);
+  private float runEncoder(int[] tokenIds) {
+    if (tokenIds.length == 0) {
+      return 0;
     }
+    float[][] inputs = new float[tokenIds.length][embeddings.getColumnCount()];
+    for (int index = 0; index < tokenIds.length; index++) {
+      embeddings.addRow(tokenIds[index], inputs[index]);
+    }
+    return forwardLstm.scoreSequence(inputs, false)
+        + backwardLstm.scoreSequence(inputs, true)
+        + encoderBias;
   }
 
-  private OnnxTensor createIdTensor(List<TextFeatures> batch, Function<TextFeatures, int[]> getIds)
-      throws OrtException {
-    List<int[]> rows = batch.stream().map(getIds).toList();
-    int columnCount = rows.stream().mapToInt(row -> row.length).reduce(1, Math::max);
-    int[] ids = new int[rows.size() * columnCount];
-    Arrays.fill(ids, PADDING_ID);
-    for (int row = 0; row < rows.size(); row++) {
-      System.arraycopy(rows.get(row), 0, ids, row * columnCount, rows.get(row).length);
+  /** Returns the group of the tag {@code language}, or -1 if it names no language. */
+  private static int findGroup(String language) {
+    String code = language.toLowerCase(Locale.ROOT).replace('_', '-').split("-", -1)[0];
+    if (UNDETERMINED_CODES.contains(code)) {
+      return -1;
     }
-    long[] shape = {rows.size(), columnCount};
-    return OnnxTensor.createTensor(environment, IntBuffer.wrap(ids), shape);
-  }
-
-  private OnnxTensor createLexiconTensor(List<TextFeatures> batch) throws OrtException {
-    FloatBuffer values =
-        FloatBuffer.allocate(batch.size() * FeatureExtractor.LEXICON_FEATURE_COUNT);
-    batch.forEach(features -> values.put(features.lexiconFeatures()));
-    long[] shape = {batch.size(), FeatureExtractor.LEXICON_FEATURE_COUNT};
-    return OnnxTensor.createTensor(environment, values.flip(), shape);
-  }
-
-  @Override
-  public void close() {
-    try {
-      session.close();
-    } catch (OrtException e) {
-      throw new IllegalStateException("cannot close the ONNX session", e);
-    }
+    return code.equals("en")
+        ? ENGLISH
+        : MULTILINGUAL_CODES.contains(code) ? MULTILINGUAL : UNSUPPORTED;
   }
 }

@@ -29,7 +29,7 @@ class ScorerBenchmarkTest {
         new PrintStream(output, true, UTF_8));
     assertThat(output.toString(UTF_8))
         .contains("2 texts")
-        .containsPattern("\\n[0-9.]+ messages/s$");
+        .containsPattern("\\n50 per call: [0-9.]+ messages/s$");
   }
 
   @Test

@@ -22,6 +22,7 @@ class LongTextTest {
             "\u0301",
             "\u0F73",
             "Σ",
+            "\uFDFA",
             "Σ'",
             "Σ".repeat(99) + " ",
             "İ",

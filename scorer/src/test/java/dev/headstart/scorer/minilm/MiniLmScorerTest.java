@@ -1,7 +1,6 @@
 package dev.headstart.scorer.minilm;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import dev.headstart.scorer.Scorer;
 import dev.headstart.scorer.Scorers;
@@ -27,7 +26,10 @@ class MiniLmScorerTest {
         "That is a worldie",
         "Kane 🔥🔥",
         "🥳",
-        "I love this team"
+        "I love this team",
+        "we are killing it, sick finish",
+        "KANE PogChamp PogChamp",
+        "LETS GOOOO <3"
       })
   void scoresPositiveFootballText(String text) {
     assertThat(scoreText(text)).isGreaterThan(0.15f);
@@ -41,7 +43,9 @@ class MiniLmScorerTest {
         "Kane 🤬",
         "🤮",
         "he is not good",
-        "terrible defending"
+        "terrible defending",
+        "this half ResidentSleeper",
+        "Kane FeelsBadMan"
       })
   void scoresNegativeFootballText(String text) {
     assertThat(scoreText(text)).isLessThan(-0.15f);
@@ -90,6 +94,8 @@ class MiniLmScorerTest {
         "Сегодня команда играет дома",
         "Ottelu alkaa tänään kello kolme",
         "Drużyna gra dzisiaj u siebie",
+        "Pertandingan dimulai jam tiga sore",
+        "xkqj vbzw pfft gh",
         "今天的比赛三点开始",
         "오늘 경기는 세 시에 시작합니다",
         "การแข่งขันเริ่มบ่ายสามโมง"
@@ -106,7 +112,7 @@ class MiniLmScorerTest {
   }
 
   @Test
-  void preservesOrderAcrossBatches() {
+  void scoresEachTextIndependentlyOfItsBatch() {
     List<String> phrases = List.of("awful miss ", "", "what a lovely finish ", "corner ", "😍");
     List<String> texts =
         IntStream.range(0, 120)
@@ -114,8 +120,16 @@ class MiniLmScorerTest {
             .toList();
     float[] scores = SCORER.score(texts);
     for (int index = 0; index < texts.size(); index++) {
-      assertThat(scores[index]).isCloseTo(scoreText(texts.get(index)), within(0.08f));
+      assertThat(scores[index]).isEqualTo(scoreText(texts.get(index)));
     }
+  }
+
+  @Test
+  void usesLanguageAsEvidence() {
+    List<String> texts = List.of("die", "die", "die", "I love this team so much");
+    float[] scores = SCORER.score(texts, List.of("en", "de-AT", "FI", "fi"));
+    assertThat(scores[0]).isLessThan(scores[1] - 0.15f).isLessThan(scores[2] - 0.15f);
+    assertThat(scores[3]).isGreaterThan(0.15f);
   }
 
   @Test

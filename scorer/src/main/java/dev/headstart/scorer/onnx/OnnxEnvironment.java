@@ -1,4 +1,4 @@
-package dev.headstart.scorer.minilm;
+package dev.headstart.scorer.onnx;
 
 import ai.onnxruntime.OrtEnvironment;
 import ai.onnxruntime.OrtException;

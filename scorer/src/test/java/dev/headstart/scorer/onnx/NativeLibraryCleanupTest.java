@@ -1,9 +1,8 @@
-package dev.headstart.scorer.minilm;
+package dev.headstart.scorer.onnx;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.headstart.scorer.Scorers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -42,7 +41,7 @@ class NativeLibraryCleanupTest {
 
     public static void main(String[] arguments) throws IOException {
       System.out.println(
-          "scored " + Scorers.load("minilm", Map.of()).score(List.of("goal")).length);
+          "scored " + OnnxScorerTest.loadScorer(Map.of()).score(List.of("goal")).length);
       System.in.transferTo(OutputStream.nullOutputStream());
     }
   }

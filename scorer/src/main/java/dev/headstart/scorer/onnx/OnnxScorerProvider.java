@@ -1,0 +1,55 @@
+package dev.headstart.scorer.onnx;
+
+import dev.headstart.scorer.Digests;
+import dev.headstart.scorer.LabelMapping;
+import dev.headstart.scorer.Scorer;
+import dev.headstart.scorer.ScorerOptions;
+import dev.headstart.scorer.ScorerProvider;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** Provides {@code onnx}: an operator's text classifier, from local files. */
+public final class OnnxScorerProvider implements ScorerProvider {
+  private static final String MODEL = "model";
+  private static final String TOKENIZER = "tokenizer";
+  private static final String NAME = "name";
+  private static final String MAX_TOKENS = "max_tokens";
+
+  @Override
+  public String getName() {
+    return "onnx";
+  }
+
+  @Override
+  public Scorer create(Map<String, String> values) {
+    ScorerOptions options =
+        new ScorerOptions(
+            getName(),
+            values,
+            List.of(MODEL, TOKENIZER, LabelMapping.LABELS, LabelMapping.OUTPUT, NAME, MAX_TOKENS));
+    LabelMapping labels = new LabelMapping(options, List.of("logits", "probabilities"));
+    int maxTokens = options.getInt(MAX_TOKENS, 128, 8, 512);
+    Path modelFile = resolveLinks(Path.of(options.getString(MODEL, "the path of an ONNX file")));
+    Path tokenizerFile =
+        resolveLinks(
+            options
+                .findString(TOKENIZER)
+                .map(Path::of)
+                .orElse(modelFile.resolveSibling("tokenizer.json")));
+    String modelId =
+        options.findString(NAME).orElse(getName()) + ":" + Digests.computeVersion(modelFile);
+    return new OnnxScorer(
+        modelFile, TextTokenizer.readFile(tokenizerFile, maxTokens), labels, modelId);
+  }
+
+  /** Resolves once, so that switching a link cannot pair one model with another's version. */
+  private static Path resolveLinks(Path file) {
+    try {
+      return file.toRealPath();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("scorer 'onnx' cannot read " + file + ": " + e, e);
+    }
+  }
+}
