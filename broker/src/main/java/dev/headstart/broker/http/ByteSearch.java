@@ -30,6 +30,22 @@ public final class ByteSearch {
     return index;
   }
 
+  /** Finds a line feed, or a byte that is not ASCII. */
+  public static int findNewlineOrNonAscii(byte[] bytes, int start, int end) {
+    int index = start;
+    for (; index <= end - Long.BYTES; index += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, index);
+      long matches = markEqualBytes(word, '\n') | (word & HIGH_BITS);
+      if (matches != 0) {
+        return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+      }
+    }
+    while (index < end && bytes[index] != '\n' && bytes[index] >= 0) {
+      index++;
+    }
+    return index;
+  }
+
   /** Finds a byte that a JSON string must escape: a quote, a backslash or a control character. */
   public static int findJsonSpecialByte(byte[] bytes, int start, int end) {
     int index = start;

@@ -33,8 +33,9 @@ final class LineValidator {
     for (int start = 0, lineNumber = 1;
         start < body.length;
         start = line.limit() + 1, lineNumber++) {
-      line.limit(ByteSearch.findNewline(body, start, body.length)).position(start);
-      boolean hasByteOrderMark = hasPrefix(body, start, BYTE_ORDER_MARK);
+      int asciiEnd = ByteSearch.findNewlineOrNonAscii(body, start, body.length);
+      line.limit(ByteSearch.findNewline(body, asciiEnd, body.length)).position(start);
+      boolean hasByteOrderMark = asciiEnd == start && hasPrefix(body, start, BYTE_ORDER_MARK);
       int contentBytes =
           line.remaining()
               - (hasByteOrderMark ? BYTE_ORDER_MARK.length : 0)
@@ -45,12 +46,10 @@ final class LineValidator {
             lineNumber,
             contentBytes + " bytes exceed limits.max_line_size of " + maxLineBytes + " bytes");
       }
-      CoderResult result;
-      do {
-        result = decoder.decode(line, discarded.clear(), true);
-      } while (result.isOverflow());
-      if (result.isError()) {
-        throw createEncodingError(body, lineNumber);
+      for (line.position(asciiEnd); line.hasRemaining(); ) {
+        if (decoder.decode(line, discarded.clear(), true).isError()) {
+          throw createEncodingError(body, lineNumber);
+        }
       }
       if (hasByteOrderMark) {
         cleaned = cleaned == null ? body.clone() : cleaned;
