@@ -5,14 +5,17 @@ import java.util.concurrent.Executor;
 
 /** The destination of a {@link BodyStream}. Call it only on {@link #getExecutor}. */
 public interface BodySink {
+  /** How old the records are that a stream is writing, and whether it counts as catching up. */
+  record Backlog(long ageMs, boolean isCatchingUp) {
+    public static final Backlog NONE = new Backlog(0, false);
+  }
+
   Executor getExecutor();
 
   /**
    * Waits until the running task may use a core. Call it before and during each long computation.
-   *
-   * @param backlogMs how far behind the stream is while it catches up, and otherwise 0
    */
-  void awaitTimeSlice(long backlogMs);
+  void awaitTimeSlice(Backlog backlog);
 
   /** Returns false while the client has not read enough of what was written. */
   boolean isWritable();

@@ -1,4 +1,5 @@
 package dev.headstart.broker.http;
+import dev.headstart.broker.http.BodySink.Backlog;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -20,7 +21,7 @@ final class StreamExecutor extends ThreadPoolExecutor {
 
   private final TimeSliceScheduler scheduler;
   private long sliceStartNs;
-  private long backlogMs;
+  private Backlog backlog = Backlog.NONE;
   private boolean holdsCore;
 
   StreamExecutor(TimeSliceScheduler scheduler) {
@@ -31,15 +32,15 @@ final class StreamExecutor extends ThreadPoolExecutor {
   /** Queues for a core if the time slice has ended. Only the running task may call it. */
   void renewTimeSlice() {
     if (hasTimeSliceEnded()) {
-      awaitTimeSlice(backlogMs);
+      awaitTimeSlice(backlog);
     }
   }
 
   /** Implements {@link BodySink#awaitTimeSlice}. */
-  void awaitTimeSlice(long backlogMs) {
-    this.backlogMs = backlogMs;
+  void awaitTimeSlice(Backlog backlog) {
+    this.backlog = backlog;
     if (!holdsCore || hasTimeSliceEnded()) {
-      scheduler.acquireCore(backlogMs, holdsCore);
+      scheduler.acquireCore(backlog, holdsCore);
       holdsCore = true;
       sliceStartNs = System.nanoTime();
     }
@@ -52,7 +53,7 @@ final class StreamExecutor extends ThreadPoolExecutor {
   @Override
   protected void beforeExecute(Thread thread, Runnable task) {
     sliceStartNs = System.nanoTime();
-    backlogMs = 0;
+    backlog = Backlog.NONE;
   }
 
   @Override

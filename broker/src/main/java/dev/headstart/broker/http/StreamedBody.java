@@ -61,8 +61,8 @@ final class StreamedBody implements BodySink {
   }
 
   @Override
-  public void awaitTimeSlice(long backlogMs) {
-    thread.orElseThrow().awaitTimeSlice(backlogMs);
+  public void awaitTimeSlice(Backlog backlog) {
+    thread.orElseThrow().awaitTimeSlice(backlog);
   }
 
   @Override

@@ -1,4 +1,5 @@
 package dev.headstart.broker.http;
+import dev.headstart.broker.http.BodySink.Backlog;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,27 +12,41 @@ import java.util.function.Predicate;
  * Shares a fixed number of cores among the streams of one broker, a time slice at a time. No core
  * stays idle while a stream waits. Thread-safe.
  *
- * <p>Current streams go first, in turn. The slices of those that catch up alternate between the one
- * that is least behind and the one that has waited longest. Taking turns alone would fail all of
- * them once each one's share is below the shard's rate; this way they reach the tail one by one,
- * where they share their encoding (journal/reader-recovery.md).
+ * <p>Current streams go first. In each class, every other slice goes to the stream that has waited
+ * longest, so none starves. Turns alone would keep the streams apart, each encoding for itself
+ * (journal/reader-recovery.md). So the other slices go to the current stream that is furthest
+ * behind, which gathers the current ones, or to the catching-up stream that is least behind, so
+ * that those reach the tail one by one.
  */
 final class TimeSliceScheduler {
   /** Streams that catch up get at least one in this many slices. */
   static final int CATCH_UP_PERIOD = 8;
 
-  private record Waiter(long backlogMs, Semaphore granted) {
-    boolean isCurrent() {
-      return backlogMs == 0;
+  private record Waiter(Backlog backlog, Semaphore granted) {}
+
+  /** The waiters of one class, in order of arrival. {@code limits.max_consumers} bounds them. */
+  private static final class WaiterQueue {
+    private final List<Waiter> waiters = new ArrayList<>();
+    private final Comparator<Waiter> preference;
+    private boolean usesPreference;
+
+    WaiterQueue(Comparator<Waiter> preference) {
+      this.preference = preference;
+    }
+
+    Waiter removeNext() {
+      usesPreference = !usesPreference;
+      return waiters.remove(usesPreference ? waiters.indexOf(Collections.min(waiters, preference)) : 0);
     }
   }
 
-  /** In order of arrival. {@code limits.max_consumers} bounds the length. */
-  private final List<Waiter> waiters = new ArrayList<>();
+  private static final Comparator<Waiter> BY_AGE = Comparator.comparingLong(waiter -> waiter.backlog().ageMs());
 
-  private int freeCoreCount;
+  private final WaiterQueue current = new WaiterQueue(BY_AGE.reversed());
+private final WaiterQueue catchingUp = new WaiterQueue(BY_AGE);
+private int freeCoreCount;
   private int currentGrantCount;
-  private boolean prefersLeastBehind;
+  
 
   TimeSliceScheduler(int coreCount) {
     freeCoreCount = coreCount;
@@ -40,13 +55,12 @@ final class TimeSliceScheduler {
   /**
    * Blocks until the caller may use a core.
    *
-   * @param backlogMs 0 for a current stream
    * @param holdsCore whether the caller gives a core back, for which it then competes too
    */
-  void acquireCore(long backlogMs, boolean holdsCore) {
-    Waiter waiter = new Waiter(backlogMs, new Semaphore(0));
+  void acquireCore(Backlog backlog, boolean holdsCore) {
+    Waiter waiter = new Waiter(backlog, new Semaphore(0));
     synchronized (this) {
-      waiters.add(waiter);
+      (backlog.isCatchingUp() ? catchingUp : current).waiters.add(waiter);
       freeCoreCount += holdsCore ? 1 : 0;
       grantCores();
     }
@@ -59,29 +73,20 @@ final class TimeSliceScheduler {
   }
 
   synchronized int getWaiterCount() {
-    return waiters.size();
+    return current.waiters.size() + catchingUp.waiters.size();
   }
 
   private void grantCores() {
-    for (; freeCoreCount > 0 && !waiters.isEmpty(); freeCoreCount--) {
-      Waiter waiter = selectWaiter();
-      waiters.remove(waiter);
-      waiter.granted().release();
+    for (; freeCoreCount > 0 && getWaiterCount() > 0; freeCoreCount--) {
+      selectQueue().removeNext().granted().release();
     }
   }
 
-  private Waiter selectWaiter() {
-    List<Waiter> behind = waiters.stream().filter(Predicate.not(Waiter::isCurrent)).toList();
-    if (behind.isEmpty()) {
-      return waiters.get(0);
-    }
-    if (behind.size() < waiters.size() && ++currentGrantCount < CATCH_UP_PERIOD) {
-      return waiters.stream().filter(Waiter::isCurrent).findFirst().orElseThrow();
+  private WaiterQueue selectQueue() {
+    if (catchingUp.waiters.isEmpty() || (!current.waiters.isEmpty() && ++currentGrantCount < CATCH_UP_PERIOD)) {
+      return current;
     }
     currentGrantCount = 0;
-    prefersLeastBehind = !prefersLeastBehind;
-    return prefersLeastBehind
-        ? Collections.min(behind, Comparator.comparingLong(Waiter::backlogMs))
-        : behind.get(0);
+    return catchingUp;
   }
 }

@@ -1,4 +1,5 @@
 package dev.headstart.broker.output;
+import dev.headstart.broker.http.BodySink.Backlog;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -13,15 +14,14 @@ final class CatchUpTracker {
 
   private static final long TAIL_AGE_MS = 250;
 
-  private final Map<Integer, Long> backlogMsByShard = new HashMap<>();
+  private final Map<Integer, Backlog> backlogsByShard = new HashMap<>();
 
   void recordRead(int shard, long ageMs) {
-    boolean isCatchingUp = ageMs > (getBacklogMs(shard) > 0 ? TAIL_AGE_MS : CATCH_UP_AGE_MS);
-    backlogMsByShard.put(shard, isCatchingUp ? ageMs : 0);
+    long thresholdMs = getBacklog(shard).isCatchingUp() ? TAIL_AGE_MS : CATCH_UP_AGE_MS;
+    backlogsByShard.put(shard, new Backlog(ageMs, ageMs > thresholdMs));
   }
 
-  /** Returns the age of the shard's latest read while catching up, and otherwise 0. */
-  long getBacklogMs(int shard) {
-    return backlogMsByShard.getOrDefault(shard, 0L);
+  Backlog getBacklog(int shard) {
+    return backlogsByShard.getOrDefault(shard, Backlog.NONE);
   }
 }

@@ -100,9 +100,7 @@ final class JsonBuffer {
     return Arrays.copyOf(bytes, size);
   }
 
-  void clear() {
-    size = 0;
-  }
+  
 
   void appendRange(byte[] source, int offset, int length) {
     ensureSpace(length);

@@ -25,10 +25,11 @@ final class LineCache {
   private static final int MAX_REGION_BYTES = 16 << 20;
   private static final int ENTRY_BYTES = 60 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 192;
-  private static final int SOURCE_BYTES = 40;
+  private static final int TYPICAL_LINE_BYTES = 400;
+private static final int SOURCE_BYTES = 40;
 
   /** Lines that are further behind the shard's newest entry belong to the backlog. */
-  private static final int MAX_OFFSET_DISTANCE = 1 << 16;
+  private static final int MAX_OFFSET_DISTANCE = 1 << 15;
 
   /** The lines of consecutive offsets. Immutable. */
   static final class Lines {
@@ -41,10 +42,10 @@ final class LineCache {
 
     private final List<RecordChecksums> sources = new ArrayList<>();
 
-    private Lines(ReadResult result, long firstOffset, JsonBuffer json) {
+    private Lines(ReadResult result, long firstOffset) {
       ScoredCursor cursor = result.resumeCursor(firstOffset);
       IntStream.Builder indexes = IntStream.builder().add(0);
-      json.clear();
+      JsonBuffer json = new JsonBuffer((int) Math.min(ENTRY_BYTES + 4096, TYPICAL_LINE_BYTES * (result.records.getNextOffset() - firstOffset)));
       while (json.getSize() < ENTRY_BYTES && cursor.next()) {
         RecordJson.appendLine(json, result.shard, cursor);
         indexes.add(json.getSize());
@@ -88,56 +89,59 @@ final class LineCache {
     }
   }
 
-  /**
-   * The lock of {@code buffer} is held while encoding, so streams that wake together encode once.
-   */
-  private record ShardLines(NavigableMap<Long, Lines> byFirstOffset, JsonBuffer buffer) {}
-
   /** A share of the cache, which evicts its oldest entries. */
   private final class Region {
     private final Queue<Lines> insertionOrder = new ArrayDeque<>();
     private long sizeBytes;
 
     synchronized Lines addLines(Lines lines) {
-      getShardLines(lines.shard).byFirstOffset().put(lines.firstOffset, lines);
+      getShardLines(lines.shard).put(lines.firstOffset, lines);
       insertionOrder.add(lines);
       sizeBytes += lines.getMemoryBytes();
       while (sizeBytes > MAX_REGION_BYTES) {
         Lines evicted = insertionOrder.remove();
-        getShardLines(evicted.shard).byFirstOffset().remove(evicted.firstOffset, evicted);
+        getShardLines(evicted.shard).remove(evicted.firstOffset, evicted);
         sizeBytes -= evicted.getMemoryBytes();
       }
       return lines;
     }
   }
 
-  private final Map<Integer, ShardLines> linesByShard = new ConcurrentHashMap<>();
+  private record Position(int shard, long offset) {}
+
+  private final Map<Integer, NavigableMap<Long, Lines>> linesByShard = new ConcurrentHashMap<>();
+
+  /** A stream that follows another soon reaches it, and must then wait for its encoding. */
+  private final Map<Position, Object> encodingLocks = new ConcurrentHashMap<>();
+
   private final Region tail = new Region();
   private final Region backlog = new Region();
 
   /** Returns lines that include {@code offset}. They are valid up to the end of {@code result}. */
   Lines getLines(ReadResult result, long offset) {
-    ShardLines cached = getShardLines(result.shard);
+    NavigableMap<Long, Lines> cached = getShardLines(result.shard);
     Lines lines = findLines(cached, result.records, offset);
     if (lines != null) {
       return lines;
     }
-    if (cached.byFirstOffset().higherKey(offset + MAX_OFFSET_DISTANCE) != null) {
-      return backlog.addLines(new Lines(result, offset, new JsonBuffer(ENTRY_BYTES + 4096)));
-    }
-    synchronized (cached.buffer()) {
-      lines = findLines(cached, result.records, offset);
-      return lines != null ? lines : tail.addLines(new Lines(result, offset, cached.buffer()));
+    Position position = new Position(result.shard, offset);
+    synchronized (encodingLocks.computeIfAbsent(position, unused -> new Object())) {
+      try {
+        lines = findLines(cached, result.records, offset);
+        Region region = cached.higherKey(offset + MAX_OFFSET_DISTANCE) == null ? tail : backlog;
+        return lines != null ? lines : region.addLines(new Lines(result, offset));
+      } finally {
+        encodingLocks.remove(position);
+      }
     }
   }
 
-  private ShardLines getShardLines(int shard) {
-    return linesByShard.computeIfAbsent(
-        shard, unused -> new ShardLines(new ConcurrentSkipListMap<>(), new JsonBuffer()));
+  private NavigableMap<Long, Lines> getShardLines(int shard) {
+    return linesByShard.computeIfAbsent(shard, unused -> new ConcurrentSkipListMap<>());
   }
 
-  private static @Nullable Lines findLines(ShardLines cached, ScoredRecords records, long offset) {
-    Map.Entry<Long, Lines> entry = cached.byFirstOffset().floorEntry(offset);
+  private static @Nullable Lines findLines(NavigableMap<Long, Lines> cached, ScoredRecords records, long offset) {
+    Map.Entry<Long, Lines> entry = cached.floorEntry(offset);
     return entry != null
             && offset < entry.getValue().getEndOffset()
             && entry.getValue().isEncodedFrom(records)

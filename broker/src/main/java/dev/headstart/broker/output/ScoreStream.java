@@ -237,7 +237,7 @@ final class ScoreStream implements BodyStream {
         nextOffsets.setOffset(
             shard, current.writer().writeBlocks(shard, result.records, offset, limitOffset));
       } else {
-        current.sink().awaitTimeSlice(catchUp.getBacklogMs(shard));
+        current.sink().awaitTimeSlice(catchUp.getBacklog(shard));
         LineCache.Lines lines = resources.lineCache().getLines(result, offset);
         current.writer().writeLines(shard, lines, limitOffset, nextOffsets);
       }
@@ -248,7 +248,7 @@ final class ScoreStream implements BodyStream {
   private int writeFilteredRecords(ReadResult result, Output current) throws IOException {
     int shard = result.shard;
     long endOffset = endOffsets.getOffset(shard);
-    current.sink().awaitTimeSlice(catchUp.getBacklogMs(shard));
+    current.sink().awaitTimeSlice(catchUp.getBacklog(shard));
     // The result starts later if its read skipped a gap.
     ScoredCursor cursor =
         result.resumeCursor(
@@ -259,7 +259,7 @@ final class ScoreStream implements BodyStream {
     int writtenCount = 0;
     while (current.sink().isWritable() && cursor.next() && cursor.getOffset() < endOffset) {
       if (cursor.getOffset() % RECORDS_PER_TIME_CHECK == 0) {
-        current.sink().awaitTimeSlice(catchUp.getBacklogMs(shard));
+        current.sink().awaitTimeSlice(catchUp.getBacklog(shard));
       }
       nextOffsets.setOffset(shard, cursor.getOffset() + 1);
       if (!scan.canSkipRecord(result.records, cursor) && filter.acceptsRecord(cursor)) {

@@ -1,4 +1,5 @@
 package dev.headstart.broker.http;
+import dev.headstart.broker.http.BodySink.Backlog;
 
 import static dev.headstart.broker.http.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +16,7 @@ class StreamExecutorTest {
 
   @BeforeEach
   void occupyTheOnlyCore() {
-    scheduler.acquireCore(0, /* holdsCore= */ false);
+    scheduler.acquireCore(Backlog.NONE, /* holdsCore= */ false);
   }
 
   @Test
@@ -28,7 +29,15 @@ class StreamExecutorTest {
   }
 
   @Test
-  void aCurrentStreamGetsSevenOfEightSlices() throws InterruptedException {
+  void theCurrentStreamThatIsFurthestBehindGetsHalfOfTheSlices() throws InterruptedException {
+    startStream("a", 10, 2);
+    startStream("b", 20, 2);
+    startStream("c", 900, 3);
+
+    assertThat(runSlices(7)).isEqualTo("acbcacb");
+  }
+
+  @Test void aCurrentStreamGetsSevenOfEightSlices() throws InterruptedException {
     startStream("b", 5000, 3);
     startStream("a", 0, 15);
 
@@ -64,7 +73,7 @@ class StreamExecutorTest {
   private String runSlices(int sliceCount) throws InterruptedException {
     scheduler.releaseCore();
     waitUntil(() -> slices.size() == sliceCount);
-    scheduler.acquireCore(0, /* holdsCore= */ false); // Returns only if the streams released it.
+    scheduler.acquireCore(Backlog.NONE, /* holdsCore= */ false); // Returns only if the streams released it.
     return String.join("", slices);
   }
 
@@ -76,7 +85,7 @@ class StreamExecutorTest {
         executor.submit(
             () -> {
               for (int sliceIndex = 0; sliceIndex < sliceCount; sliceIndex++) {
-                executor.awaitTimeSlice(backlogMs);
+                executor.awaitTimeSlice(new Backlog(backlogMs, backlogMs > 4000));
                 useSlice(name);
               }
               return name;

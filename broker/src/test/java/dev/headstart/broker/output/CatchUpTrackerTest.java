@@ -11,10 +11,10 @@ class CatchUpTrackerTest {
     tracker.recordRead(0, 60_000);
     tracker.recordRead(0, 2000);
     tracker.recordRead(1, 2000);
-    assertThat(tracker.getBacklogMs(0)).isEqualTo(2000);
-    assertThat(tracker.getBacklogMs(1)).isZero();
+    assertThat(tracker.getBacklog(0).isCatchingUp()).isTrue();
+    assertThat(tracker.getBacklog(1).isCatchingUp()).isFalse();
 
     tracker.recordRead(0, 10);
-    assertThat(tracker.getBacklogMs(0)).isZero();
+    assertThat(tracker.getBacklog(0).isCatchingUp()).isFalse();
   }
 }
