@@ -35,9 +35,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a leader's log to one follower. The thread that reports a new entry or a reply handles it
- * at once, unless the lock is taken or the log may have to be read from disk. The appender's own
- * thread does the rest, and runs the timers.
+ * Sends a leader's log to one follower. All state belongs to the appender's own thread, which
+ * sleeps until there is an entry, a reply or a heartbeat to handle.
  *
  * <p>Entries are pipelined within a window, so the network and the follower's disk work at the same
  * time, and a slow follower costs bounded memory. After a failure the appender probes with empty
@@ -71,7 +70,7 @@ final class PipelinedAppender extends LogAppenderBase {
   private final List<RaftPeer> previousVoters;
   private final long heartbeatIntervalNs;
   private final CatchUpThrottle catchUp;
-  private final ReentrantLock lock = new ReentrantLock();
+  
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicBoolean heartbeatRequested = new AtomicBoolean(true);
   private final Deque<Call> appends = new ArrayDeque<>();
@@ -81,8 +80,7 @@ final class PipelinedAppender extends LogAppenderBase {
   private long retryAtNs = System.nanoTime();
   private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
   private long syncedIndex = RaftLog.INVALID_LOG_INDEX;
-  private long wakeUpAtNs;
-  private boolean isActive;
+  
   private boolean probing;
   private boolean isDivergenceLogged;
 
@@ -115,51 +113,35 @@ final class PipelinedAppender extends LogAppenderBase {
     quorum.addAppender(this);
     try {
       while (isRunning()) {
-        if (wakeUps.tryAcquire(advanceOnOwnThread(), NANOSECONDS)) {
-          wakeUps.drainPermits();
+        handleReplies();
+        sendHeartbeatIfDue();
+        long announcementDelayNs = announcements.getDelayNs(System.nanoTime());
+        if (!sendAppendIfDue(announcementDelayNs == 0)) {
+          long sleepNs =
+              heartbeats.size() < MAX_HEARTBEATS_IN_FLIGHT
+                  ? heartbeatDueAtNs - System.nanoTime()
+                  : heartbeatIntervalNs;
+          if (announcementDelayNs > 0) {
+            sleepNs = Math.min(sleepNs, announcementDelayNs);
+          }
+          if (wakeUps.tryAcquire(sleepNs, NANOSECONDS)) {
+            wakeUps.drainPermits();
+          }
         }
       }
     } catch (IOException | RuntimeException | Error e) {
-      reportFailure(e);
-    } finally {
-      // A leader that steps down waits for this thread, so no caller sends anything afterwards.
-      lock.lock();
-      try {
-        isActive = false;
-      } finally {
-        lock.unlock();
+      // Ratis's accessors throw once leadership has ended, which is no failure of the log.
+      if (isRunning()) {
+        failureHandler.accept(e);
       }
+    } finally {
       quorum.removeAppender(this);
     }
   }
 
   @Override
   public void notifyLogAppender() {
-    // A reply queues an event for the thread that calls this, which could block on its own queue.
-    advanceOnCallerThread(/* handlesReplies= */ false);
-  }
-
-  private void advanceOnCallerThread(boolean handlesReplies) {
-    if (lock.isHeldByCurrentThread() || !lock.tryLock()) {
-      wakeUps.release();
-      return;
-    }
-    try {
-      if (!isActive || !isRunning()) {
-        wakeUps.release();
-        return;
-      }
-      if (handlesReplies) {
-        handleReplies();
-      }
-      if (sendDueRequests(/* mayReadDisk= */ false) - wakeUpAtNs < 0) {
-        wakeUps.release();
-      }
-    } catch (IOException | RuntimeException | Error e) {
-      reportFailure(e);
-    } finally {
-      lock.unlock();
-    }
+    wakeUps.release();
   }
 
   @Override
@@ -176,53 +158,6 @@ final class PipelinedAppender extends LogAppenderBase {
   @Override
   public Comparator<Long> getCallIdComparator() {
     return CallId.getComparator();
-  }
-
-  /** Returns the time for which the appender's thread may sleep. */
-  private long advanceOnOwnThread() throws IOException {
-    lock.lock();
-    try {
-      isActive = true;
-      handleReplies();
-      wakeUpAtNs = sendDueRequests(/* mayReadDisk= */ true);
-      return wakeUpAtNs - System.nanoTime();
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /** Returns the {@link System#nanoTime} at which the next call is due. */
-  private long sendDueRequests(boolean mayReadDisk) throws IOException {
-    sendHeartbeatIfDue();
-    long nowNs = System.nanoTime();
-    if (!mayReadDisk && !isAtTail()) {
-      return nowNs;
-    }
-    boolean mayAnnounce = announcements.getDelayNs(nowNs) == 0;
-    if (sendAppendIfDue(mayAnnounce)
-        && getFollower().getNextIndex() < getRaftLog().getNextIndex()) {
-      return nowNs;
-    }
-    long sleepNs = heartbeatDueAtNs - nowNs;
-    if (heartbeats.size() == MAX_HEARTBEATS_IN_FLIGHT && sleepNs <= 0) {
-      sleepNs = heartbeatIntervalNs;
-    }
-    long announcementDelayNs = announcements.getDelayNs(nowNs);
-    return nowNs + (announcementDelayNs > 0 ? Math.min(sleepNs, announcementDelayNs) : sleepNs);
-  }
-
-  /** True if every unsent entry is of this term and uncommitted, and therefore in memory. */
-  private boolean isAtTail() {
-    return !probing
-        && syncedIndex >= initialNextIndex
-        && getFollower().getNextIndex() > getRaftLog().getLastCommittedIndex();
-  }
-
-  private void reportFailure(Throwable failure) {
-    // Ratis's accessors throw once leadership has ended, which is no failure of the log.
-    if (isRunning()) {
-      failureHandler.accept(failure);
-    }
   }
 
   private void sendHeartbeatIfDue() {
@@ -328,7 +263,7 @@ final class PipelinedAppender extends LogAppenderBase {
     CompletableFuture<byte[]> reply =
         context.transport().request(followerId, type, request.toByteArray(), REQUEST_TIMEOUT);
     var unused =
-        reply.whenComplete((result, failure) -> advanceOnCallerThread(/* handlesReplies= */ true));
+        reply.whenComplete((result, failure) -> wakeUps.release());
     return new Call(firstIndex, firstIndex + request.getEntriesCount(), sentAtNs, reply);
   }
 
