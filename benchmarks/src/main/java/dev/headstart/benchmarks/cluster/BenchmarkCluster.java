@@ -28,11 +28,18 @@ import org.jspecify.annotations.Nullable;
 /** The processes of {@code headstart local} in a scratch directory, and audited replays on them. */
 public final class BenchmarkCluster implements AutoCloseable {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
-private static final int WARM_UP_SECONDS = 15;
+  private static final int WARM_UP_SECONDS = 15;
 
-  /** One replay; cores are those of all brokers together, and memory is the largest broker's. {@code laterPeakCores} omits the first seconds, in which the JIT compiler of new brokers is busiest. */
+  /**
+   * One replay; cores are those of all brokers together, and memory is the largest broker's. {@code
+   * laterPeakCores} omits the first seconds, in which the JIT compiler of new brokers is busiest.
+   */
   public record Measurement(
-      ReplayResult result, double peakCores, double laterPeakCores, double meanCores, double peakMemoryGib) {
+      ReplayResult result,
+      double peakCores,
+      double laterPeakCores,
+      double meanCores,
+      double peakMemoryGib) {
     /** Prints whether the contract held, with {@code figures}, and returns the exit code. */
     int printVerdict(String figures) {
       Report.Totals totals = result.report().totals();
@@ -52,7 +59,10 @@ private static final int WARM_UP_SECONDS = 15;
       return String.format(
           Locale.ROOT,
           "broker_cores_peak=%.2f broker_cores_later_peak=%.2f broker_cores_mean=%.2f broker_memory_gib=%.2f",
-          peakCores, laterPeakCores, meanCores, peakMemoryGib);
+          peakCores,
+          laterPeakCores,
+          meanCores,
+          peakMemoryGib);
     }
   }
 
@@ -140,8 +150,9 @@ private static final int WARM_UP_SECONDS = 15;
       return new Measurement(
           result,
           BrokerUsage.computePeakCores(samples, BrokerUsage.PEAK_WINDOW_SECONDS),
-          BrokerUsage.computePeakCores(samples.stream().skip(WARM_UP_SECONDS).toList(), BrokerUsage.PEAK_WINDOW_SECONDS),
-BrokerUsage.computePeakCores(samples, samples.size() - 1),
+          BrokerUsage.computePeakCores(
+              samples.stream().skip(WARM_UP_SECONDS).toList(), BrokerUsage.PEAK_WINDOW_SECONDS),
+          BrokerUsage.computePeakCores(samples, samples.size() - 1),
           usage.readPeakMemoryGib());
     }
   }

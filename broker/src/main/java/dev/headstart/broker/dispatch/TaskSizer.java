@@ -35,7 +35,7 @@ final class TaskSizer {
 
   private static final int SAMPLES_PER_WORKER = 16;
 
-  private static final double MIN_TASK_DURATION_MS = 15;
+  private static final double MIN_TASK_DURATION_MS = 8;
 
   /** Tasks per second. By Little's law, this bounds the broker's CPU time for dispatch. */
   private static final double MAX_TASK_RATE = 6_000;

@@ -1,6 +1,6 @@
 package dev.headstart.broker.http;
-import dev.headstart.broker.http.BodySink.Backlog;
 
+import dev.headstart.broker.http.BodySink.Backlog;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;

@@ -1,12 +1,11 @@
 package dev.headstart.broker.http;
-import dev.headstart.broker.http.BodySink.Backlog;
 
+import dev.headstart.broker.http.BodySink.Backlog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.function.Predicate;
 
 /**
  * Shares a fixed number of cores among the streams of one broker, a time slice at a time. No core
@@ -36,17 +35,18 @@ final class TimeSliceScheduler {
 
     Waiter removeNext() {
       usesPreference = !usesPreference;
-      return waiters.remove(usesPreference ? waiters.indexOf(Collections.min(waiters, preference)) : 0);
+      return waiters.remove(
+          usesPreference ? waiters.indexOf(Collections.min(waiters, preference)) : 0);
     }
   }
 
-  private static final Comparator<Waiter> BY_AGE = Comparator.comparingLong(waiter -> waiter.backlog().ageMs());
+  private static final Comparator<Waiter> BY_AGE =
+      Comparator.comparingLong(waiter -> waiter.backlog().ageMs());
 
   private final WaiterQueue current = new WaiterQueue(BY_AGE.reversed());
-private final WaiterQueue catchingUp = new WaiterQueue(BY_AGE);
-private int freeCoreCount;
+  private final WaiterQueue catchingUp = new WaiterQueue(BY_AGE);
+  private int freeCoreCount;
   private int currentGrantCount;
-  
 
   TimeSliceScheduler(int coreCount) {
     freeCoreCount = coreCount;
@@ -83,7 +83,8 @@ private int freeCoreCount;
   }
 
   private WaiterQueue selectQueue() {
-    if (catchingUp.waiters.isEmpty() || (!current.waiters.isEmpty() && ++currentGrantCount < CATCH_UP_PERIOD)) {
+    if (catchingUp.waiters.isEmpty()
+        || (!current.waiters.isEmpty() && ++currentGrantCount < CATCH_UP_PERIOD)) {
       return current;
     }
     currentGrantCount = 0;

@@ -8,7 +8,6 @@ import dev.headstart.broker.http.ByteSearch;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
-import java.nio.charset.CoderResult;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

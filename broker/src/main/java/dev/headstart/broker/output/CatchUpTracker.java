@@ -1,6 +1,6 @@
 package dev.headstart.broker.output;
-import dev.headstart.broker.http.BodySink.Backlog;
 
+import dev.headstart.broker.http.BodySink.Backlog;
 import java.util.HashMap;
 import java.util.Map;
 

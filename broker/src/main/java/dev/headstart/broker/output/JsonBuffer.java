@@ -100,8 +100,6 @@ final class JsonBuffer {
     return Arrays.copyOf(bytes, size);
   }
 
-  
-
   void appendRange(byte[] source, int offset, int length) {
     ensureSpace(length);
     System.arraycopy(source, offset, bytes, size, length);

@@ -26,7 +26,7 @@ final class LineCache {
   private static final int ENTRY_BYTES = 60 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 192;
   private static final int TYPICAL_LINE_BYTES = 400;
-private static final int SOURCE_BYTES = 40;
+  private static final int SOURCE_BYTES = 40;
 
   /** Lines that are further behind the shard's newest entry belong to the backlog. */
   private static final int MAX_OFFSET_DISTANCE = 1 << 15;
@@ -45,7 +45,12 @@ private static final int SOURCE_BYTES = 40;
     private Lines(ReadResult result, long firstOffset) {
       ScoredCursor cursor = result.resumeCursor(firstOffset);
       IntStream.Builder indexes = IntStream.builder().add(0);
-      JsonBuffer json = new JsonBuffer((int) Math.min(ENTRY_BYTES + 4096, TYPICAL_LINE_BYTES * (result.records.getNextOffset() - firstOffset)));
+      JsonBuffer json =
+          new JsonBuffer(
+              (int)
+                  Math.min(
+                      ENTRY_BYTES + 4096,
+                      TYPICAL_LINE_BYTES * (result.records.getNextOffset() - firstOffset)));
       while (json.getSize() < ENTRY_BYTES && cursor.next()) {
         RecordJson.appendLine(json, result.shard, cursor);
         indexes.add(json.getSize());
@@ -140,7 +145,8 @@ private static final int SOURCE_BYTES = 40;
     return linesByShard.computeIfAbsent(shard, unused -> new ConcurrentSkipListMap<>());
   }
 
-  private static @Nullable Lines findLines(NavigableMap<Long, Lines> cached, ScoredRecords records, long offset) {
+  private static @Nullable Lines findLines(
+      NavigableMap<Long, Lines> cached, ScoredRecords records, long offset) {
     Map.Entry<Long, Lines> entry = cached.floorEntry(offset);
     return entry != null
             && offset < entry.getValue().getEndOffset()

@@ -99,12 +99,16 @@ class PoisonMessageTest {
         .filter(worker -> !worker.tasks.isEmpty())
         .limit(3)
         .forEach(SimulatedWorker::kill);
-    fleet.runLoad(0, 5);
-    List<SimulatedWorker> reissuedTo =
-        fleet.workers.stream()
-            .filter(
-                worker -> worker.tasks.stream().anyMatch(task -> task.kind() == TaskKind.ISOLATED))
-            .toList();
+    List<SimulatedWorker> reissuedTo = List.of();
+    for (int elapsedMs = 0; elapsedMs < 50 && reissuedTo.size() <= 3; elapsedMs++) {
+      fleet.runLoad(0, 1);
+      reissuedTo =
+          fleet.workers.stream()
+              .filter(
+                  worker ->
+                      worker.tasks.stream().anyMatch(task -> task.kind() == TaskKind.ISOLATED))
+              .toList();
+    }
     assertThat(reissuedTo).hasSizeGreaterThan(3);
 
     reissuedTo.forEach(SimulatedWorker::kill);

@@ -50,7 +50,7 @@ class TaskSizerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.5, 15", "1.5, 30", "20, 50"})
+  @CsvSource({"0.25, 8", "0.5, 10", "1.5, 30", "20, 50"})
   void tasksGrowWithTheFixedCostPerCall(double overheadMs, int expectedSize) {
     recordTasks(overheadMs);
     assertThat(sizer.getTaskSize(worker, 0, 0, 1)).isEqualTo(expectedSize);

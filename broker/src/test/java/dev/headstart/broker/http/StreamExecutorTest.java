@@ -1,9 +1,9 @@
 package dev.headstart.broker.http;
-import dev.headstart.broker.http.BodySink.Backlog;
 
 import static dev.headstart.broker.http.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.broker.http.BodySink.Backlog;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +37,8 @@ class StreamExecutorTest {
     assertThat(runSlices(7)).isEqualTo("acbcacb");
   }
 
-  @Test void aCurrentStreamGetsSevenOfEightSlices() throws InterruptedException {
+  @Test
+  void aCurrentStreamGetsSevenOfEightSlices() throws InterruptedException {
     startStream("b", 5000, 3);
     startStream("a", 0, 15);
 
@@ -73,7 +74,8 @@ class StreamExecutorTest {
   private String runSlices(int sliceCount) throws InterruptedException {
     scheduler.releaseCore();
     waitUntil(() -> slices.size() == sliceCount);
-    scheduler.acquireCore(Backlog.NONE, /* holdsCore= */ false); // Returns only if the streams released it.
+    scheduler.acquireCore(
+        Backlog.NONE, /* holdsCore= */ false); // Returns only if the streams released it.
     return String.join("", slices);
   }
 

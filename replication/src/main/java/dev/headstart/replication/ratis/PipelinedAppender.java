@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -70,7 +69,7 @@ final class PipelinedAppender extends LogAppenderBase {
   private final List<RaftPeer> previousVoters;
   private final long heartbeatIntervalNs;
   private final CatchUpThrottle catchUp;
-  
+
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicBoolean heartbeatRequested = new AtomicBoolean(true);
   private final Deque<Call> appends = new ArrayDeque<>();
@@ -80,7 +79,7 @@ final class PipelinedAppender extends LogAppenderBase {
   private long retryAtNs = System.nanoTime();
   private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
   private long syncedIndex = RaftLog.INVALID_LOG_INDEX;
-  
+
   private boolean probing;
   private boolean isDivergenceLogged;
 
@@ -262,8 +261,7 @@ final class PipelinedAppender extends LogAppenderBase {
     long sentAtNs = System.nanoTime();
     CompletableFuture<byte[]> reply =
         context.transport().request(followerId, type, request.toByteArray(), REQUEST_TIMEOUT);
-    var unused =
-        reply.whenComplete((result, failure) -> wakeUps.release());
+    var unused = reply.whenComplete((result, failure) -> wakeUps.release());
     return new Call(firstIndex, firstIndex + request.getEntriesCount(), sentAtNs, reply);
   }
 
