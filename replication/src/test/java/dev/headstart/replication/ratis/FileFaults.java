@@ -135,8 +135,9 @@ final class FileFaults implements AutoCloseable {
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            // The lock file can reuse a deleted file's key, and no channel writes it.
             if (fileKeysWithDroppedPages.contains(attributes.fileKey())
-                && !file.toString().matches(".*(\\.tmp|/staging/.*)")) {
+                && !file.toString().matches(".*(\\.tmp|\\.lock|/staging/.*)")) {
               files.add(file);
             }
             return FileVisitResult.CONTINUE;

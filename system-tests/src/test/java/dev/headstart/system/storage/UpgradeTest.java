@@ -10,8 +10,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +38,7 @@ class UpgradeTest {
         Files.readAllLines(directory.resolve("scores.jsonl")).stream()
             .filter(line -> !line.isEmpty())
             .toList();
+    Map<Path, byte[]> releasedSegments = readSegmentFiles(directory);
     try (TestCluster cluster = TestCluster.start(directory, TestCluster.createPacedConfig(), 3)) {
       for (URI url : cluster.getNodes().getUrls()) {
         assertThat(readScores(url)).hasSize(90).containsExactlyInAnyOrderElementsOf(expectedLines);
@@ -61,7 +66,30 @@ class UpgradeTest {
           .as("the series holds only the new message")
           .hasLineCount(1)
           .contains("\"count\":1,");
+      for (var segment : releasedSegments.entrySet()) {
+        byte[] expected = segment.getValue();
+        TestCluster.waitForValue(
+            "the replayed log has restored the release's bytes in " + segment.getKey(),
+            () ->
+                Optional.of(Files.readAllBytes(segment.getKey()))
+                    .filter(bytes -> bytes.length >= expected.length)
+                    .filter(
+                        bytes -> Arrays.equals(Arrays.copyOf(bytes, expected.length), expected)));
+      }
     }
+  }
+
+  private static Map<Path, byte[]> readSegmentFiles(Path directory) throws IOException {
+    Map<Path, byte[]> contentByPath = new HashMap<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        if (path.toString().matches(".*\\.(messages|scores)")) {
+          contentByPath.put(path, Files.readAllBytes(path));
+        }
+      }
+    }
+    assertThat(contentByPath).isNotEmpty();
+    return contentByPath;
   }
 
   private List<String> readScores(URI url) throws Exception {
