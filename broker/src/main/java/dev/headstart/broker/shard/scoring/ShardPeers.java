@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 
 /**
  * How this broker reaches the other replicas of a shard. No function blocks.
@@ -20,14 +19,12 @@ import java.util.function.IntPredicate;
 public record ShardPeers(
     int selfId,
     IntFunction<List<Integer>> replicaIds,
-    IntPredicate isReachable,
     BiFunction<Integer, ScoreFetch, CompletableFuture<List<Scores>>> fetchScores) {
 
   public static ShardPeers create(PeerRpc rpc, Replication replication, Duration electionTimeout) {
     return new ShardPeers(
         rpc.getAddress().id(),
         shard -> replication.getReplicaIds(GroupId.ofShard(shard)).stream().sorted().toList(),
-        replication::isReachable,
         (brokerId, fetch) ->
             rpc.call(brokerId, ScoreFetch.METHOD, fetch, electionTimeout.multipliedBy(4)));
   }

@@ -136,7 +136,7 @@ public final class ShardScorer implements AutoCloseable {
 
   /** Must be called after each applied entry. */
   public void onEntryApplied() {
-    if (leadership != null || hasLease()) {
+    if (leadership != null || findLeasedFetch() != null) {
       LockSupport.unpark(thread);
     }
   }
@@ -145,10 +145,6 @@ public final class ShardScorer implements AutoCloseable {
   public void close() {
     isClosed = true;
     LockSupport.unpark(thread);
-  }
-
-  boolean hasLease() {
-    return findLeasedFetch() != null;
   }
 
   private @Nullable ScoreFetch findLeasedFetch() {

@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.headstart.broker.shard.state.ShardCommand.Scores;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -43,9 +45,6 @@ final class StripeAssigner {
   /** Without a backlog, sharing only adds the latency of the fetches. */
   private static final double MIN_BACKLOG_SECONDS = 0.25;
 
-  /** A frozen predecessor counts as reachable for a second. */
-  private static final long MIN_LEADER_AGE_NS = SECONDS.toNanos(1);
-
   /** A stall lowers the rate for a moment, and must not end the sharing. */
   private static final long SHARING_HOLD_NS = SECONDS.toNanos(5);
 
@@ -56,7 +55,12 @@ final class StripeAssigner {
   private final int[] ownerIds = new int[Stripes.COUNT];
   private final Map<Integer, Long> excludedUntilNs = new HashMap<>();
   private final Map<Integer, CompletableFuture<?>> fetches = new HashMap<>();
-  private final long createdAtNs;
+
+  /**
+   * The followers that have answered a fetch. The first one assigns nothing, and only tests them.
+   */
+  private final Set<Integer> confirmedIds = new HashSet<>();
+
   private long sharingUntilNs;
   private long reassignedAtNs;
   private long nextFetchNs;
@@ -75,7 +79,6 @@ final class StripeAssigner {
     this.sharingRate = sharingRate;
     this.merger = merger;
     Arrays.fill(ownerIds, peers.selfId());
-    createdAtNs = nowNs;
     sharingUntilNs = nowNs;
     nextFetchNs = nowNs;
     windowStartNs = nowNs;
@@ -85,6 +88,7 @@ final class StripeAssigner {
   /** Continues the sharing of the previous leader, without it. */
   void inheritSharing(int previousLeaderId, long nowNs) {
     sharingUntilNs = nowNs + SHARING_HOLD_NS;
+    confirmedIds.addAll(peers.replicaIds().apply(shard));
     excludedUntilNs.put(previousLeaderId, nowNs + EXCLUSION_NS);
   }
 
@@ -107,19 +111,31 @@ final class StripeAssigner {
       return;
     }
     nextFetchNs = nowNs + FETCH_INTERVAL_NS;
-    excludeFailedFollowers(nowNs);
-    assignStripes(nowNs);
+    assessFollowers(nowNs);
+    List<Integer> replicaIds =
+        nowNs - sharingUntilNs < 0 ? peers.replicaIds().apply(shard) : List.of();
+    List<Integer> followerIds =
+        replicaIds.stream()
+            .filter(id -> id != peers.selfId() && !excludedUntilNs.containsKey(id))
+            .toList();
+    confirmedIds.retainAll(followerIds);
+    // Waiting for every test spares a stripe the move to a substitute and back.
+    if (confirmedIds.containsAll(followerIds) || !confirmedIds.containsAll(listOwningFollowers())) {
+      assignStripes(replicaIds, nowNs);
+    }
     for (int followerId : List.copyOf(fetches.keySet())) {
-      if (Arrays.stream(ownerIds).noneMatch(id -> id == followerId)) {
+      if (!followerIds.contains(followerId)) {
         fetches.remove(followerId);
         var unused = sendFetch(followerId, firstOffsets); // Ends its lease.
       }
     }
-    for (int ownerId : ownerIds) {
-      CompletableFuture<?> previous = fetches.get(ownerId);
-      if (ownerId != peers.selfId()
-          && (previous == null || (previous.isDone() && !previous.isCompletedExceptionally()))) {
-        fetches.put(ownerId, sendFetch(ownerId, firstOffsets));
+    for (int followerId : followerIds) {
+      CompletableFuture<?> previous = fetches.get(followerId);
+      if (previous == null || (previous.isDone() && !previous.isCompletedExceptionally())) {
+        if (previous != null) {
+          confirmedIds.add(followerId);
+        }
+        fetches.put(followerId, sendFetch(followerId, firstOffsets));
       }
     }
   }
@@ -130,9 +146,7 @@ final class StripeAssigner {
       return;
     }
     double rate = 1e9 * (admittedCount - windowStartCount) / (nowNs - windowStartNs);
-    boolean mayBegin =
-        admittedCount - scoredCount >= MIN_BACKLOG_SECONDS * rate
-            && nowNs - createdAtNs >= MIN_LEADER_AGE_NS;
+    boolean mayBegin = admittedCount - scoredCount >= MIN_BACKLOG_SECONDS * rate;
     if (rate >= sharingRate && (mayBegin || nowNs - sharingUntilNs < 0)) {
       sharingUntilNs = nowNs + SHARING_HOLD_NS;
     }
@@ -140,7 +154,7 @@ final class StripeAssigner {
     windowStartCount = admittedCount;
   }
 
-  private void excludeFailedFollowers(long nowNs) {
+  private void assessFollowers(long nowNs) {
     excludedUntilNs.values().removeIf(untilNs -> nowNs - untilNs >= 0);
     fetches.forEach(
         (followerId, fetch) -> {
@@ -163,20 +177,16 @@ final class StripeAssigner {
     excludedUntilNs.put(followerId, nowNs + EXCLUSION_NS);
   }
 
-  private void assignStripes(long nowNs) {
-    List<Integer> replicaIds =
-        nowNs - sharingUntilNs < 0 ? peers.replicaIds().apply(shard) : List.of();
-    List<Integer> availableIds =
-        replicaIds.stream()
-            .filter(id -> !excludedUntilNs.containsKey(id) && peers.isReachable().test(id))
-            .toList();
-    int substituteId =
-        availableIds.stream().filter(id -> id != peers.selfId()).findFirst().orElse(peers.selfId());
+  private List<Integer> listOwningFollowers() {
+    return Arrays.stream(ownerIds).filter(id -> id != peers.selfId()).boxed().toList();
+  }
+
+  private void assignStripes(List<Integer> replicaIds, long nowNs) {
+    int substituteId = confirmedIds.stream().findFirst().orElse(peers.selfId());
     for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
+      int homeId = stripe < replicaIds.size() ? replicaIds.get(stripe) : peers.selfId();
       int ownerId =
-          stripe < replicaIds.size() && availableIds.contains(replicaIds.get(stripe))
-              ? replicaIds.get(stripe)
-              : substituteId;
+          homeId == peers.selfId() || confirmedIds.contains(homeId) ? homeId : substituteId;
       if (ownerId != ownerIds[stripe]) {
         ownerIds[stripe] = ownerId;
         reassignedAtNs = nowNs;

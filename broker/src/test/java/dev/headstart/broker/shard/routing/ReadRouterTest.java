@@ -68,8 +68,7 @@ class ReadRouterTest {
             new LocalReplicas(
                 context,
                 new TextHashDispatcher(),
-                new ShardPeers(
-                    0, shard -> List.of(0), id -> true, (id, fetch) -> new CompletableFuture<>()),
+                new ShardPeers(0, shard -> List.of(0), (id, fetch) -> new CompletableFuture<>()),
                 () -> 0,
                 System::currentTimeMillis));
     InMemoryReplication replication =

@@ -50,6 +50,7 @@ class ShardScorerTest {
     final ShardScorer scorer;
     final AtomicLong offeredCount = new AtomicLong();
     volatile boolean isDown;
+    volatile boolean hasStripe;
     volatile boolean hasWorkers = true;
 
     Replica(int id, double sharingRate) throws IOException {
@@ -62,14 +63,12 @@ class ShardScorerTest {
               Optional.empty());
       ShardPeers peers =
           new ShardPeers(
-              id,
-              shard -> REPLICA_IDS,
-              peerId -> true,
-              (peerId, fetch) -> replicas.get(peerId).serveFetch(fetch));
+              id, shard -> REPLICA_IDS, (peerId, fetch) -> replicas.get(peerId).serveFetch(fetch));
       scorer = new ShardScorer(GroupId.ofShard(0), state, this, peers, sharingRate, repairer);
     }
 
     CompletableFuture<List<ShardCommand.Scores>> serveFetch(ScoreFetch fetch) {
+      hasStripe = fetch.firstOffsets().stream().anyMatch(offset -> offset != Stripes.UNASSIGNED);
       return isDown
           ? CompletableFuture.failedFuture(new IOException("the broker is down"))
           : CompletableFuture.completedFuture(scorer.handleFetch(fetch))
@@ -172,7 +171,7 @@ class ShardScorerTest {
 
   private void startSharingReplicas() throws Exception {
     startReplicas(0);
-    waitUntil(() -> replicas.stream().skip(1).allMatch(replica -> replica.scorer.hasLease()));
+    waitUntil(() -> replicas.stream().skip(1).allMatch(replica -> replica.hasStripe));
   }
 
   /** No score is ever committed, so each leader starts at offset 0. */
