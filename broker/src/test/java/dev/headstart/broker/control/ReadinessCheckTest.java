@@ -32,13 +32,13 @@ class ReadinessCheckTest {
   }
 
   @Test
-  void completeReserveForAPeakBelowTheCeilingIsDegraded() {
+  void completeReserveForAPeakBelowTheCeilingIsAWarning() {
     check.checkFleet(
         new FleetStatus(
             21, 1000, 1000, 210_000, false, true, true, 0, 0, 0, 0, 0, null, 200_000, Map.of(),
             List.of()),
         CEILING);
-    assertReadiness(Verdict.DEGRADED, Code.RESERVE_CAPPED);
+    assertReadiness(Verdict.READY, Code.RESERVE_CAPPED);
   }
 
   @Test

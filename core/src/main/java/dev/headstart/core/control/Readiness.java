@@ -9,7 +9,7 @@ import java.util.Locale;
  * Whether the cluster could hold its contract through a burst now.
  *
  * @param verdict the worst verdict of {@code reasons}
- * @param reasons the worst first; empty if the cluster is ready
+ * @param reasons the worst first
  */
 public record Readiness(Verdict verdict, List<Reason> reasons) {
   /** In order of increasing severity. */
@@ -38,7 +38,6 @@ public record Readiness(Verdict verdict, List<Reason> reasons) {
     OVER_CAPACITY(Verdict.NOT_READY),
     CEILING_UNREACHABLE(Verdict.NOT_READY),
     RESERVE_INCOMPLETE(Verdict.NOT_READY),
-    RESERVE_CAPPED(Verdict.DEGRADED),
     OVER_CEILING(Verdict.DEGRADED),
     BROKER_UNREACHABLE(Verdict.DEGRADED),
     BROKER_UNFIT(Verdict.DEGRADED),
@@ -48,6 +47,8 @@ public record Readiness(Verdict verdict, List<Reason> reasons) {
     TEXTS_QUARANTINED(Verdict.DEGRADED),
     AGENT_UNUSABLE(Verdict.DEGRADED),
     STATE_LIMIT(Verdict.DEGRADED),
+    /** The operator chose a peak below the ceiling, and the cluster is ready for that peak. */
+    RESERVE_CAPPED(Verdict.READY),
     RESERVE_RELEASED(Verdict.IDLE),
     SHADOW(Verdict.READY);
 
