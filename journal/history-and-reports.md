@@ -37,6 +37,9 @@ into the gap. Totals stay exact; only the seconds and latencies are estimates.
 | Run the simulator's cluster inside the controller | It has its own autoscaler, bill and report, so status, settings, failover and the dashboard would each need a second path. |
 | A simulated agent under the real controller, and a fluid queue under the real admission gate | Chosen: two classes. Every replica derives the fleet from the committed intent, so a failover needs nothing more. |
 
+The first run at the reference size launched 781 workers in 110 s: no dispatcher had seen the simulated ones, so the controller replaced them as
+unresponsive. The small test had hidden that in its cost.
+
 The mode is a prefix of the cluster id, which every handshake and the topology file already check. A marker file would have protected a disk, but
 not kept a shadow broker out of a cluster that saves.
 

@@ -4,16 +4,20 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.policy.PolicyKind;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.Names;
+import dev.headstart.workload.report.ContractWindow;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Every policy on one workload: {@code signal} as configured, and each other policy three ways. */
-public record Comparison(String mode, Map<String, Object> parameters, List<Row> rows) {
+public record Comparison(
+    String mode, Map<String, Object> parameters, List<Row> rows, String conclusion) {
   /**
-   * One run. {@code shareOfStatic} is its cost divided by that of {@code static} at its defaults.
+   * One run. {@code shareOfStatic} is its cost divided by that of {@code static} at its defaults,
+   * and {@code failedWindow} is the worst one.
    */
   public record Row(
       String policy,
@@ -25,7 +29,8 @@ public record Comparison(String mode, Map<String, Object> parameters, List<Row> 
       long offered,
       long late,
       long worstBurstP99Ms,
-      String policyParameters) {}
+      String policyParameters,
+      @Nullable ContractWindow failedWindow) {}
 
   private record Entry(String setup, Trial trial, boolean tuned) {}
 
@@ -44,7 +49,8 @@ public record Comparison(String mode, Map<String, Object> parameters, List<Row> 
     List<Row> rows = new ArrayList<>();
     ParallelRuns.runInOrder(
         entries, threadCount, entry -> runEntry(workload, entry, staticCost), rows::add);
-    return new Comparison("simulated", Simulator.describeAssumptions(workload, config), rows);
+    return new Comparison(
+        "simulated", Simulator.describeAssumptions(workload, config), rows, formatConclusion(rows));
   }
 
   private static Row runEntry(Workload workload, Entry entry, double staticCost) {
@@ -63,7 +69,8 @@ public record Comparison(String mode, Map<String, Object> parameters, List<Row> 
         outcome.totals().offered(),
         outcome.totals().late(),
         outcome.totals().worstBurstP99Ms(),
-        outcome.trial().formatValues());
+        outcome.trial().formatValues(),
+        outcome.worstWindow().filter(window -> !window.held()).orElse(null));
   }
 
   public String formatTable() {
@@ -84,20 +91,23 @@ public record Comparison(String mode, Map<String, Object> parameters, List<Row> 
               100 * row.shareOfStatic,
               row.late));
     }
+    return table + conclusion;
+  }
+
+  private static String formatConclusion(List<Row> rows) {
     Row signal = rows.get(0);
-    return table
-        + rows.stream()
-            .filter(row -> row.rival && row.contractHeld)
-            .min(Comparator.comparingDouble(Row::coreSeconds))
-            .map(
-                rival ->
-                    String.format(
-                        Locale.ROOT,
-                        "signal %s the contract at %.1f%% of the cost of the cheapest rival that holds it: %s (%s)",
-                        signal.contractHeld ? "holds" : "MISSES",
-                        100 * signal.coreSeconds / rival.coreSeconds,
-                        rival.policy,
-                        rival.setup))
-            .orElse("No rival holds the contract.");
+    return rows.stream()
+        .filter(row -> row.rival && row.contractHeld)
+        .min(Comparator.comparingDouble(Row::coreSeconds))
+        .map(
+            rival ->
+                String.format(
+                    Locale.ROOT,
+                    "signal %s the contract at %.1f%% of the cost of the cheapest rival that holds it: %s (%s)",
+                    signal.contractHeld ? "holds" : "MISSES",
+                    100 * signal.coreSeconds / rival.coreSeconds,
+                    rival.policy,
+                    rival.setup))
+        .orElse("No rival holds the contract.");
   }
 }

@@ -264,6 +264,17 @@ public final class ControlService implements AutoCloseable {
             report.producersDelayed(),
             null,
             null);
+    // No dispatcher sees a simulated worker, so the controller would replace each as unresponsive.
+    LoadReport controlReport =
+        shadowQueue.isEmpty()
+            ? report
+            : new LoadReport(
+                report.brokerId(),
+                report.pid(),
+                report.admission(),
+                report.producersDelayed(),
+                report.digest(),
+                null);
     List<Integer> replicaIds = replication.getReplicaIds(GroupId.CONTROL);
     for (BrokerAddress broker : replication.getBrokers()) {
       context
@@ -271,7 +282,7 @@ public final class ControlService implements AutoCloseable {
           .send(
               broker.id(),
               ControlMethods.REPORT_LOAD,
-              replicaIds.contains(broker.id()) ? report : admissionOnly);
+              replicaIds.contains(broker.id()) ? controlReport : admissionOnly);
     }
     history.finishInterval(
         requireNonNull(report.digest()),

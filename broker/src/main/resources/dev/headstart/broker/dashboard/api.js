@@ -1,31 +1,51 @@
 // Requests to the broker that served the page. The token never appears in a URL or a cookie.
 const TOKEN_KEY = "headstart.token";
 const REQUEST_TIMEOUT_MS = 4000;
+const REPORT_TIMEOUT_MS = 60_000;
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export const removeToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
-/** Returns the JSON body at `path`. An HTTP error is thrown with its code in `status`. */
-export async function fetchJson(path) {
+/** Returns the response of `path`. An HTTP error is thrown with its code in `status`. */
+async function fetchResponse(path, timeoutMs = REQUEST_TIMEOUT_MS) {
   const token = getToken();
   const response = await fetch(path, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    signal: AbortSignal.timeout(timeoutMs),
   });
   if (!response.ok) {
-    throw Object.assign(new Error(`GET ${path} returned ${response.status}`), { status: response.status });
+    const problem = await response.json().catch(() => ({}));
+    throw Object.assign(new Error(`GET ${path} returned ${response.status}`), { status: response.status, detail: problem.detail });
   }
-  return response.json();
+  return response;
+}
+
+export async function fetchJson(path) {
+  return (await fetchResponse(path)).json();
 }
 
 /** Returns the named players of `match`, which has none until one of its messages is scored. */
 export async function fetchPlayers(match) {
   try {
-    const { players } = await fetchJson(`v1/matches/${encodeURIComponent(match)}`);
+    const { players } = await fetchJson(`v1/matches/${encodeURIComponent(match)}?limit=10000`);
     return players.filter(({ player }) => player).map((entry) => ({ ...entry, match }));
   } catch (error) {
     if (error.status === 404) return [];
     throw error;
   }
+}
+
+export async function fetchSeries(match, parameters) {
+  const query = new URLSearchParams({ ...parameters, follow: false });
+  const text = await (await fetchResponse(`v1/matches/${encodeURIComponent(match)}/series?${query}`)).text();
+  return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+}
+
+/** Saves the report as a file. A link could not carry the token. */
+export async function downloadReport(parameters) {
+  const response = await fetchResponse(`v1/report?${new URLSearchParams(parameters)}`, REPORT_TIMEOUT_MS);
+  const href = URL.createObjectURL(await response.blob());
+  Object.assign(document.createElement("a"), { href, download: "headstart-report.html" }).click();
+  setTimeout(() => URL.revokeObjectURL(href), REPORT_TIMEOUT_MS);
 }

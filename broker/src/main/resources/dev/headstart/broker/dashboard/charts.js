@@ -1,12 +1,16 @@
-// The time series, drawn from the samples of GET /v1/history.
+// The time series, drawn from the samples of GET /v1/history and from the matches' series.
 import { UNKNOWN, formatCompact, formatName, formatTime } from "./format.js";
 
 const MAX_SIGNAL_LEVEL = 5;
 const MAX_SAMPLE_GAP_MS = 5000;
 const MAX_LABEL_LENGTH = 28;
+const TIME_STEPS_MS = [1, 2, 5, 10, 15, 20, 30, 40, 60, 90, 120, 180, 300, 600, 900, 1800, 3600, 7200, 21_600, 86_400, 604_800]
+  .map((seconds) => 1000 * seconds);
+const CURVE_COLORS = ["blue", "green", "purple", "teal", "amber", "red"];
 const FONT_FAMILY = "system-ui, sans-serif";
 const PHASE_COLORS = { alert: "amber", burst: "purple" };
 
+let sentimentChart = null;
 let view = { status: null, samples: [], match: "" };
 
 function getColor(name) {
@@ -60,12 +64,12 @@ function createSeries(label, color, getValue, { filled = false, dashed = false }
     // Without a cursor, the legend shows the latest value.
     value: (plot, value, seriesIndex, sampleIndex) => {
       const shown = sampleIndex == null ? plot.data[seriesIndex].at(-1) : value;
-      return shown == null ? UNKNOWN : formatCompact(Number(shown.toFixed(1)));
+      return shown == null ? UNKNOWN : formatCompact(Number(shown.toFixed(Math.abs(shown) < 1 ? 2 : 1)));
     },
   };
 }
 
-function createChart(id, series, { height = 160, withLabels = false } = {}) {
+function createChart(id, series, { height = 160, withLabels = false, range = (_, min, max) => [0, (max || 1) * 1.1] } = {}) {
   const container = document.getElementById(id);
   const axis = {
     stroke: getColor("muted"), font: `11px ${FONT_FAMILY}`,
@@ -78,19 +82,20 @@ function createChart(id, series, { height = 160, withLabels = false } = {}) {
     padding: [8, 24, 0, 0],
     cursor: { sync: { key: "time" }, y: false, drag: { x: false } },
     legend: { markers: { dash: (_, index) => (series[index - 1].dash ? "dashed" : "solid") } },
-    scales: { y: { range: (_, min, max) => [0, (max || 1) * 1.1] } },
+    scales: { y: { range } },
     axes: [
-      { ...axis, size: 24, space: 85, values: (_, ticks) => ticks.map(formatTime) },
+      { ...axis, size: 24, space: 56, incrs: TIME_STEPS_MS, values: (_, ticks) => ticks.map(formatTime) },
       { ...axis, size: 42, space: 24, values: (_, ticks) => ticks.map(formatCompact) },
     ],
     series: [{ class: "u-time" }, ...series],
     hooks: { drawAxes: [(chart) => drawAnnotations(chart, withLabels)] },
   }, [[], ...series.map(() => [])], container);
   container.querySelector(".u-time").remove();
-  new ResizeObserver(() => {
+  const resizeObserver = new ResizeObserver(() => {
     if (container.clientWidth > 0) plot.setSize({ width: container.clientWidth, height });
-  }).observe(container);
-  return { plot, series };
+  });
+  resizeObserver.observe(container);
+  return { plot, series, resizeObserver };
 }
 
 const charts = [
@@ -133,5 +138,21 @@ export function renderCharts(status, samples, match) {
       view.samples.map((sample) => sample.time_ms),
       ...series.map(({ getValue }) => view.samples.map((sample) => (sample.load && getValue(sample)) ?? null)),
     ]);
+  }
+}
+
+/** Each curve has a `label` and the `rows` of a series. */
+export function renderSentiment(curves) {
+  const labels = curves.map(({ label }) => label);
+  if (JSON.stringify(labels) !== JSON.stringify(sentimentChart?.series.map(({ label }) => label))) {
+    sentimentChart?.resizeObserver.disconnect();
+    sentimentChart?.plot.destroy();
+    sentimentChart = createChart("sentiment-chart",
+      labels.map((label, index) => ({ ...createSeries(label, CURVE_COLORS[index]), spanGaps: true })),
+      { height: 200, range: [-1, 1] });
+  }
+  if (curves.length > 0) {
+    sentimentChart.plot.setData(uPlot.join(curves.map(({ rows }) =>
+      [rows.map((row) => row.start_ms), rows.map((row) => row.mean_score)])));
   }
 }

@@ -1,21 +1,28 @@
 // Polls the broker, and sets the page's state: live, stale or unauthorized.
-import { fetchJson, fetchPlayers, getToken, removeToken, setToken } from "./api.js";
-import { renderCharts } from "./charts.js";
-import { formatTime } from "./format.js";
+import { downloadReport, fetchJson, fetchPlayers, fetchSeries, getToken, removeToken, setToken } from "./api.js";
+import { renderCharts, renderSentiment } from "./charts.js";
+import { formatName, formatTime } from "./format.js";
 import { renderDecisions, renderPlayers, renderStatus } from "./panels.js";
 
 const MAX_STATUS_AGE_MS = 3000;
 const MAX_SAMPLES = 900;
-const DECISION_COUNT = 200;
+const DECISION_COUNT = 1000;
+const CURVE_COUNT = 6;
+const TOP_PLAYER_COUNT = 5;
+const MAX_REPORT_MS = 12 * 3_600_000;
 const STATE_LABELS = { live: "Live", stale: "Stale", unauthorized: "Signed out" };
 
 const getElement = (id) => document.getElementById(id);
 let status = null;
 let samples = [];
+let storedMatches = [];
+
+/** The first and last row of the selected match, if it has ended. */
+let curveRangeMs = [];
 
 function setState(state, staleReason = "") {
   document.body.dataset.state = state;
-  document.title = `Headstart: ${state === "live" ? status.phase : STATE_LABELS[state].toLowerCase()}`;
+  document.title = `Headstart: ${state === "live" ? `${formatName(status.readiness.verdict)}, ${status.phase}` : STATE_LABELS[state].toLowerCase()}`;
   getElement("sign-out").hidden = state === "unauthorized" || !getToken();
   // Screen readers announce every assignment to these two elements.
   for (const [id, text] of [["connection", STATE_LABELS[state]], ["stale", staleReason]]) {
@@ -28,7 +35,7 @@ function describeAge() {
 }
 
 function requestToken(httpStatus) {
-  const reason = httpStatus === 403 ? "That is the produce token; use the consume token." : "The broker does not know that token.";
+  const reason = httpStatus === 403 ? "That token has another role; use the consume token." : "The broker does not know that token.";
   getElement("sign-in-error").textContent = getToken() ? reason : "";
   removeToken();
   setState("unauthorized");
@@ -57,9 +64,9 @@ async function refreshStatus() {
 
 function renderHistory() {
   if (status === null) return;
-  const selector = getElement("signal-match");
+  const selector = getElement("match");
   const selected = selector.value;
-  const matches = [...new Set(["", selected, ...status.matches.map(({ match }) => match)])].sort();
+  const matches = [...new Set(["", selected, ...storedMatches, ...status.matches.map(({ match }) => match)])].sort();
   if (JSON.stringify(matches) !== JSON.stringify([...selector.options].map(({ value }) => value))) {
     selector.replaceChildren(...matches.map((match) => new Option(match || "All matches", match, false, match === selected)));
   }
@@ -79,8 +86,36 @@ async function refreshDecisions() {
   renderDecisions((await fetchJson(`v1/decisions?limit=${DECISION_COUNT}`)).decisions);
 }
 
-async function refreshPlayers() {
-  renderPlayers((await Promise.all(status.matches.map(({ match }) => fetchPlayers(match)))).flat());
+/** Shows the live matches, or the selected one. A match that has ended is shown whole. */
+async function refreshSentiment() {
+  const selected = getElement("match").value;
+  const liveMatches = status.matches.map(({ match }) => match);
+  const matches = selected ? [selected] : liveMatches;
+  const players = (await Promise.all(matches.map(fetchPlayers))).flat()
+    .sort((left, right) => right.count - left.count).slice(0, TOP_PLAYER_COUNT);
+  const windowS = Number(getElement("time-window").value);
+  const isLive = matches.every((match) => liveMatches.includes(match));
+  const range = isLive ? { interval: `${windowS / 60}s`, from_ms: status.time_ms - 1000 * windowS } : { interval: "10s" };
+  const curves = await Promise.all(
+    [...matches.map((match) => ({ match })), ...(selected ? players : [])].slice(0, CURVE_COUNT)
+      .map(async ({ match, player }) => ({
+        label: player ?? match,
+        rows: await fetchSeries(match, { ...range, ...(player && { player }) }),
+      })));
+  storedMatches = (await fetchJson("v1/matches")).matches.map(({ match }) => match);
+  if (selected === getElement("match").value) {
+    curveRangeMs = isLive || curves[0].rows.length === 0 ? [] : [curves[0].rows[0].start_ms, curves[0].rows.at(-1).start_ms];
+    renderPlayers(players);
+    renderSentiment(curves);
+  }
+}
+
+/** Reports the last three hours, or the last twelve of a selected match that has ended. */
+function requestReport() {
+  const match = getElement("match").value;
+  const [firstMs, lastMs] = curveRangeMs;
+  const toMs = lastMs + 10_000;
+  return downloadReport({ ...(match && { match }), ...(lastMs && { from_ms: Math.max(firstMs, toMs - MAX_REPORT_MS), to_ms: toMs }) });
 }
 
 /** Calls `refresh` with pauses of `intervalMs` while the page is authorized and `isEnabled()` holds. */
@@ -112,10 +147,16 @@ getElement("sign-out").addEventListener("click", () => {
   removeToken();
   location.reload();
 });
-getElement("time-window").addEventListener("change", renderHistory);
-getElement("signal-match").addEventListener("change", renderHistory);
+getElement("report").addEventListener("click", () => requestReport().then(() => "", (error) => `No report: ${error.detail ?? error.message}`)
+  .then((text) => { getElement("report-error").textContent = text; }));
+for (const id of ["time-window", "match"]) {
+  getElement(id).addEventListener("change", () => {
+    renderHistory();
+    refreshSentiment().catch(console.error);
+  });
+}
 
 startPolling(refreshStatus, 1000);
-startPanelPolling(".uplot", refreshHistory, 1000);
+startPanelPolling("#load-chart, #signal-chart, #pool-chart, #latency-chart", refreshHistory, 1000);
 startPanelPolling("#decisions", refreshDecisions, 2000);
-startPanelPolling("#players", refreshPlayers, 5000);
+startPanelPolling("#players, #sentiment-chart", refreshSentiment, 5000);

@@ -1,7 +1,16 @@
 // The tiles and tables. Cluster data reaches the DOM as text only, never as markup.
 import { UNKNOWN, formatName, formatNumber, formatRate, formatTime } from "./format.js";
 
-const TOP_PLAYER_COUNT = 5;
+const MAX_GROUP_GAP_MS = 60_000;
+const REFUSAL_REASONS = { ceiling: "above the ceiling", capacity: "too few workers", disk: "disks are full" };
+const LIMIT_EXPLANATIONS = {
+  ceiling: "the forecast was cut to the admission ceiling",
+  max_peak: "the reserve is sized for autoscaler.max_peak or a fixture's expected peak, below the ceiling",
+  max_warm_workers: "autoscaler.max_warm_workers keeps the warm pool small, so more workers stay hot",
+  max_workers: "autoscaler.max_workers allows no further worker",
+  cold_slots: "the agents have no free slot for a launch",
+  shrink_hold: "the hot pool does not shrink until the demand has stayed low for a while",
+};
 
 function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -13,9 +22,12 @@ function createBadge(text, kind = text) {
   return createElement("span", { className: `badge ${kind}` }, text);
 }
 
-/** Keeps equal content in the DOM, so that a refresh does not clear a selection or a tooltip. */
+/** Keeps equal content in the DOM, so that a refresh clears no selection and closes no details. */
 function updateChildren(id, children) {
   const parent = document.getElementById(id);
+  const openNames = [...parent.querySelectorAll("details[open]")].map((details) => details.id);
+  children.flatMap((child) => [...child.querySelectorAll("details")])
+    .forEach((details) => { details.open = openNames.includes(details.id); });
   const isUnchanged = children.length === parent.children.length
     && children.every((child, index) => child.isEqualNode(parent.children[index]));
   if (!isUnchanged) parent.replaceChildren(...children);
@@ -31,12 +43,12 @@ function renderTable(id, rows, emptyText, columns) {
   ]);
 }
 
-/** A column of client-supplied identifiers: truncated, and isolated from right-to-left overrides. */
+/** A column of client-supplied identifiers, isolated from right-to-left overrides. */
 function createNameColumn(heading, field) {
-  return [heading, (row) => createElement("bdi", { title: row[field] ?? "" }, row[field] ?? UNKNOWN), "name"];
+  return [heading, (row) => createElement("bdi", {}, row[field] ?? UNKNOWN), "name"];
 }
 
-function renderTiles({ age_ms, load, workers, cost, ceiling, parameters }) {
+function renderTiles({ age_ms, load, workers, cost, ceiling, parameters, readiness }) {
   const renderTile = (id, value, detail, isFailed = false) => {
     const tile = document.getElementById(id);
     tile.querySelector("strong").textContent = age_ms == null ? UNKNOWN : value;
@@ -48,12 +60,18 @@ function renderTiles({ age_ms, load, workers, cost, ceiling, parameters }) {
   renderTile("capacity", formatRate(load.capacity), `forecast ${formatRate(load.forecast)}`,
     load.capacity < load.offered_rate);
   renderTile("workers", formatNumber(workers.hot), `${workers.starting} starting, ${workers.warm} warm`);
-  renderTile("latency", load.p99_ms == null ? UNKNOWN : `${formatNumber(load.p99_ms)} ms`,
-    `deadline ${formatNumber(parameters.deadline_ms)} ms`, load.p99_ms > parameters.deadline_ms);
-  renderTile("refused", formatRate(load.refused_rate), `ceiling ${formatRate(ceiling)}`, load.refused_rate >= 0.5);
-  renderTile("cost", formatCoreHours(cost.core_seconds), "core-hours since creation");
-  document.getElementById("cost").title = ["hot", "starting", "warm", "broker"]
-    .map((part) => `${part}: ${formatCoreHours(cost[part])}`).join("\n");
+  // While nothing is scored there is no percentile, however long the backlog has waited.
+  const isMissed = readiness.reasons.some(({ code }) => code === "deadline_missed");
+  const isP99Late = load.p99_ms > parameters.deadline_ms;
+  const latency = load.p99_ms == null ? UNKNOWN : `${formatNumber(load.p99_ms)} ms`;
+  renderTile("latency", isMissed && !isP99Late ? "Deadline missed" : latency,
+    `deadline ${formatNumber(parameters.deadline_ms)} ms`, isMissed || isP99Late);
+  const refusalReasons = Object.entries(load.refused_rate_by_reason)
+    .filter(([, rate]) => rate >= 0.5).map(([reason]) => REFUSAL_REASONS[reason] ?? reason);
+  renderTile("refused", formatRate(load.refused_rate), [...refusalReasons, `ceiling ${formatRate(ceiling)}`].join("; "),
+    load.refused_rate >= 0.5);
+  renderTile("cost", formatCoreHours(cost.core_seconds), `core-hours since creation: ${["hot", "starting", "warm", "broker"]
+    .map((part) => `${part} ${formatCoreHours(cost[part])}`).join(", ")}`);
 }
 
 function renderMatches({ matches, events }) {
@@ -61,11 +79,13 @@ function renderMatches({ matches, events }) {
     const level = signals[heading.toLowerCase()];
     return level >= 1 ? createBadge(formatNumber(level, 1), "alert") : formatNumber(level, 1);
   }, "number"];
-  renderTable("matches", matches, "No match is live.", [
+  const getLastEventMs = ({ match }) => events.findLast((event) => event.match === match)?.time_ms ?? 0;
+  const sortedMatches = [...matches].sort((left, right) => right.alert - left.alert || getLastEventMs(right) - getLastEventMs(left));
+  renderTable("matches", sortedMatches, "No match is live.", [
     createNameColumn("Match", "match"),
     ["", ({ alert }) => (alert ? createBadge("alert") : "")],
     ["Load", (match) => formatRate(match.offered_rate), "number"],
-    ...["Sentiment", "Keyword", "Event"].map(createSignalColumn),
+    ...["Sentiment", "Keyword"].map(createSignalColumn),
   ]);
   renderTable("events", [...events].reverse(), "No event has been received.", [
     ["Time", (event) => formatTime(event.time_ms)],
@@ -81,18 +101,18 @@ function renderBrokers({ brokers, shards, controller }) {
     ...shards.filter(({ leader }) => leader === id).map((shard) => `shard ${shard.id}`),
   ];
   renderTable("brokers", brokers, "No broker is known.", [
-    ["Broker", ({ id, url }) => createElement("a", { href: url, title: url }, `broker ${id}`)],
+    ["Broker", ({ id, url }) => createElement("a", { href: url }, `broker ${id}`)],
     ["Health", ({ healthy }) => createBadge(healthy ? "healthy" : "unreachable")],
     ["Leader of", ({ id }) => listRoles(id).join(", ") || UNKNOWN, "prose"],
   ]);
 }
 
 export function renderStatus(status) {
-  const { phase, policy, controller, fleet, parameters, readiness, warnings } = status;
+  const { phase, policy, controller, fleet, load, parameters, readiness, warnings } = status;
   Object.assign(document.getElementById("phase"), { textContent: phase, className: `badge ${phase}` });
   document.getElementById("summary").textContent = [
     `policy ${policy}`,
-    `scorer ${parameters.scorer}`,
+    `scorer ${Object.entries(load.models ?? {}).map(([model, count]) => `${model} × ${count}`).join(", ") || parameters.scorer}`,
     `agents ${formatNumber(fleet.agents)}`,
     `slots ${formatNumber(fleet.slots)}`,
     controller ? `epoch ${controller.epoch}` : "no controller",
@@ -106,25 +126,45 @@ export function renderStatus(status) {
   renderBrokers(status);
 }
 
+function listVerbs({ actions }) {
+  return Object.keys(actions).filter((verb) => actions[verb] > 0);
+}
+
+/** Joins each run of decisions that differ only in their numbers, and keeps the first one's reason. */
+function groupDecisions(decisions) {
+  const describeKind = (decision) => `${decision.phase} ${listVerbs(decision)} ${decision.reason.replaceAll(/[\d,.]+/g, "")}`;
+  const groups = [];
+  for (const decision of decisions) {
+    const group = groups.slice(-2).find((candidate) => candidate.kind === describeKind(decision));
+    if (group && decision.time_ms - group.lastMs < MAX_GROUP_GAP_MS) {
+      listVerbs(decision).forEach((verb) => { group.actions[verb] += decision.actions[verb]; });
+      Object.assign(group, { stepCount: group.stepCount + 1, lastMs: decision.time_ms });
+    } else {
+      groups.push({ ...structuredClone(decision), kind: describeKind(decision), stepCount: 1, lastMs: decision.time_ms });
+    }
+  }
+  return groups;
+}
+
 export function renderDecisions(decisions) {
-  const formatActions = (actions) => Object.entries(actions)
-    .filter(([, count]) => count > 0).map(([verb, count]) => `${verb} ${count}`).join(", ");
-  const createReason = ({ reason, limits, inputs, epoch }) => createElement("span", {
-    title: Object.entries({ epoch, ...inputs })
-      .map(([name, value]) => `${formatName(name)}: ${formatNumber(value)}`).join("\n"),
-  }, limits.length === 0 ? reason : `${reason} (limits: ${limits.map(formatName).join(", ")})`);
-  renderTable("decisions", [...decisions].reverse(), "No decision has been made.", [
+  const formatActions = (group) => listVerbs(group).map((verb) => `${verb} ${group.actions[verb]}`).join(", ")
+    + (group.stepCount > 1 ? ` in ${group.stepCount} steps` : "");
+  const createReason = ({ reason, limits, inputs, epoch, index }) => createElement("details", { id: `decision-${index}` },
+    createElement("summary", {}, limits.length === 0 ? reason : `${reason} (limits: ${limits.map(formatName).join(", ")})`),
+    ...limits.map((limit) => createElement("p", {}, `${formatName(limit)}: ${LIMIT_EXPLANATIONS[limit] ?? "see docs/autoscaling.md"}`)),
+    createElement("p", {}, Object.entries({ epoch, ...inputs })
+      .map(([name, value]) => `${formatName(name)} ${formatNumber(value)}`).join(" · ")));
+  renderTable("decisions", groupDecisions(decisions).reverse(), "No decision has been made.", [
     ["Time", (decision) => formatTime(decision.time_ms)],
     ["Phase", ({ phase }) => createBadge(phase)],
-    ["Action", ({ actions }) => createElement("b", {}, formatActions(actions))],
+    ["Action", (group) => createElement("b", {}, formatActions(group))],
     ["Offered", ({ inputs }) => formatRate(inputs.offered_rate), "number"],
     ["Reason", createReason, "prose"],
   ]);
 }
 
 export function renderPlayers(players) {
-  const topPlayers = [...players].sort((left, right) => right.count - left.count).slice(0, TOP_PLAYER_COUNT);
-  renderTable("players", topPlayers, "No scored message of a live match names a player.", [
+  renderTable("players", players, "No scored message names a player.", [
     createNameColumn("Player", "player"),
     createNameColumn("Match", "match"),
     ["Messages", ({ count }) => formatNumber(count), "number"],

@@ -9,10 +9,15 @@ public final class ProcessSignals {
   /** Sends {@code signal}, a name such as {@code STOP}, to the process of {@code node}. */
   public static void sendSignal(NodeProcess node, String signal)
       throws IOException, InterruptedException {
-    String pid = Long.toString(node.getProcess().pid());
+    sendSignal(node.getProcess().toHandle(), signal);
+  }
+
+  public static void sendSignal(ProcessHandle process, String signal)
+      throws IOException, InterruptedException {
+    String pid = Long.toString(process.pid());
     if (new ProcessBuilder("/bin/sh", "-c", "kill -s \"$0\" \"$1\"", signal, pid).start().waitFor()
         != 0) {
-      throw new IOException("cannot send SIG" + signal + " to " + node.getName());
+      throw new IOException("cannot send SIG" + signal + " to process " + pid);
     }
   }
 }

@@ -1,9 +1,11 @@
 package dev.headstart.system.dashboard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.cli.credentials.CredentialsGenerator;
 import dev.headstart.cli.local.ProcessSignals;
+import dev.headstart.client.BatchSender;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.Message;
 import dev.headstart.client.Producer;
@@ -13,8 +15,11 @@ import dev.headstart.core.security.Credentials;
 import dev.headstart.system.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -103,13 +108,35 @@ class DashboardTest {
           });
     }
     browser.waitForText("#matches", match);
-    browser.waitForText("#signal-match", match);
+    browser.waitForText("#match", match);
     browser.waitForText("#events", match + " red card " + player);
     browser.waitForText("#decisions", "launch 4");
     browser.waitForText("#workers strong", "4");
     browser.waitForText("#refused", "ceiling 3,800/s");
     browser.waitForText("#load-chart", "3.8K");
     browser.waitForText("#brokers", "broker 2 healthy");
+    browser.driver().findElements(By.cssSelector("#match option")).stream()
+        .filter(option -> option.getText().equals(match))
+        .findAny()
+        .orElseThrow()
+        .click();
+    browser.waitForText("#sentiment-chart", player);
+    browser
+        .driver()
+        .executeCdpCommand(
+            "Emulation.setDeviceMetricsOverride",
+            Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    try {
+      TestCluster.waitUntil(
+          "the page fits 390 px",
+          () ->
+              (Boolean)
+                  browser
+                      .driver()
+                      .executeScript("return document.documentElement.scrollWidth <= 390"));
+    } finally {
+      browser.driver().executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
 
     assertThat(browser.driver().findElements(By.cssSelector("main img, bdi *"))).isEmpty();
     assertThat(
@@ -120,6 +147,29 @@ class DashboardTest {
                         "return performance.getEntriesByType('resource').map(entry => entry.name)"))
         .isNotEmpty()
         .allMatch(url -> url.toString().startsWith(cluster.getUrl(0) + "/"));
+  }
+
+  @Test
+  void showsAMissedDeadlineAndTheRefusalsReasonWhileWorkersAreFrozen() throws Exception {
+    signIn();
+    // The agent is frozen too, or it would replace the workers.
+    ProcessHandle agent = cluster.getNodes().getAgent().getProcess().toHandle();
+    List<ProcessHandle> processes = Stream.concat(Stream.of(agent), agent.descendants()).toList();
+    try (HeadstartClient client = cluster.connectClient()) {
+      sendSignal(processes, "STOP");
+      byte[] lines = "{\"match\": \"m1\", \"text\": \"goal\"}\n".repeat(100).getBytes(UTF_8);
+      BatchSender sender = client.createBatchSender("frozen");
+      Set<String> expectedTexts = new HashSet<>(Set.of("Deadline missed", "too few workers"));
+      TestCluster.waitUntil(
+          "the tiles have shown " + expectedTexts,
+          () -> {
+            sender.sendBatch(lines, lines.length, BatchSender.RefusalPolicy.ABANDON);
+            expectedTexts.removeIf(browser.findElement(".tiles").getText()::contains);
+            return expectedTexts.isEmpty();
+          });
+    } finally {
+      sendSignal(processes, "CONT");
+    }
   }
 
   @Test
@@ -157,6 +207,12 @@ class DashboardTest {
       cluster.startStoppedNodes();
     }
     browser.waitForText("#connection", "Live");
+  }
+
+  private static void sendSignal(List<ProcessHandle> processes, String signal) throws Exception {
+    for (ProcessHandle process : processes.stream().filter(ProcessHandle::isAlive).toList()) {
+      ProcessSignals.sendSignal(process, signal);
+    }
   }
 
   private static void signIn() throws Exception {

@@ -138,6 +138,7 @@ class HistoryTest {
       assertThat(report.totals().refused()).isPositive();
       assertThat(report.timeline().stream().mapToInt(TimelineRow::hot).max().orElseThrow())
           .isGreaterThan(report.timeline().get(1).hot());
+      assertThat(cluster.getProbe().fetchStatus().orElseThrow().fleet().failedWorkers()).isZero();
       assertThat(client.fetchEndOffsets().values()).containsOnly(0L);
 
       cluster.getBroker(0).kill();

@@ -108,6 +108,7 @@ public final class Replayer {
     ClusterStatus.Parameters cluster = status.parameters();
     Map<String, Object> parameters = new LinkedHashMap<>();
     parameters.put("trace", String.valueOf(settings.trace().getFileName()));
+    parameters.put("from", Instant.ofEpochMilli(startTime.toEpochMilli()).toString());
     parameters.put("scale", settings.scale());
     if (settings.textsFile() != null) {
       parameters.put("texts", String.valueOf(settings.textsFile().getFileName()));

@@ -4,7 +4,7 @@ const data = JSON.parse(document.getElementById("data").textContent);
 const main = document.querySelector("main");
 const COLORS = {
   blue: "#2563eb", green: "#15803d", red: "#dc2626", amber: "#d97706", purple: "#7c3aed",
-  teal: "#0891b2", pink: "#db2777", gray: "#64748b", olive: "#737a12",
+  teal: "#0891b2", pink: "#db2777", gray: "#64748b", olive: "#737a12", brown: "#7c4a21",
 };
 
 function appendElement(parent, tag, text = "", className = "") {

@@ -51,6 +51,7 @@ function appendTimeline(title, description, series, { height = 170, withLabels =
         incrs: [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 1200, 3600, 14400],
         values: (plot, ticks) => ticks.map(formatTime),
         size: 30,
+        space: 70,
       },
       { values: (plot, ticks) => ticks.map(formatCompact) },
     ],
