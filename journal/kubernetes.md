@@ -44,8 +44,8 @@ Kubernetes' pages on in-place resize ("Resize CPU and Memory Resources assigned 
 resize is stable since 1.35; an increase that does not fit the node is `Deferred` for as long as the node is full; and the scheduler preempts for it
 only from 1.37 (alpha) and 1.38 (beta). Two decisions follow.
 
-**A worker does not wait for its resize.** It has no CPU limit, so it can use idle cores at once, and an API server's outage delays no burst. The
-agent cancels a call when the worker becomes hot, so each listing repeats the resizes that are missing.
+**A worker does not wait for its resize.** It has no CPU limit, so it can use idle cores at once, and an API server's outage delays no burst. Each
+listing repeats a resize that another has overtaken.
 
 **The workers must be spread.** The scheduler sees a warm pod as 50m, and gives the rest to the next worker. With the real scheduler (1.34), three
 nodes of four cores, a batch pod of low priority that fills one, and twelve workers that each shrink before the next starts:
@@ -65,9 +65,11 @@ therefore read the admin token and delete brokers. Agents and workers have their
 - **When all pods of an agent crashed, their replacement took 115 s.** For commands, the agent ignores an empty list and the silence of most workers,
   since either may be the provider's or its own failure. A Kubernetes list is consistent, so the provider now reports a created pod that is absent or has
   exited as ended. That takes at most the 10 s between two lists.
+- **A resumed pod could keep its small request for good.** The agent cancels a call when the worker becomes hot, and an idle worker is hot within the 20 ms in which
+  calls are batched. The test passed while the machine was slow enough. Such a resume now outlives its cancellation, until the next suspension.
 - A running warm worker looked like a suspension without effect, which the agent repeats. Providers now say whether they stop a process.
 - The test kubelet first built its DNS from EndpointSlices. The API server refuses loopback addresses in them, so it reads Services and pods.
 
 Restarting all three broker pods at new addresses needed no change in the brokers: they know each other by name. From the deletion until all were ready took
-22 s, and 15 s when each took another's previous address (a busy machine; JVM start included). The chart lowers the JVM's address cache from 30 s to 1 s; its
+6 to 22 s, also when each took another's previous address (four restarts on a busy machine; JVM start included). The chart lowers the JVM's address cache from 30 s to 1 s; its
 gain alone was not measured. A real cluster adds its own DNS cache.

@@ -59,10 +59,14 @@ class HeadstartSinkTaskTest {
                 }));
     task.start(
         Map.of(
-            "name", "sink",
-            "headstart.urls", "http://127.0.0.1:" + broker.getAddress().getPort(),
-            "headstart.discovery", "false",
-            "headstart.lag.consumer.bootstrap.servers", "127.0.0.1:" + silentKafka.getLocalPort()));
+            "name",
+            "sink",
+            "headstart.urls",
+            "http://127.0.0.1:" + broker.getAddress().getPort(),
+            "headstart.discovery",
+            "false",
+            "headstart.lag.consumer.bootstrap.servers",
+            "127.0.0.1:" + silentKafka.getLocalPort()));
     task.open(List.of(BURSTING, QUIET));
   }
 
@@ -82,7 +86,9 @@ class HeadstartSinkTaskTest {
     assertThat(getCommittableOffsets()).isEqualTo(Map.of(QUIET, END_OFFSET));
 
     refusing = false;
-    pollUntil(() -> pausedPartitions.isEmpty() && END_OFFSET.equals(getCommittableOffsets().get(BURSTING)));
+    pollUntil(
+        () ->
+            pausedPartitions.isEmpty() && END_OFFSET.equals(getCommittableOffsets().get(BURSTING)));
   }
 
   @Test

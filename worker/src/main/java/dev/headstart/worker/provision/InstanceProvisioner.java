@@ -90,21 +90,25 @@ public final class InstanceProvisioner implements WorkerDriver {
 
   @Override
   public CompletableFuture<Void> suspend(String workerId, TierSettings tier) {
+    cancelRequest(workerId);
     return submitOperation(
         getBatcher("suspend " + tier, ids -> provider.suspendInstances(ids, tier)), workerId);
   }
 
+  /** An idle worker is hot before its call begins, so the caller's cancellation must not end it. */
   @Override
   public CompletableFuture<Void> resume(String workerId, TierSettings tier) {
-    return submitOperation(
-        getBatcher("resume " + tier, ids -> provider.resumeInstances(ids, tier)), workerId);
+    CompletableFuture<Void> completion =
+        submitOperation(
+            getBatcher("resume " + tier, ids -> provider.resumeInstances(ids, tier)), workerId);
+    return provider.stopsSuspendedWorkers() ? completion : completion.copy();
   }
 
   /** A launch that is still running could create the instance later, so it is terminated twice. */
   @Override
   public CompletableFuture<Void> terminate(String workerId) {
     String instanceId = formatInstanceId(workerId);
-    findRequest(workerId).ifPresent(request -> request.completion.cancel(false));
+    cancelRequest(workerId);
     Optional<CompletableFuture<Void>> runningLaunch = launches.findRunningCall(instanceId);
     CompletableFuture<Void> immediate = submitOperation(terminations, workerId);
     return runningLaunch
@@ -183,7 +187,7 @@ public final class InstanceProvisioner implements WorkerDriver {
 
   private void recordExit(String instanceId, int exitCode) {
     String workerId = parseWorkerId(instanceId).orElseThrow();
-    findRequest(workerId).ifPresent(request -> request.completion.cancel(false));
+    cancelRequest(workerId);
     latestRequests.remove(workerId);
     listener.onExit(workerId, exitCode);
   }
@@ -203,6 +207,10 @@ public final class InstanceProvisioner implements WorkerDriver {
     CommandBatcher.Request request = batcher.submitInstance(formatInstanceId(workerId));
     latestRequests.put(workerId, request);
     return request.completion;
+  }
+
+  private void cancelRequest(String workerId) {
+    findRequest(workerId).ifPresent(request -> request.completion.cancel(false));
   }
 
   private Optional<CommandBatcher.Request> findRequest(String workerId) {

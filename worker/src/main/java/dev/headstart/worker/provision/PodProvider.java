@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Kubernetes cannot suspend a pod, so a warm worker is an idle process, and resumes without the
  * API server. With {@code warm_cpu}, its CPU request is also resized in place. The worker does not
- * wait for that resize, so each listing repeats those that failed or were reordered.
+ * wait for that resize, so each listing repeats those that another has overtaken.
  */
 public final class PodProvider implements InstanceProvider {
   private static final Logger LOG = LoggerFactory.getLogger(PodProvider.class);

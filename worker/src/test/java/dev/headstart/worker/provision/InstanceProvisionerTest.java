@@ -14,6 +14,7 @@ import dev.headstart.core.net.Transport;
 import dev.headstart.worker.process.BrokerLinks;
 import dev.headstart.worker.process.WorkerStatus;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,6 +100,30 @@ class InstanceProvisionerTest implements WorkerListener {
         .join();
     assertThat(readLines("tiers"))
         .containsExactlyInAnyOrder("warm hibernated a--w1", "off stopped a--w2");
+  }
+
+  @Test
+  void finishesACancelledResumeOfAnIdleWorker() {
+    CompletableFuture<Object> resumedIds = new CompletableFuture<>();
+    InstanceProvider idleWorkers =
+        (InstanceProvider)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {InstanceProvider.class},
+                (proxy, method, arguments) ->
+                    switch (method.getName()) {
+                      case "resumeInstances" -> resumedIds.complete(arguments[0]);
+                      case "stopsSuspendedWorkers" -> false;
+                      default -> List.of();
+                    });
+    BrokerLinks brokers =
+        resources.add(new BrokerLinks(Transport.createForAgent(SecurityConfig.DEFAULTS)));
+    resources
+        .add(new InstanceProvisioner("a", ProvisionerConfig.DEFAULTS, idleWorkers, brokers, this))
+        .resume("w1", TierSettings.DEFAULT)
+        .cancel(false);
+
+    assertThat(resumedIds).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(List.of("a--w1"));
   }
 
   @Test
