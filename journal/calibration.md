@@ -66,6 +66,7 @@ Release 0.2's calibration chose the cheapest fit to the recorded nights. On unse
 | Repeat the whole search without each night | Not built: N + 1 calibrations. |
 | Refit only the winning method without each night, and fall back to the next (kept) | About one more run per night, because most folds give the same settings and are cached. The choice of method has seen every night, so the result is slightly optimistic. |
 | Lower a cover where the nights allow it | Removed. The hardest night is by definition not among the others. |
+| The candidates "events only" and `policy: feedback` | Removed. On the real traces `feedback` won the validation by 3.7%, although every one of four goals had announced a burst. The first large goal would have been missed. Only a signal's own record disables it. |
 | The "brief signals" candidate | Removed with its second pass over the warnings. |
 
 Counts were cached for every night, 40 MiB each. They are now read again for each run: 30 nights fit in a 128 MiB heap.

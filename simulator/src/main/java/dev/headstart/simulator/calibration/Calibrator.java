@@ -5,16 +5,15 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.ParallelRuns;
 import dev.headstart.simulator.backtest.Fold;
 import dev.headstart.simulator.traffic.Workload;
-import dev.headstart.workload.Names;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fits the autoscaler's settings to recorded nights, without ground truth.
@@ -27,21 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class Calibrator {
   private static final double MIN_SAVING = 0.01;
 
-  /** The signals that a candidate relies on. */
-  private enum Signals {
-    ALL_SIGNALS,
-    EVENTS_ONLY,
-    FEEDBACK
-  }
-
-  private record Method(Signals signals, @Nullable Cover cover) {}
-
   private final HeadstartConfig base;
   private final boolean limitsPeak;
   private final CoverSearch search;
   private final List<Workload> nights;
   private final Map<Workload, RecordedNight> recordings = new HashMap<>();
-  private final Map<Candidate, Method> methods = new LinkedHashMap<>();
+  private final Map<Candidate, Optional<Cover>> covers = new LinkedHashMap<>();
   private final Candidate unchanged;
   private Candidate best;
 
@@ -78,13 +68,9 @@ public final class Calibrator {
     SignalEvidence evidence = createEvidence(nights);
     List<WarnedBurst> bursts = evidence.listBursts(evidence.selectSignals());
     // A few quiet nights justify no saving, but a single missed one justifies more cover.
-    boolean mayNarrow = bursts.size() >= SampleBounds.MIN_SAMPLE_COUNT && nights.size() > 1;
-    if (mayNarrow || !unchanged.holdsEveryNight()) {
-      trySignals(Signals.ALL_SIGNALS);
-    }
-    if (mayNarrow) {
-      trySignals(Signals.EVENTS_ONLY);
-      trySignals(Signals.FEEDBACK);
+    if ((bursts.size() >= SampleBounds.MIN_SAMPLE_COUNT && nights.size() > 1)
+        || !unchanged.holdsEveryNight()) {
+      findCandidates();
     }
     Map<Candidate, Candidate> heldOut = new HashMap<>();
     Candidate selected = best;
@@ -97,7 +83,7 @@ public final class Calibrator {
         break;
       }
       selected =
-          methods.keySet().stream()
+          covers.keySet().stream()
               .filter(candidate -> !heldOut.containsKey(candidate))
               .reduce(unchanged, (first, second) -> first.selectBetter(second, MIN_SAVING));
     }
@@ -105,68 +91,54 @@ public final class Calibrator {
         nights,
         bursts,
         evidence.listWorths(),
-        Stream.concat(Stream.of(unchanged), methods.keySet().stream()).toList(),
+        Stream.concat(Stream.of(unchanged), covers.keySet().stream()).toList(),
         heldOut,
         selected);
   }
 
   /** Tries the measured limits, and each kind of cover if they miss a night. */
-  private void trySignals(Signals signals) {
-    HeadstartConfig config = fitLimits(signals, nights);
-    if (methods.keySet().stream().anyMatch(candidate -> candidate.config().equals(config))
-        || addCandidate(new Method(signals, null), config).holdsEveryNight()
+  private void findCandidates() {
+    HeadstartConfig config = fitLimits(nights);
+    if (addCandidate(Optional.empty(), config).holdsEveryNight()
         || (best.holdsEveryNight() && search.isTooExpensive(nights, config, best.config()))) {
       return;
     }
     for (Cover cover : Cover.values()) {
-      if (cover != Cover.ALERT_HEDGE || signals != Signals.FEEDBACK) {
-        search
-            .findCover(nights, config, cover, best.holdsEveryNight() ? best.config() : null)
-            .ifPresent(covered -> addCandidate(new Method(signals, cover), covered));
-      }
+      search
+          .findCover(nights, config, cover, best.holdsEveryNight() ? best.config() : null)
+          .ifPresent(covered -> addCandidate(Optional.of(cover), covered));
     }
   }
 
-  private Candidate addCandidate(Method method, HeadstartConfig config) {
-    Cover cover = method.cover();
-    String name =
-        Names.formatName(method.signals()).replace('-', ' ')
-            + (cover == null ? "" : " and " + cover.getKey());
+  private Candidate addCandidate(Optional<Cover> cover, HeadstartConfig config) {
+    String name = "measured" + cover.map(added -> " and " + added.getKey()).orElse("");
     Candidate candidate = new Candidate(name, config, search.runNights(nights, config));
-    methods.put(candidate, method);
-    best = best.selectBetter(candidate, cover == null ? MIN_SAVING : CoverSearch.MIN_SAVING);
+    covers.put(candidate, cover);
+    best = best.selectBetter(candidate, cover.isEmpty() ? MIN_SAVING : CoverSearch.MIN_SAVING);
     return candidate;
   }
 
-  /** Returns each night's outcome with {@code candidate}'s method, fitted to the other nights. */
+  /** Returns each night's outcome with {@code candidate} fitted again to the other nights. */
   private Candidate leaveEachNightOut(Candidate candidate) {
-    Method method = Objects.requireNonNull(methods.get(candidate));
-    Cover cover = method.cover();
     List<HeadstartConfig> configs = new ArrayList<>();
     for (Fold fold : Fold.leaveOneOut(nights)) {
-      HeadstartConfig config = fitLimits(method.signals(), fold.trainingNights());
+      HeadstartConfig config = fitLimits(fold.trainingNights());
       configs.add(
-          cover == null
-              ? config
-              : search.findCover(fold.trainingNights(), config, cover, null).orElse(config));
+          Objects.requireNonNull(covers.get(candidate))
+              .flatMap(cover -> search.findCover(fold.trainingNights(), config, cover, null))
+              .orElse(config));
     }
     return new Candidate(candidate.name(), candidate.config(), search.runPairs(nights, configs));
   }
 
-  private HeadstartConfig fitLimits(Signals signals, List<Workload> fittedNights) {
+  private HeadstartConfig fitLimits(List<Workload> fittedNights) {
     HeadstartConfig config =
         limitsPeak || base.autoscaler().maxPeak().isPresent()
             ? LimitEstimator.applyPeak(base, listRecordings(fittedNights))
             : base;
-    if (signals == Signals.FEEDBACK) {
-      return config.with("autoscaler.policy", "feedback");
-    }
     SignalEvidence evidence = createEvidence(fittedNights);
-    Set<String> selected = evidence.selectSignals();
-    if (signals == Signals.EVENTS_ONLY) {
-      selected.removeIf(RecordedWarning::isTextSignal);
-    }
-    return LimitEstimator.applySignals(config, selected, evidence.listBursts(selected));
+    Set<String> signals = evidence.selectSignals();
+    return LimitEstimator.applySignals(config, signals, evidence.listBursts(signals));
   }
 
   private SignalEvidence createEvidence(List<Workload> fittedNights) {
