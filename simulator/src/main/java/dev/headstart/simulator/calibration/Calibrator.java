@@ -3,7 +3,6 @@ package dev.headstart.simulator.calibration;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.ParallelRuns;
-import dev.headstart.simulator.backtest.Fold;
 import dev.headstart.simulator.traffic.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -121,11 +120,12 @@ public final class Calibrator {
   /** Returns each night's outcome with {@code candidate} fitted again to the other nights. */
   private Candidate leaveEachNightOut(Candidate candidate) {
     List<HeadstartConfig> configs = new ArrayList<>();
-    for (Fold fold : Fold.leaveOneOut(nights)) {
-      HeadstartConfig config = fitLimits(fold.trainingNights());
+    for (Workload night : nights) {
+      List<Workload> others = nights.stream().filter(other -> !other.equals(night)).toList();
+      HeadstartConfig config = fitLimits(others);
       configs.add(
           Objects.requireNonNull(covers.get(candidate))
-              .flatMap(cover -> search.findCover(fold.trainingNights(), config, cover, null))
+              .flatMap(cover -> search.findCover(others, config, cover, null))
               .orElse(config));
     }
     return new Candidate(candidate.name(), candidate.config(), search.runPairs(nights, configs));
