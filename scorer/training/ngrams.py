@@ -67,6 +67,7 @@ def romanize_hindi(text: str) -> str:
 
 
 def read_native_sources(data_directory: Path) -> list[list[Example]]:
+    """The first source is SemEval's Arabic tweets, and the last is the lexicon."""
     sources = [corpus.read_umsab(data_directory, "train", "arabic")]
     sources += [corpus.read_xed(data_directory, code) for code in XED_CODES]
     sources += [corpus.read_brighter(data_directory, code) for code in BRIGHTER_CODES]

@@ -49,7 +49,8 @@ def train_table(data_directory: Path, class_path: str, english: list[Example]) -
     languages = ngrams.create_language_examples(data_directory, english, multilingual)
     for examples in (multilingual, languages, *translated):
         corpus.add_features(class_path, examples)
-    sentiment = ngrams.fit_sentiment(native + translated, 5)
+    arabic_tweets, *_, lexicon = native
+    sentiment = ngrams.fit_sentiment(native + translated + 3 * [arabic_tweets] + 2 * [lexicon], 5)
     return np.column_stack([ngrams.fit_language_logits(languages), sentiment])
 
 
