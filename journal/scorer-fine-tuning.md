@@ -1,5 +1,7 @@
 # Fine-tuning the default scorer
 
+[scorer-distillation.md](scorer-distillation.md) supersedes this model, and corrects the licence finding for SB-10k and the Hindi figure.
+
 ## Problem
 
 Release 0.1's scorer did 663 full-length tweets/s on one core, at r = 0.59 on TweetEval's test split: no better than a linear
