@@ -3,7 +3,7 @@ package dev.headstart.broker.dispatch;
 /** A sequence of unscored messages. Thread-safe; no method blocks. */
 public interface Feed extends AutoCloseable {
   /** A feed refuses blocks while this many bytes of messages await their scores. */
-  long MAX_PENDING_BYTES = 64L << 20;
+  long MAX_PENDING_BYTES = 40L << 20;
 
   /**
    * Offers {@code count} committed messages in {@code MessageBlockWriter} encoding. The feed keeps

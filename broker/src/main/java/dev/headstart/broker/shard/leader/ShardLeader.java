@@ -78,8 +78,7 @@ public final class ShardLeader implements AutoCloseable {
                 LogEntry.Settings.from(config)),
             state::getScoredCount);
     this.scorer = scorer;
-    scorer.startLeading(
-        batcher::addScores,
+    scorer.startLeading(group.getTerm(), batcher::addScores,
         record ->
             latency.addAdmission(
                 record.getEndOffset(),

@@ -169,9 +169,9 @@ public final class ShardReplica implements ReplicatedStateMachine {
         .findLatestBatch(producer, dependencies.executors().getDiskExecutor());
   }
 
-  /** Empty unless this replica is a follower that has applied what its leader has committed. */
+  /** Empty unless this replica is a caught-up follower, and {@code fetch} is not from a deposed leader. */
   Optional<List<ShardCommand.Scores>> fetchScores(ScoreFetch fetch) {
-    return leader == null && group.isCaughtUp()
+    return leader == null && fetch.term() >= group.getTerm() && group.isCaughtUp()
         ? Optional.of(scorer.handleFetch(fetch))
         : Optional.empty();
   }

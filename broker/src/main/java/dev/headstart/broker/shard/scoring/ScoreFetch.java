@@ -14,7 +14,7 @@ import java.util.List;
  *
  * @param firstOffsets for each stripe the first offset to score, or {@link Stripes#UNASSIGNED}
  */
-public record ScoreFetch(int shard, int leaderId, List<Long> firstOffsets) {
+public record ScoreFetch(int shard, int leaderId, long term, List<Long> firstOffsets) {
   public static final RpcMethod<ScoreFetch, List<Scores>> METHOD =
       RpcMethod.of(
           260,

@@ -49,6 +49,7 @@ final class StripeAssigner {
   private static final long SHARING_HOLD_NS = SECONDS.toNanos(5);
 
   private final int shard;
+  private final long term;
   private final ShardPeers peers;
   private final double sharingRate;
   private final ScoreMerger merger;
@@ -67,14 +68,14 @@ final class StripeAssigner {
   private long windowStartNs;
   private long windowStartCount;
 
-  StripeAssigner(
-      int shard,
+  StripeAssigner(int shard, long term,
       ShardPeers peers,
       double sharingRate,
       ScoreMerger merger,
       long admittedCount,
       long nowNs) {
     this.shard = shard;
+    this.term = term;
     this.peers = peers;
     this.sharingRate = sharingRate;
     this.merger = merger;
@@ -205,7 +206,7 @@ final class StripeAssigner {
             .toList();
     return peers
         .fetchScores()
-        .apply(followerId, new ScoreFetch(shard, peers.selfId(), offsets))
+        .apply(followerId, new ScoreFetch(shard, peers.selfId(), term, offsets))
         .thenAccept(this::mergeScores);
   }
 

@@ -181,8 +181,7 @@ class ShardScorerTest {
     replicas
         .get(id)
         .scorer
-        .startLeading(
-            (firstOffset, values, models) -> {
+        .startLeading(id + 1L, (firstOffset, values, models) -> {
               for (float value : values) {
                 scores.add(firstOffset++ == scores.size() ? value : Float.NaN);
               }
