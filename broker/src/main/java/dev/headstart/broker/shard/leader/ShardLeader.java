@@ -78,7 +78,9 @@ public final class ShardLeader implements AutoCloseable {
                 LogEntry.Settings.from(config)),
             state::getScoredCount);
     this.scorer = scorer;
-    scorer.startLeading(group.getTerm(), batcher::addScores,
+    scorer.startLeading(
+        group.getTerm(),
+        batcher::addScores,
         record ->
             latency.addAdmission(
                 record.getEndOffset(),

@@ -169,7 +169,10 @@ public final class ShardReplica implements ReplicatedStateMachine {
         .findLatestBatch(producer, dependencies.executors().getDiskExecutor());
   }
 
-  /** Empty unless this replica is a caught-up follower, and {@code fetch} is not from a deposed leader. */
+  /**
+   * Empty unless this replica is a caught-up follower, and {@code fetch} is not from a deposed
+   * leader.
+   */
   Optional<List<ShardCommand.Scores>> fetchScores(ScoreFetch fetch) {
     return leader == null && fetch.term() >= group.getTerm() && group.isCaughtUp()
         ? Optional.of(scorer.handleFetch(fetch))

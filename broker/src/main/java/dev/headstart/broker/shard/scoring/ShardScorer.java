@@ -95,11 +95,13 @@ public final class ShardScorer implements AutoCloseable {
    * @param scoreListener receives the scores of all replicas, from the first uncommitted offset
    * @param admissionListener receives each record with such offsets once
    */
-  public void startLeading(long term, ScoreListener scoreListener, Consumer<SegmentRecord> admissionListener) {
+  public void startLeading(
+      long term, ScoreListener scoreListener, Consumer<SegmentRecord> admissionListener) {
     long nowNs = System.nanoTime();
     ScoreMerger merger = new ScoreMerger(state.getScoredCount(), scoreListener);
     StripeAssigner assigner =
-        new StripeAssigner(shard, term, peers, sharingRate, merger, state.getAdmittedCount(), nowNs);
+        new StripeAssigner(
+            shard, term, peers, sharingRate, merger, state.getAdmittedCount(), nowNs);
     ScoreFetch previous = findLeasedFetch();
     if (previous != null) {
       assigner.inheritSharing(previous.leaderId(), nowNs);

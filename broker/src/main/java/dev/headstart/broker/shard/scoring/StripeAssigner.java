@@ -68,7 +68,9 @@ final class StripeAssigner {
   private long windowStartNs;
   private long windowStartCount;
 
-  StripeAssigner(int shard, long term,
+  StripeAssigner(
+      int shard,
+      long term,
       ShardPeers peers,
       double sharingRate,
       ScoreMerger merger,

@@ -181,7 +181,9 @@ class ShardScorerTest {
     replicas
         .get(id)
         .scorer
-        .startLeading(id + 1L, (firstOffset, values, models) -> {
+        .startLeading(
+            id + 1L,
+            (firstOffset, values, models) -> {
               for (float value : values) {
                 scores.add(firstOffset++ == scores.size() ? value : Float.NaN);
               }
