@@ -88,7 +88,6 @@ final class MatchAlert {
       for (OpenWarning open : warnings) {
         if (open.warning.signal() == firing.signal()
             && open.warning.startMs() == firing.startMs()) {
-          open.warning = open.warning.renewAt(firing.renewedMs());
           open.confirmed |= firing.confirmed();
           open.lastFiringMs = nowMs;
         }

@@ -9,21 +9,22 @@ import dev.headstart.autoscaler.signal.TextSignals;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.message.MatchEvent;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the detectors of one match and keeps its alert and burst state. Not thread-safe. */
 final class MatchForecaster {
   private final AutoscalerConfig config;
-  private final TextSignals textSignals;
   private final BurstTracker burst;
   private final MatchAlert alert;
   private final RampEstimator ramp;
+  // Takes about 1 MB, and so is created for the first text.
+  private @Nullable TextSignals textSignals;
   private long lastActivityMs;
   private boolean hasHadTraffic;
 
   MatchForecaster(
       AutoscalerConfig config, SignalStatistics statistics, RampEstimator ramp, long nowMs) {
     this.config = config;
-    this.textSignals = new TextSignals(config.signals(), config.maxLead());
     this.alert = new MatchAlert(config, statistics);
     this.burst = new BurstTracker(config.minRamp().toMillis());
     this.ramp = ramp;
@@ -51,14 +52,17 @@ final class MatchForecaster {
           nowMs);
       ramp.recordRise(burst.getSteepestRise() / ceiling, BurstTracker.RISE_SECONDS * 1000L);
     }
-    if (usesSignals()) {
+    if (textSignals == null && usesSignals() && !traffic.samples().isEmpty()) {
+      textSignals = new TextSignals(config.signals(), config.maxLead());
+    }
+    if (textSignals != null) {
       textSignals.addSamples(
           traffic.samples(), burst.getRates(), burst.isConfirmedAndRising(), nowMs);
     }
   }
 
   MatchForecast updateForecast(String match, double ceiling, long horizonMs, long nowMs) {
-    SignalReading reading = textSignals.createReading(burst.getRates());
+    SignalReading reading = textSignals == null ? SignalReading.ofRates(burst.getRates()) : textSignals.createReading(burst.getRates());
     alert.addFirings(reading.firings(), nowMs);
     if (!burst.isBeforePeak()) {
       alert.expireWarnings(nowMs);

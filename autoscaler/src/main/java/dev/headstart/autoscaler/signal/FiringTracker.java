@@ -7,82 +7,68 @@ import org.jspecify.annotations.Nullable;
  * Turns one detector's output into firings, with hysteresis. Not thread-safe.
  *
  * <p>A firing is confirmed once it has been near its own peak for {@code min_warning_duration}, and
- * strong for half of that. One duration above a fixed size cannot do both: a large, brief signal
- * stays above that size for as long as a small, real one.
+ * its share over 5 s may be a strong one. One duration above a fixed share cannot do both: a large,
+ * brief signal stays above that share for as long as a small, real one.
  */
 final class FiringTracker {
-  private static final double RELEASE_STRENGTH = 0.5;
-  // Evidence grows from none to its full rate within this distance either side of a size of 1.
-  private static final double SIZE_TOLERANCE = 0.2;
-  private static final double NEAR_PEAK_FRACTION = 0.45;
-  private static final long MIN_RENEWAL_INTERVAL_MS = 10_000;
-  private static final double RENEWAL_RATIO = 1.3;
-  private static final double RENEWAL_RISE = 0.7;
+  static final double RELEASE_STRENGTH = 0.5;
+  private static final double FIRST_EVIDENCE_STRENGTH = 0.2;
+  private static final double NEAR_PEAK_FRACTION = 0.55;
+  private static final int SHARE_INTERVALS = 20;
+  // The model does not recognize every text of a topic.
+  private static final double SHARE_TOLERANCE = 0.2;
+  private static final long TOLERANCE_MS = 8000;
 
   private final SignalKind signal;
   private final long minDurationMs;
-  private final MovingAverage smoothedSize = new MovingAverage(10);
+  private final long maxDurationMs;
+  private final double[] shares = new double[SHARE_INTERVALS];
+  private final MovingAverage textCount = new MovingAverage(SHARE_INTERVALS);
   private @Nullable TextFiring firing;
-  private double strongMs;
-  private double nearPeakMs;
-  private double peakSize;
-  private double troughSize;
+  private int shareIndex;
+  private long nearPeakMs;
+  private double peakShare;
+  private boolean strong;
 
-  FiringTracker(SignalKind signal, long minDurationMs) {
+  /** A firing that lasts over {@code maxDurationMs} ends, and another begins. */
+  FiringTracker(SignalKind signal, long minDurationMs, long maxDurationMs) {
+    this.maxDurationMs = maxDurationMs;
     this.signal = signal;
     this.minDurationMs = minDurationMs;
   }
 
-  /**
-   * Adds one interval.
-   *
-   * @param size the signal's size, where 1 is the smallest that is strong
-   * @param durationWeight the fraction of this interval that counts towards the duration
-   */
-  void addInterval(double strength, double size, double durationWeight, long nowMs) {
-    smoothedSize.addValue(size);
-    if (strength < (firing == null ? 1 : RELEASE_STRENGTH)) {
+  /** Adds one interval. With a {@code strongShare} of 0, duration alone confirms a firing. */
+  void addInterval(double strength, double share, double strongShare, int addedTextCount, long nowMs) {
+    shareIndex = (shareIndex + 1) % SHARE_INTERVALS;
+    shares[shareIndex] = share;
+    textCount.addValue(addedTextCount);
+    // A signal's duration counts from its first evidence, which in sparse text is long before it fires.
+    if (strength < (firing == null ? FIRST_EVIDENCE_STRENGTH : RELEASE_STRENGTH) || (firing != null && firing.confirmed() && nowMs - firing.startMs() > maxDurationMs)) {
       firing = null;
+      nearPeakMs = 0;
+      peakShare = 0;
+      strong = false;
       return;
     }
-    if (firing == null) {
-      firing = new TextFiring(signal, nowMs, nowMs, false);
-      strongMs = 0;
-      nearPeakMs = 0;
-      peakSize = 0;
+    peakShare = Math.max(peakShare, share);
+    boolean nearPeak = strongShare == 0 || share >= NEAR_PEAK_FRACTION * peakShare;
+    nearPeakMs += nearPeak ? TrafficDigest.INTERVAL_MS : 0;
+    double meanShare = 0;
+    for (double recentShare : shares) {
+      meanShare += recentShare / SHARE_INTERVALS;
     }
-    boolean rising = nowMs - firing.renewedMs() < MIN_RENEWAL_INTERVAL_MS;
-    troughSize = rising ? smoothedSize.getMean() : Math.min(troughSize, smoothedSize.getMean());
-    if (smoothedSize.getMean() > RENEWAL_RATIO * troughSize + RENEWAL_RISE) {
-      firing = new TextFiring(signal, firing.startMs(), nowMs, firing.confirmed());
-    }
-    if (addEvidence(size, durationWeight)) {
-      confirmFiring();
-    }
-  }
-
-  /** Confirms the current firing, if there is one. */
-  void confirmFiring() {
-    if (firing != null && !firing.confirmed()) {
-      firing = new TextFiring(signal, firing.startMs(), firing.renewedMs(), true);
+    double standardError = Math.sqrt(strongShare / (1 + SHARE_INTERVALS * textCount.getMean()));
+    // Otherwise a weak, long signal would pass at some time by chance.
+    boolean young = firing == null || nowMs - firing.startMs() < TOLERANCE_MS;
+    double tolerance = young ? Math.max(SHARE_TOLERANCE * strongShare, 1.5 * standardError) : 0;
+    strong |= meanShare + tolerance >= strongShare;
+    if (firing != null || strength >= 1) {
+      long startMs = firing == null ? nowMs : firing.startMs();
+      firing = new TextFiring(signal, startMs, strong && nearPeakMs >= minDurationMs);
     }
   }
 
   Optional<TextFiring> getFiring() {
     return Optional.ofNullable(firing);
-  }
-
-  /** Returns whether the evidence suffices. */
-  private boolean addEvidence(double size, double durationWeight) {
-    peakSize = Math.max(peakSize, size);
-    if (size >= NEAR_PEAK_FRACTION * peakSize) {
-      nearPeakMs += durationWeight * TrafficDigest.INTERVAL_MS;
-    }
-    if (2 * strongMs < minDurationMs) {
-      double weight = (size - 1 + SIZE_TOLERANCE) / (2 * SIZE_TOLERANCE);
-      strongMs =
-          Math.max(0, strongMs + Math.max(-1, Math.min(weight, 1)) * TrafficDigest.INTERVAL_MS);
-    }
-    return 2 * strongMs >= minDurationMs && nearPeakMs >= minDurationMs;
   }
 }

@@ -10,9 +10,9 @@ import java.util.List;
  * @param baselineRate the match's recent rate outside bursts
  * @param sentiment recent mean lexicon score in [-1, 1]
  * @param sentimentStrength strength of the swing of {@code sentiment} from its baseline
- * @param keywordStrength strength of the rise in the share of surging tokens
- * @param keywordShare share of recent messages with a surging token, above the expected share
- * @param firings the text signals that fire, at most one of each kind
+ * @param keywordStrength strength of the pooled test over all tokens and the sentiment
+ * @param keywordShare share of recent messages that a new topic has replaced
+ * @param firings the text signals that fire
  * @param keywords the tokens that surge most; this is users' text, to be escaped on display
  */
 public record SignalReading(
@@ -24,4 +24,10 @@ public record SignalReading(
     double keywordStrength,
     double keywordShare,
     List<TextFiring> firings,
-    List<String> keywords) {}
+    List<String> keywords) {
+  /** Returns the reading of a match that has had no sampled text. */
+  public static SignalReading ofRates(RateDetector rates) {
+    return new SignalReading(
+        rates.getRate(1), rates.getSlope(), rates.getBaselineRate(), 0, 0, 0, 0, List.of(), List.of());
+  }
+}

@@ -1,45 +1,62 @@
 package dev.headstart.autoscaler.signal;
 
+import dev.headstart.autoscaler.signal.FeatureExtractor.Group;
+import dev.headstart.autoscaler.signal.TopicDetector.Thresholds;
 import dev.headstart.core.config.SignalsConfig;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * The sentiment and keyword detectors of one match, and the rules for their baselines. Not
- * thread-safe.
+ * Runs the {@link TopicDetector} on one match's texts. Not thread-safe.
  *
- * <p>Baselines learn with a lag and pause while a detector fires. Otherwise repeated decoys, or a
- * burst, would become the baseline and hide a real warning in the same words.
+ * <p>Each signal is tested against the baseline, which finds a warning of any shape. While the
+ * texts already differ from the baseline, it is also tested against the recent context, which finds
+ * a second warning. Only that test may fire once the difference is explained: by a burst, or by
+ * having lasted longer than {@code max_lead}.
  */
 public final class TextSignals {
-  static final int LEARNING_LAG_INTERVALS = 16;
-  private static final long MAX_SAMPLE_AGE_MS = 5000;
-  // Reactions in the same words make a warning look smaller and shorter than it is.
-  private static final double GAIN_AMID_REACTIONS = 1.35;
-  private static final double STRONG_SENTIMENT_STRENGTH = 1.25;
-  private static final double REPEATED_TEXT_FRACTION = 0.3;
-  private static final double REPEATED_TEXT_DURATION_WEIGHT = 0.25;
+  private static final int MIN_BASELINE_TEXT_COUNT = 50;
+  // Both the long window and the context's lag have then passed the start of a topic.
+  private static final int SETTLING_INTERVALS = 2 * TextHistory.MIN_LAG_INTERVALS;
+  private static final int MAX_TAIL_INTERVALS = 1200;
+  private static final double MIN_NEW_TOPIC_SCORE = 2;
+  private static final double MIN_DILUTION = 0.15;
+  private static final int REPORTED_KEYWORD_COUNT = 5;
+  private static final long MAX_CONTEXT_FIRING_MS = 25_000;
+  private static final double TOLERATED_NOISE_FLOOR = 0.012;
+  private static final double MAX_NOISE_SHARE = 0.3;
+
+  private record Detectors(TopicDetector againstBaseline, TopicDetector againstContext) {}
 
   private final SignalsConfig config;
-  private final long maxFiringMs;
-  private final SampleNormalizer normalizer = new SampleNormalizer();
-  private final KeywordDetector keywords;
-  private final SentimentDetector sentiment;
-  private final FiringTracker keywordTracker;
-  private final FiringTracker sentimentTracker;
-  private long sampleAgeMs;
+  private final long maxFiringIntervals;
+  private final CopyFilter copies = new CopyFilter();
+  private final FeatureExtractor extractor;
+  private final TextHistory history = new TextHistory();
+  private final Map<SignalKind, Detectors> detectors = new EnumMap<>(SignalKind.class);
+  private final Detectors pooled;
+  private final Detectors polarity;
+  private final EarlierTopic earlierTopic = new EarlierTopic();
+  private final NoiseFloorEstimator noiseFloor = new NoiseFloorEstimator();
+  private final MovingAverage sentiment = new MovingAverage(500);
+  private final MovingAverage topicShare = new MovingAverage(SETTLING_INTERVALS);
+  private List<String> keywords = List.of();
+  private boolean explained;
+  private int topicIntervalCount;
+  private int ordinaryIntervalCount;
+  private double ordinaryRate;
 
-  /** A signal that lasts longer than {@code maxLead} is a change of topic, and not a warning. */
   public TextSignals(SignalsConfig config, Duration maxLead) {
     this.config = config;
-    maxFiringMs = maxLead.toMillis();
-    keywords = new KeywordDetector(config);
-    sentiment = new SentimentDetector(config);
-    long minDurationMs = config.minWarningDuration().toMillis();
-    keywordTracker = new FiringTracker(SignalKind.KEYWORD, minDurationMs);
-    sentimentTracker = new FiringTracker(SignalKind.SENTIMENT, minDurationMs);
+    maxFiringIntervals = maxLead.toMillis() / TrafficDigest.INTERVAL_MS;
+    extractor = new FeatureExtractor(config);
+    pooled = addDetectors(SignalKind.KEYWORD, FeatureExtractor.FEATURE_COUNT);
+    polarity = addDetectors(SignalKind.SENTIMENT, Group.CONFIGURED_KEYWORD.feature);
   }
 
   /**
@@ -49,73 +66,135 @@ public final class TextSignals {
    */
   public void addSamples(
       List<TextSample> samples, RateDetector rates, boolean burstRising, long nowMs) {
-    sampleAgeMs = samples.isEmpty() ? sampleAgeMs + TrafficDigest.INTERVAL_MS : 0;
-    Optional<TextFiring> firing = keywordTracker.getFiring().or(sentimentTracker::getFiring);
-    boolean topicChanged = firing.isPresent() && nowMs - firing.get().renewedMs() > maxFiringMs;
-    if (topicChanged && !burstRising) {
-      keywords.discountLearnedTexts();
-      sentiment.resetBaseline();
+    List<char[]> texts = new ArrayList<>();
+    for (TextSample sample : copies.listObservations(samples)) {
+      texts.add(extractor.extractFeatures(sample, history.baseline));
+      sentiment.addValue(sample.sentiment());
     }
-    boolean learning = firing.isEmpty() || topicChanged;
-    List<TextSample> normalized = normalizer.normalizeWeights(samples);
-    if (burstRising) {
-      keywords.addBurstSamples(normalized);
-    } else {
-      double addedRateShare = 1 - rates.getBaselineRate() / Math.max(1, rates.getRate(1));
-      keywords.addSamples(normalized, Math.max(0, addedRateShare), learning);
+    // The baseline rate absorbs a long tail.
+    ordinaryRate = Math.min(explained ? ordinaryRate : Double.MAX_VALUE, rates.getBaselineRate());
+    double ordinaryShare =
+        explained ? Math.min(1, ordinaryRate / Math.max(1, rates.getRate(2))) : 1;
+    if (history.baseline.getTextCount() >= MIN_BASELINE_TEXT_COUNT) {
+      testTexts(texts, ordinaryShare, burstRising, nowMs);
     }
-    sentiment.addSamples(normalized, learning && !keywords.hasReactions());
-    trackFirings(nowMs);
+    keywords = listKeywords(samples);
+    boolean ordinary = updateState(ordinaryShare, burstRising);
+    // While the baseline adopts an explained topic, only the context shows what else is new.
+    if (ordinary || !explained) {
+      noiseFloor.addInterval(selectDetector(pooled).getShare() * texts.size(), texts.size());
+    }
+    // The older a topic, the slower it fades, and the more gradual a warning can be told from it.
+    history.addInterval(texts, topicIntervalCount / 6, ordinary);
   }
 
   /** Returns the current outputs of these detectors together with those of {@code rates}. */
   public SignalReading createReading(RateDetector rates) {
     List<TextFiring> firings = new ArrayList<>();
-    if (config.sentiment()) {
-      sentimentTracker.getFiring().ifPresent(firings::add);
-    }
-    if (config.keywordVelocity()) {
-      keywordTracker.getFiring().ifPresent(firings::add);
-    }
+    detectors.forEach(
+        (signal, pair) -> {
+          if (signal == SignalKind.KEYWORD ? config.keywordVelocity() : config.sentiment()) {
+            pair.againstBaseline.getFiring().ifPresent(firings::add);
+            pair.againstContext.getFiring().ifPresent(firings::add);
+          }
+        });
     return new SignalReading(
         rates.getRate(1),
         rates.getSlope(),
         rates.getBaselineRate(),
-        sentiment.getSentiment(),
-        getSentimentStrength(),
-        getKeywordStrength(),
-        keywords.getExcessShare(),
+        sentiment.getMean(),
+        selectDetector(polarity).getStrength(),
+        selectDetector(pooled).getStrength(),
+        selectDetector(pooled).getShare(),
         firings,
-        getKeywordStrength() >= 1 ? keywords.getTopKeywords() : List.of());
+        keywords);
   }
 
-  private void trackFirings(long nowMs) {
-    double share = keywords.getExcessShare();
-    double strongShare = config.warningShare() + keywords.getNoiseMargin();
-    double durationWeight =
-        normalizer.getRepeatedShare() > REPEATED_TEXT_FRACTION * Math.max(share, strongShare)
-            ? REPEATED_TEXT_DURATION_WEIGHT
-            : 1;
-    double gain = keywords.hasReactions() ? GAIN_AMID_REACTIONS : 1;
-    keywordTracker.addInterval(
-        getKeywordStrength(), gain * share / strongShare, gain * durationWeight, nowMs);
-    double sentimentStrength = getSentimentStrength();
-    sentimentTracker.addInterval(
-        sentimentStrength, sentimentStrength / STRONG_SENTIMENT_STRENGTH, durationWeight, nowMs);
-    // A signal of unknown size may be real, unless the match's noise can explain it.
-    if (!keywords.isShareMeasurable() && keywords.getNoiseMargin() < config.minKeywordShare()) {
-      keywordTracker.confirmFiring();
-      sentimentTracker.confirmFiring();
+  private Detectors addDetectors(SignalKind signal, int featureCount) {
+    long minDurationMs = config.minWarningDuration().toMillis();
+    Detectors pair =
+        new Detectors(
+            new TopicDetector(
+                new TopicModel(history, featureCount), new FiringTracker(signal, minDurationMs, Long.MAX_VALUE)),
+            // A signal enters the context soon, and so seems shorter than it is.
+            new TopicDetector(
+                new TopicModel(history, featureCount),
+                new FiringTracker(signal, 2 * minDurationMs / 3, MAX_CONTEXT_FIRING_MS)));
+    detectors.put(signal, pair);
+    return pair;
+  }
+
+  private TopicDetector selectDetector(Detectors pair) {
+    return explained ? pair.againstContext : pair.againstBaseline;
+  }
+
+  /** Runs the tests, and adds {@link Group#NEW_TOPIC} to the texts that belong to it. */
+  private void testTexts(List<char[]> texts, double ordinaryShare, boolean burstRising, long nowMs) {
+    double noise = Math.min(MAX_NOISE_SHARE, config.noiseMargin() * Math.max(0, noiseFloor.getShare() - TOLERATED_NOISE_FLOOR));
+    Thresholds thresholds = new Thresholds(config.minKeywordShare(), config.warningShare(), noise, 1);
+    for (Detectors pair : detectors.values()) {
+      pair.againstBaseline.addTexts(texts, 0, thresholds, !explained || burstRising, nowMs);
+    }
+    topicShare.addValue(pooled.againstBaseline.getShare());
+    int topicCount = 0;
+    for (int index = 0; index < texts.size(); index++) {
+      if (pooled.againstBaseline.model.computeScore(texts.get(index)) > MIN_NEW_TOPIC_SCORE) {
+        texts.set(index, FeatureExtractor.addGroup(texts.get(index), Group.NEW_TOPIC));
+        topicCount++;
+      }
+    }
+    // The model takes longer to learn all the tokens of a burst.
+    boolean settled = topicIntervalCount > (explained ? 2 : 1) * SETTLING_INTERVALS;
+    earlierTopic.addInterval(topicCount, texts.size(), ordinaryShare, settled);
+    double dilution = Math.max(MIN_DILUTION, ordinaryShare);
+    // Amid reactions, the share of a warning in their words cannot be measured.
+    double strongShare = 1 - ordinaryShare > 2 * config.warningShare() ? 0 : config.warningShare();
+    Thresholds diluted = new Thresholds(thresholds.firing(), strongShare, noise, dilution);
+    for (Detectors pair : detectors.values()) {
+      if (settled) {
+        pair.againstContext.addTexts(
+            texts, earlierTopic.computeContextWeight(history), diluted, true, nowMs);
+      } else {
+        pair.againstContext.resetEvidence(nowMs);
+      }
     }
   }
 
-  private double getKeywordStrength() {
-    return sampleAgeMs > MAX_SAMPLE_AGE_MS ? 0 : keywords.getStrength();
+  /** Returns whether the latest texts may enter the baseline. */
+  private boolean updateState(double ordinaryShare, boolean burstRising) {
+    boolean differs = false;
+    boolean firing = false;
+    boolean confirmed = false;
+    for (Detectors pair : detectors.values()) {
+      differs |= pair.againstBaseline.getStrength() >= FiringTracker.RELEASE_STRENGTH;
+      firing |= pair.againstBaseline.getFiring().isPresent();
+      confirmed |= selectDetector(pair).getFiring().filter(TextFiring::confirmed).isPresent();
+    }
+    ordinaryIntervalCount = differs ? 0 : ordinaryIntervalCount + 1;
+    topicIntervalCount = !burstRising && (explained || firing) ? topicIntervalCount + 1 : 0;
+    explained |= topicIntervalCount > maxFiringIntervals;
+    explained = burstRising || (explained && ordinaryIntervalCount < SETTLING_INTERVALS);
+    // Reactions in the baseline would hide a later warning in the same words.
+    boolean tailEnded =
+        topicIntervalCount > MAX_TAIL_INTERVALS
+            || (topicIntervalCount > 2 * SETTLING_INTERVALS
+                && Math.min(1 - ordinaryShare, topicShare.getMean()) < config.warningShare());
+    return !confirmed && (!explained || tailEnded);
   }
 
-  private double getSentimentStrength() {
-    return sampleAgeMs > MAX_SAMPLE_AGE_MS || keywords.hasReactions()
-        ? 0
-        : sentiment.getStrength(keywords.getNoiseMargin());
+  private List<String> listKeywords(List<TextSample> samples) {
+    TopicDetector detector = selectDetector(pooled);
+    if (detector.getFiring().isEmpty()) {
+      return List.of();
+    }
+    return Stream.concat(
+            keywords.stream(), samples.stream().flatMap(sample -> sample.tokens().stream()))
+        .filter(token -> detector.model.getExcessCount(FeatureExtractor.hashFeature(token)) > 1)
+        .distinct()
+        .sorted(
+            Comparator.comparingDouble(
+                token -> -detector.model.getExcessCount(FeatureExtractor.hashFeature(token))))
+        .limit(REPORTED_KEYWORD_COUNT)
+        .toList();
   }
 }

@@ -25,6 +25,8 @@ class TextSignalsTest {
   private final TextSignals signals =
       new TextSignals(SignalsConfig.DEFAULTS, Duration.ofSeconds(90));
   private int textsPerInterval = 26;
+  private int reactionVocabularySize = 12;
+  private double chantShare;
   private double addedRate;
   private boolean burstRising;
   private long nowMs;
@@ -39,15 +41,13 @@ class TextSignalsTest {
   }
 
   @Test
-  void renewsAFiringWhenASecondWarningUsesTheSameWords() {
+  void firesAgainWhenASecondWarningUsesTheSameWords() {
     sendTopic("", 0, 90);
-    assertThat(sendTopic("goal", 0.12, 40))
-        .isNotEmpty()
-        .allMatch(firing -> firing.renewedMs() == firing.startMs());
+    assertThat(sendTopic("goal", 0.12, 40).stream().map(TextFiring::startMs).distinct()).hasSize(1);
     long secondWarningMs = nowMs;
     assertThat(sendTopic("goal", 0.4, 5))
         .last()
-        .matches(firing -> firing.renewedMs() > secondWarningMs);
+        .matches(firing -> firing.startMs() > secondWarningMs);
   }
 
   @ParameterizedTest
@@ -68,7 +68,6 @@ class TextSignalsTest {
       strings = {
         "RT @fan%d: what a wonderful goal",
         "best free stream https://example.com/%d",
-        "love this amazing team and the great fans who came all the way @fan%d",
         "@club @fan%d"
       })
   void ignoresRepostsLinksAndMentions(String format) {
@@ -81,6 +80,43 @@ class TextSignalsTest {
                         : drawWords("w", 3000, 6),
                 30))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GOAL, 0.2", "GOAL, 0.6", "GOAL, 1", "we all follow this team over land and sea and on to glory, 0.3"})
+  void confirmsOneRepeatedText(String text, double share) {
+    sendTopic("", 0, 60);
+    assertThat(sendTexts(() -> random.nextDouble() < share ? text : drawWords("w", 3000, 5), 10))
+        .anyMatch(TextFiring::confirmed);
+  }
+
+  @Test
+  void confirmsAWarningBesideASteadyPhrase() {
+    chantShare = 0.2;
+    sendTopic("", 0, 90);
+    assertThat(sendTopic("goal", 0.2, 10)).anyMatch(TextFiring::confirmed);
+  }
+
+  @Test
+  void detectsAGradualRiseOfCommonWords() {
+    assertThat(sendTopic("box", 0.1, 120)).isEmpty();
+    for (int second = 0; second < 50; second++) {
+      sendTopic("box", 0.1 + 0.003 * second, 1);
+    }
+    assertThat(sendTopic("box", 0.25, 5)).anyMatch(TextFiring::confirmed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 48})
+  void staysQuietWhileReactionsWithAnotherLargeVocabularyFade(int textCount) {
+    textsPerInterval = textCount;
+    reactionVocabularySize = 50_000;
+    sendTopic("", 0, 90);
+    burstRising = true;
+    addedRate = 500_000;
+    sendTopic("", 0, 8);
+    burstRising = false;
+    assertThat(sendTopic("", 0, 400)).noneMatch(TextFiring::confirmed);
   }
 
   @Test
@@ -118,7 +154,10 @@ class TextSignalsTest {
     return sendTexts(
         () -> {
           if (random.nextDouble(BASELINE_RATE + addedRate) < addedRate) {
-            return drawWords("goal", 12, 2) + drawWords("w", 3000, 2);
+            return drawWords("goal", reactionVocabularySize, 2) + drawWords("w", 3000, 2);
+          }
+          if (chantShare > 0 && random.nextDouble() < chantShare) {
+            return "come on you reds";
           }
           String topicWords = random.nextDouble() < share ? drawWords(topic, 12, 2) : "";
           return topicWords + drawWords("w", 3000, 5);

@@ -23,11 +23,10 @@ import java.util.stream.Stream;
  * @param ignoredEvents further names that are accepted and have no effect; "*" accepts every name
  * @param keywords words that are also counted together, so that a rise spread over them is detected
  *     sooner; words outside this list are detected too
- * @param minKeywordShare smallest share of a match's messages with surging tokens that fires
- * @param minSentimentSwing smallest change of the mean lexicon score that fires
- * @param noiseMargin multiple of a match's noise floor, the share of its messages with surging
- *     tokens at ordinary times, that is added to the text thresholds; 0 adds nothing
- * @param warningShare share of a match's messages with surging tokens at which a signal is strong
+ * @param minKeywordShare smallest share of a match's messages on a new topic that fires
+ * @param noiseMargin multiple of a match's noise floor, the share of its messages on a new
+ *     topic at ordinary times, that is added to the text thresholds; 0 adds nothing
+ * @param warningShare share of a match's messages on a new topic at which a signal is strong
  * @param minWarningDuration time for which a text signal must stay near its peak if its alert is to
  *     outlast it; 0s treats every firing as a full warning
  * @param maxSilence time after a text warning stops firing at which its alert ends. Unset by
@@ -43,7 +42,6 @@ public record SignalsConfig(
     List<String> ignoredEvents,
     List<String> keywords,
     double minKeywordShare,
-    double minSentimentSwing,
     double noiseMargin,
     double warningShare,
     Duration minWarningDuration,
@@ -58,10 +56,9 @@ public record SignalsConfig(
           List.of(),
           List.of("goal", "gol", "golazo", "penalty", "penal", "red", "roja", "foul", "scores"),
           0.04,
+          5,
           0.1,
-          14,
-          0.1,
-          Duration.ofSeconds(6),
+          Duration.ofMillis(6500),
           Optional.empty());
 
   public SignalsConfig {
@@ -78,7 +75,6 @@ public record SignalsConfig(
         minKeywordShare > 0 && minKeywordShare <= 0.4,
         "min_keyword_share",
         "must be greater than 0 and at most 0.4");
-    ConfigChecks.requirePositive(minSentimentSwing, "min_sentiment_swing");
     ConfigChecks.require(
         noiseMargin >= 0 && noiseMargin <= 100, "noise_margin", "must be between 0 and 100");
     ConfigChecks.require(

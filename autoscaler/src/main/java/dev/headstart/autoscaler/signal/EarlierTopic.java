@@ -1,0 +1,53 @@
+package dev.headstart.autoscaler.signal;
+
+/**
+ * Predicts the share of a topic that is already known, such as the reactions to a burst, if no new
+ * warning adds to it. Not thread-safe.
+ *
+ * <p>The prediction is the share's slow average, corrected for the fall of the rate since then. The
+ * correction's slope is measured, because reactions need not fade with the rate.
+ */
+final class EarlierTopic {
+  private static final double AVERAGED_INTERVALS = 120;
+  // A smaller fall below the prediction may be sampling noise.
+  private static final double TOLERATED_FALL = 0.05;
+
+  private final MovingAverage latestShare = new MovingAverage(400);
+  private double firstShare;
+  private double firstOrdinaryShare;
+  private double meanShare;
+  private double meanOrdinaryShare;
+  private double expectedShare;
+
+  /**
+   * Adds one interval.
+   *
+   * @param ordinaryShare the match's rate before the burst, as a share of its rate now
+   * @param settled if false, the topic is still rising, and the prediction restarts
+   */
+  void addInterval(int topicCount, int textCount, double ordinaryShare, boolean settled) {
+    latestShare.addValue(topicCount / Math.max(1.0, textCount), Math.min(textCount, 25));
+    double share = latestShare.getMean();
+    if (!settled) {
+      firstShare = share;
+      meanShare = share;
+      firstOrdinaryShare = ordinaryShare;
+      meanOrdinaryShare = ordinaryShare;
+    }
+    meanShare += textCount == 0 ? 0 : ((double) topicCount / textCount - meanShare) / AVERAGED_INTERVALS;
+    meanOrdinaryShare += (ordinaryShare - meanOrdinaryShare) / AVERAGED_INTERVALS;
+    double slope =
+        (firstShare - meanShare) / (Math.max(0, meanOrdinaryShare - firstOrdinaryShare) + 0.01);
+    double fall = Math.max(0, Math.min(slope, 1)) * Math.max(0, ordinaryShare - meanOrdinaryShare);
+    meanShare = Math.min(meanShare, share + fall + TOLERATED_FALL);
+    expectedShare = meanShare - fall;
+  }
+
+  /** Returns the part of the context in a mixture with the baseline that has the expected share. */
+  double computeContextWeight(TextHistory history) {
+    char feature = FeatureExtractor.Group.NEW_TOPIC.feature;
+    double baselineShare = history.baseline.getShare(feature);
+    double contextExcess = Math.max(0, history.context.getShare(feature) - baselineShare);
+    return Math.min(1, (Math.max(0, expectedShare - baselineShare) + 0.01) / (contextExcess + 0.01));
+  }
+}

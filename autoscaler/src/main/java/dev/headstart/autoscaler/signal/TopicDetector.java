@@ -1,0 +1,102 @@
+package dev.headstart.autoscaler.signal;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A CUSUM test for a new topic among a match's texts. Not thread-safe.
+ *
+ * <p>It sums the log-likelihood ratio of a raised share of the topic against a tolerated share, and
+ * so fires after as many texts as the signal's strength requires.
+ */
+final class TopicDetector {
+  private static final double THRESHOLD = 6;
+  private static final double MAX_STRENGTH = 1.5;
+  // Evidence that takes minutes to accumulate is no warning.
+  private static final double LEAK_PER_INTERVAL = 0.1;
+  // A test for a small share gains little from each text of a large topic in common words.
+  private static final double LARGE_TOPIC_SHARE = 0.22;
+  // A diluted warning has few texts, and the higher sensitivity applies only for a minute or two.
+  private static final double DILUTED_SENSITIVITY_GAIN = 0.8;
+
+  /**
+   * Shares of a match's texts.
+   *
+   * @param firing the smallest share of a topic that fires
+   * @param strong the share at which a firing can be confirmed
+   * @param noise a share that is added to both
+   * @param dilution the share of the texts that are no reactions, which may be all that a warning replaces
+   */
+  record Thresholds(double firing, double strong, double noise, double dilution) {}
+
+  final TopicModel model;
+  private final FiringTracker tracker;
+  // Both span 1 to 3 s, depending on the number of texts.
+  private final MovingAverage excessShare = new MovingAverage(100);
+  private final MovingAverage referenceShare = new MovingAverage(100);
+  private double smallTopicEvidence;
+  private double largeTopicEvidence;
+
+  TopicDetector(TopicModel model, FiringTracker tracker) {
+    this.model = model;
+    this.tracker = tracker;
+  }
+
+  /**
+   * Tests one interval's texts, which must not be in the history yet.
+   *
+   * @param mayFire if false, only the strength and the share are updated
+   */
+  void addTexts(
+      List<char[]> texts, double contextWeight, Thresholds thresholds, boolean mayFire, long nowMs) {
+    double[] ratios = new double[texts.size()];
+    if (!texts.isEmpty()) {
+      model.fitWeights(contextWeight);
+      Arrays.setAll(ratios, index -> model.computeLikelihoodRatio(texts.get(index)));
+      double reference = model.measureReferenceShare();
+      double weight = Math.max(8, Math.min(texts.size(), 30));
+      referenceShare.addValue(reference, weight);
+      excessShare.addValue(model.measureTopicShare(texts) - reference, weight);
+    }
+    // With this ratio, the evidence for a topic of rare tokens grows above thresholds.firing().
+    double smallShare = 2.2 * thresholds.dilution() * thresholds.firing();
+    smallTopicEvidence = addEvidence(smallTopicEvidence, ratios, smallShare, thresholds);
+    largeTopicEvidence = addEvidence(largeTopicEvidence, ratios, Math.max(smallShare, LARGE_TOPIC_SHARE), thresholds);
+    tracker.addInterval(
+        mayFire ? getStrength() : 0, getShare(), thresholds.strong() + thresholds.noise(), texts.size(), nowMs);
+  }
+
+  void resetEvidence(long nowMs) {
+    smallTopicEvidence = 0;
+    largeTopicEvidence = 0;
+    excessShare.addValue(0, Double.MAX_VALUE);
+    tracker.addInterval(0, 0, 1, 0, nowMs);
+  }
+
+  /** Returns the evidence, normalized so that the test fires at 1. */
+  double getStrength() {
+    return Math.max(smallTopicEvidence, largeTopicEvidence) / THRESHOLD;
+  }
+
+  /** Returns the share of the latest texts that the topic has replaced. */
+  double getShare() {
+    return Math.max(0, excessShare.getMean()) / Math.max(0.5, 1 - referenceShare.getMean());
+  }
+
+  Optional<TextFiring> getFiring() {
+    return tracker.getFiring();
+  }
+
+  /** Returns the new sum of the test for a topic of {@code topicShare}. */
+  private static double addEvidence(double sum, double[] ratios, double topicShare, Thresholds thresholds) {
+    double toleratedShare = thresholds.dilution() * Math.max(thresholds.firing() / 3, topicShare / 8) + thresholds.noise();
+    double raisedShare = Math.min(0.95, topicShare + 1.5 * thresholds.noise());
+    double evidence = -thresholds.dilution() * LEAK_PER_INTERVAL;
+    for (double ratio : ratios) {
+      evidence += Math.log((1 + raisedShare * (ratio - 1)) / (1 + toleratedShare * (ratio - 1)));
+    }
+    double sensitivity = 1 + DILUTED_SENSITIVITY_GAIN * (1 - thresholds.dilution());
+    return Math.max(0, Math.min(sum + sensitivity * evidence, MAX_STRENGTH * THRESHOLD));
+  }
+}

@@ -1,0 +1,46 @@
+package dev.headstart.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.simulator.FailureSearch.BurstResult;
+import dev.headstart.workload.generator.SearchOptions;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+class FailureSearchTest {
+  private static final SearchOptions QUICK =
+      new SearchOptions(List.of(), Optional.empty(), Optional.empty(), Optional.of(100));
+
+  private static List<BurstResult> listFailures(
+      long firstSeed, long lastSeed, SearchOptions options, HeadstartConfig config) {
+    return LongStream.rangeClosed(firstSeed, lastSeed)
+        .parallel()
+        .mapToObj(seed -> FailureSearch.runNight(seed, options, config))
+        .flatMap(List::stream)
+        .filter(burst -> !burst.failedWindows().isEmpty())
+        .toList();
+  }
+
+  @Test
+  void findsNoFailureInTheFirstNights() {
+    assertThat(listFailures(1, 4, QUICK, HeadstartConfig.DEFAULTS)).isEmpty();
+  }
+
+  @Test
+  @Tag("long")
+  void findsNoFailureAtAnyTextRate() {
+    assertThat(listFailures(1, 16, SearchOptions.NONE, HeadstartConfig.DEFAULTS)).isEmpty();
+  }
+
+  @Test
+  void findsTheFailuresOfAPolicyWithoutTextSignals() {
+    HeadstartConfig eventsOnly =
+        HeadstartConfig.DEFAULTS.with(
+            "autoscaler.signals", "{sentiment: false, keyword_velocity: false}");
+    assertThat(listFailures(1, 1, QUICK, eventsOnly)).isNotEmpty();
+  }
+}
