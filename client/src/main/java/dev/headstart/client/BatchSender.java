@@ -70,7 +70,7 @@ public final class BatchSender {
         outcomeUnknown = false;
         return new Outcome(response.getField("accepted").intValue(), null);
       }
-      if (response.status == 202 && response.getField("observed").isInt()) {
+      if (isShadowAnswer(response)) {
         outcomeUnknown = false;
         if (!transport.allowsShadow) {
           throw response.toException();
@@ -97,7 +97,7 @@ public final class BatchSender {
         }
       }
       Response cancellation = cancelSequence(failover);
-      if (isAcknowledgement(cancellation)) {
+      if (isAcknowledgement(cancellation) || isShadowAnswer(cancellation)) {
         outcomeUnknown = false;
         if (abandons) {
           return new Outcome(0, response.getField("reason").asText("unknown"));
@@ -128,6 +128,10 @@ public final class BatchSender {
 
   private static boolean isAcknowledgement(Response response) {
     return response.isSuccess() && response.getField("accepted").isInt();
+  }
+
+  private static boolean isShadowAnswer(Response response) {
+    return response.status == 202 && response.getField("observed").isInt();
   }
 
   private static void delayRetry(Failover failover, Response refusal) throws IOException {

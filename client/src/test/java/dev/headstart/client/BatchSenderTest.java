@@ -26,6 +26,19 @@ class BatchSenderTest {
   private static final byte[] BODY = "body".getBytes(UTF_8);
 
   @Test
+  void cancelsARejectedBatchOnAShadowCluster() throws IOException {
+    Reply observed = replyWith(202, "{\"observed\":0}");
+    try (StubBroker broker = new StubBroker(observed, replyWith(400, "{}"), observed);
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker))) {
+      client.allowShadowCluster();
+      BatchSender sender = client.createBatchSender("p");
+      sender.sendBatch(BODY, 4, RETRY);
+      assertThatThrownBy(() -> sender.sendBatch(BODY, 4, RETRY)).hasMessageContaining("HTTP 400");
+      assertThat(sender.isOutcomeUnknown()).isFalse();
+    }
+  }
+
+  @Test
   void resendsTheSameBytesUnderTheSameSequence() throws IOException {
     try (StubBroker broker =
             new StubBroker(replyWith(503, ""), replyWith(408, ""), REFUSED, ACCEPTED);

@@ -93,10 +93,10 @@ final class ClusterConnection implements AutoCloseable {
     throw new InterruptedException("the connection is closed");
   }
 
-  /** Sends an idempotent request with the produce role. */
-  void sendRequest(String method, String target, byte[] body)
+  /** Sends an idempotent request with the produce role, and returns the response's body. */
+  byte[] sendRequest(String method, String target, byte[] body)
       throws RequestRejectedException, InterruptedException {
-    retryCall(
+    return retryCall(
         connected ->
             connected.requestJson(Role.PRODUCE, method, target, body, config.attemptTimeout()));
   }

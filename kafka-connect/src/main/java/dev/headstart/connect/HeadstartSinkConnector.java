@@ -15,6 +15,7 @@ import org.apache.kafka.connect.sink.SinkConnector;
 public final class HeadstartSinkConnector extends SinkConnector {
   static final String EVENT_TOPICS = "headstart.event.topics";
   static final String PRODUCER_PREFIX = "headstart.producer.prefix";
+  static final String SHADOW = "headstart.shadow";
   static final String LAG_CONSUMER_PREFIX = "headstart.lag.consumer.";
   static final ConfigDef SETTINGS =
       ClusterConnection.defineSettings()
@@ -29,6 +30,8 @@ public final class HeadstartSinkConnector extends SinkConnector {
               List.of(),
               Importance.MEDIUM,
               "Those of 'topics' that hold match events instead of messages.")
+          .define(SHADOW, ConfigDef.Type.BOOLEAN, false, Importance.LOW,
+              "Whether to commit the offsets of messages that a shadow cluster has observed, but not saved.")
           .define(
               PRODUCER_PREFIX,
               ConfigDef.Type.STRING,

@@ -1,5 +1,10 @@
 package dev.headstart.connect;
 
+import org.apache.kafka.connect.errors.ConnectException;
+import dev.headstart.client.RequestRejectedException;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.headstart.client.Role;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,6 +27,7 @@ import org.apache.kafka.connect.sink.SinkTask;
  */
 @SuppressWarnings("NullAway.Init") // Connect calls start() first.
 public final class HeadstartSinkTask extends SinkTask {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final long POLL_TIMEOUT_MS = 20;
 
   /** A successor skips saved records anyway; frequent commits keep Kafka's lag metrics true. */
@@ -37,6 +43,7 @@ public final class HeadstartSinkTask extends SinkTask {
   private DeadLetterQueue deadLetters;
   private List<String> eventTopics;
   private String producerPrefix;
+  private boolean allowsShadow;
   private long lastCommitNs = System.nanoTime();
 
   @Override
@@ -47,6 +54,7 @@ public final class HeadstartSinkTask extends SinkTask {
     producerPrefix =
         Objects.requireNonNullElse(
             settings.getString(HeadstartSinkConnector.PRODUCER_PREFIX), properties.get("name"));
+    allowsShadow = settings.getBoolean(HeadstartSinkConnector.SHADOW);
     deadLetters = new DeadLetterQueue(context.errantRecordReporter());
     connection = new ClusterConnection(settings, Role.PRODUCE);
     lagReporter =
@@ -70,7 +78,7 @@ public final class HeadstartSinkTask extends SinkTask {
                   producerId,
                   buffer,
                   lagReporter.addPartition(partition),
-                  connection::sendRequest,
+                  this::sendBatch,
                   deadLetters);
       assignments.put(
           partition, new Assignment(buffer, threads.startLoop(partition.toString(), forwarder)));
@@ -139,6 +147,26 @@ public final class HeadstartSinkTask extends SinkTask {
   @Override
   public String version() {
     return ClusterConnection.PLUGIN_VERSION;
+  }
+
+  /** A 2xx from a shadow cluster or from another server must not advance the committed offset. */
+  private void sendBatch(String method, String target, byte[] body)
+      throws RequestRejectedException, InterruptedException {
+    JsonNode answer;
+    try {
+      answer = MAPPER.readTree(connection.sendRequest(method, target, body));
+    } catch (RequestRejectedException e) {
+      throw e;
+    } catch (IOException e) {
+      answer = MAPPER.missingNode();
+    }
+    if (answer.has("observed") && !allowsShadow) {
+      throw new ConnectException(
+          "this is a shadow cluster, which saves no message; to mirror the topic to it, set "
+              + HeadstartSinkConnector.SHADOW + "=true");
+    } else if (!answer.has("observed") && !answer.has("accepted")) {
+      throw new ConnectException("the response to " + target + " is not an acknowledgement of a Headstart broker");
+    }
   }
 
   private void controlConsumer(TopicPartition partition, PartitionBuffer buffer) {
