@@ -74,6 +74,7 @@ public final class ReportCommand implements Callable<Integer> {
             + parameters.get("from")
             + " to "
             + parameters.get("to")
+            + (report.mode().equals("shadow") ? ", on a shadow cluster" : "")
             + (parameters.containsKey("ended_early") ? "; " + parameters.get("ended_early") : ""));
     MatchStatement statement = match == null ? null : MatchStatement.of(report, match);
     if (output.file != null) {

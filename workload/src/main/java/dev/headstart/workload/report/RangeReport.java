@@ -1,5 +1,8 @@
 package dev.headstart.workload.report;
 
+import dev.headstart.core.control.Refusal;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
@@ -14,7 +17,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A message counts in the second in which a broker first saw it, with the time from then to its
  * score. A refused message is late, even if a retry saved it. While the cluster cannot take
  * messages they wait unseen in the producers, so a match is assumed to have continued at its
- * previous rate, and that many of its next messages are moved back to the outage.
+ * previous rate, and that many of its next messages are moved back to the outage. A batch that is
+ * refused below the ceiling, or saved slowly, blocks its producer likewise.
  */
 public final class RangeReport {
   /** The name of the parameter that holds the Unix time of the first second. */
@@ -45,6 +48,9 @@ public final class RangeReport {
 
   private static final int RATE_WINDOW_S = 10;
   private static final int MAX_CATCH_UP_S = 60;
+
+  /** The history that is read on each side of the range, for the outages that cross its ends. */
+  private static final int MARGIN_S = 15 * 60;
 
   /** Brokers store the notes of a second, and score its messages, in about this time. */
   private static final long SETTLING_TIME_MS = 2500;
@@ -88,7 +94,8 @@ public final class RangeReport {
   private final int durationS;
   private final ReportBuilder report;
   private final Map<String, NavigableMap<Integer, List<Cohort>>> cohortsByMatch = new HashMap<>();
-  private final BitSet availableSeconds = new BitSet();
+  private final NavigableSet<Integer> availableSeconds = new TreeSet<>();
+  private final Map<String, NavigableSet<Integer>> blockedSecondsByMatch = new HashMap<>();
   private final Set<Object> seenItems = new HashSet<>();
   private final List<Report.Decision> decisions = new ArrayList<>();
   private HistoryNote.@Nullable Sample openingSample;
@@ -120,9 +127,12 @@ public final class RangeReport {
               + Instant.ofEpochMilli(toMs));
     }
     List<LatencyPage.Row> rows = new ArrayList<>();
+    long nowSecond = status.timeMs() / 1000;
     long settledSecond =
-        Math.min(requestedEndSecond + SETTLING_TIME_MS / 1000, status.timeMs() / 1000 + 3);
-    long finalEndSecond = startSecond;
+        Math.max(
+            Math.min(requestedEndSecond + SETTLING_TIME_MS / 1000, nowSecond + 3),
+            Math.min(requestedEndSecond + MARGIN_S, nowSecond - 3));
+    long finalEndSecond = Math.max(0, startSecond - MARGIN_S);
     while (finalEndSecond < settledSecond) {
       LatencyPage page = source.readLatencies(finalEndSecond);
       if (page.nextSecond() == finalEndSecond
@@ -132,7 +142,7 @@ public final class RangeReport {
       page.rows().stream().filter(row -> row.second() < settledSecond).forEach(rows::add);
       finalEndSecond = page.nextSecond();
     }
-    int durationS = (int) (Math.min(requestedEndSecond, finalEndSecond) - startSecond);
+    int durationS = (int) Math.max(0, Math.min(requestedEndSecond, finalEndSecond) - startSecond);
     ReportBuilder report =
         new ReportBuilder(
             status.parameters().shadow() ? "shadow" : "live",
@@ -178,15 +188,14 @@ public final class RangeReport {
           -1,
           row.count() - row.countsByLatencyMs().values().stream().mapToLong(count -> count).sum());
     }
-    // The second before the range has the opening sample, and the one after it the last events.
     NotePage page = new NotePage(List.of(), 0, false);
     while (!page.complete()) {
       page =
           source.readNotes(
-              Math.max(0, startMs - 1000), startMs + (durationS + 1) * 1000L, page.next());
+              Math.max(0, startMs - MARGIN_S * 1000L), startMs + (durationS + MARGIN_S) * 1000L, page.next());
       page.notes().stream()
           .filter(note -> seenItems.add(note.timeMs() + ":" + note.brokerId()))
-          .forEach(this::addNote);
+          .forEach(note -> addNote(note, deadlineMs));
     }
     if (openingSample == null || latestSample == null || durationS == 0) {
       throw new InvalidInputException(
@@ -197,7 +206,7 @@ public final class RangeReport {
     decisions.stream()
         .sorted(Comparator.comparingLong(Report.Decision::timeMs))
         .forEach(report::addDecision);
-    report.setParameter("unrecorded_s", durationS - availableSeconds.cardinality());
+    report.setParameter("unrecorded_s", durationS - availableSeconds.subSet(0, durationS).size());
     cohortsByMatch.forEach(
         (match, cohorts) -> {
           moveMessagesToOutages(match, cohorts, deadlineMs);
@@ -211,14 +220,21 @@ public final class RangeReport {
         Optional.empty());
   }
 
-  private void addNote(HistoryNote note) {
+  private void addNote(HistoryNote note, long deadlineMs) {
     int second = toSecond(note.timeMs());
-    if (note.sample() != null && second < durationS) {
+    if (note.sample() != null && !note.sample().problems().contains("shard_unavailable")) {
+      availableSeconds.add(second);
+    }
+    // The second before the range has the opening sample.
+    if (note.sample() != null && second >= -1 && second < durationS) {
       addSample(second, note.sample());
     }
-    for (HistoryNote.Traffic traffic :
-        isInRange(second) ? note.traffic() : List.<HistoryNote.Traffic>of()) {
-      if (traffic.countRefused() > 0) {
+    for (HistoryNote.Traffic traffic : note.traffic()) {
+      if (traffic.refused().keySet().stream().anyMatch(reason -> reason != Refusal.Reason.CEILING)
+          || traffic.countsByWaitMs().keySet().stream().anyMatch(waitMs -> waitMs >= deadlineMs)) {
+        getBlockedSeconds(traffic.match()).add(second);
+      }
+      if (isInRange(second) && traffic.countRefused() > 0) {
         report.addOffered(traffic.match(), second, traffic.countRefused());
         report.addRefused(traffic.match(), second, traffic.countRefused());
         traffic
@@ -254,7 +270,7 @@ public final class RangeReport {
                                 addMessages(
                                     traffic.match(),
                                     taken.addWait(
-                                        Math.max(0, (int) (second - waitMs / 1000)), waitMs))));
+                                        (int) (second - waitMs / 1000), waitMs))));
       }
     }
     for (ClusterStatus.Event event : note.events()) {
@@ -285,7 +301,6 @@ public final class RangeReport {
     if (second < 0) {
       return;
     }
-    availableSeconds.set(second, !sample.problems().contains("shard_unavailable"));
     report.raiseCeiling(sample.ceiling());
     ClusterStatus.Workers workers = sample.workers();
     report.setFleet(
@@ -321,7 +336,7 @@ public final class RangeReport {
 
   /**
    * An outage of a match is a gap in its messages, longer than the deadline, in most of which the
-   * cluster was unavailable.
+   * cluster was unavailable, or in which one of its batches was blocked.
    */
   private void moveMessagesToOutages(
       String match, NavigableMap<Integer, List<Cohort>> cohorts, long deadlineMs) {
@@ -330,7 +345,8 @@ public final class RangeReport {
       int startS = previousS == null ? endS : previousS + 1;
       int gapS = endS - startS;
       if (gapS * 1000L < deadlineMs
-          || 2 * availableSeconds.get(startS, endS).cardinality() > gapS) {
+          || (2 * availableSeconds.subSet(startS, endS).size() > gapS
+   && getBlockedSeconds(match).subSet(startS - 1, endS + 1).isEmpty())) {
         continue;
       }
       // The last second before the gap has only a part of its messages.
@@ -354,7 +370,9 @@ public final class RangeReport {
         backlogCount = Math.max(backlogCount, excessCount);
       }
       for (int second = startS; second < endS && backlogCount > 0; second++) {
-        report.addProblem(second, OUTAGE);
+        if (isInRange(second)) {
+report.addProblem(second, OUTAGE);
+}
         long count = Math.min(rate, backlogCount);
         backlogCount -= count;
         for (Cohort taken : takeMessages(cohorts, endS, count)) {
@@ -362,6 +380,10 @@ public final class RangeReport {
         }
       }
     }
+  }
+
+  private NavigableSet<Integer> getBlockedSeconds(String match) {
+    return blockedSecondsByMatch.computeIfAbsent(match, key -> new TreeSet<>());
   }
 
   /** Removes and returns up to {@code count} messages, the earliest from {@code second} on. */
@@ -402,7 +424,7 @@ public final class RangeReport {
 
   private int toSecond(long timeMs) {
     return (int)
-        Math.max(-1, Math.min(Integer.MAX_VALUE / 2, Math.floorDiv(timeMs - startMs, 1000)));
+        Math.max(-MARGIN_S, Math.min(Integer.MAX_VALUE / 2, Math.floorDiv(timeMs - startMs, 1000)));
   }
 
   private boolean isInRange(int second) {

@@ -1,5 +1,10 @@
 package dev.headstart.workload.report;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,6 +40,54 @@ class RangeReportTest implements HistorySource {
   private final List<LatencyPage.Row> rows = new ArrayList<>();
   private long finalEndSecond = START_SECOND + DURATION_S + 10;
 
+  @ParameterizedTest
+  @CsvSource({"0, 35", "32, 92"})
+  void countsAnOutageAtAnEdgeOfTheRange(int fromS, int toS) throws IOException {
+    addSeconds(second -> second < 30 || second >= 38, RangeReportTest::countAroundGap);
+
+    Report report =
+        RangeReport.buildReport(
+            this, (START_SECOND + fromS) * 1000, (START_SECOND + toS) * 1000, Duration.ofHours(1));
+
+    assertThat(report.contractHeld()).isFalse();
+    assertThat(report.totals().offered()).isEqualTo((toS - fromS) * 1000L);
+  }
+
+  @Test
+  void replacesAnEarlierStatement(@TempDir Path directory) throws IOException {
+    addSeconds(second -> true, second -> 1000);
+    Path file = directory.resolve("m1.json");
+    ReportFiles.writeStatement(MatchStatement.of(buildReport(), "m1"), file);
+    String expected = Files.readString(file);
+
+    ReportFiles.writeStatement(MatchStatement.of(buildReport(), "m1"), file);
+
+    assertThat(file).hasContent(expected);
+  }
+
+  @Test
+  void countsTheMessagesThatWaitedBehindARefusedBatchAsLate() throws IOException {
+    addSeconds(second -> true, RangeReportTest::countAroundGap);
+    notes.add(
+        createTrafficNote(
+            30,
+            new HistoryNote.Traffic("m1", 100, Map.of(Refusal.Reason.DISK, 100L), 0, Map.of(), null)));
+    notes.add(
+        createTrafficNote(38, new HistoryNote.Traffic("m1", 0, Map.of(), 100, Map.of(), null)));
+
+    assertThat(buildReport().totals().late()).isBetween(6000L, 8100L);
+  }
+
+  @Test
+  void countsTheMessagesThatWaitedBehindASlowBatchAsLate() throws IOException {
+    addSeconds(second -> true, RangeReportTest::countAroundGap);
+    notes.add(
+        createTrafficNote(
+            38, new HistoryNote.Traffic("m1", 0, Map.of(), 0, Map.of(8000L, 100L), null)));
+
+    assertThat(buildReport().totals().late()).isBetween(6000L, 8100L);
+  }
+
   @Test
   void countsARefusedMessageOnceAndAsLateAlthoughItsRetryWasOnTime() throws IOException {
     addSeconds(second -> true, second -> second == 71 ? 1800 : 1000);
@@ -68,10 +121,7 @@ class RangeReportTest implements HistorySource {
 
   @Test
   void countsTheMessagesThatWaitedInProducersDuringAnOutageAsLate() throws IOException {
-    IntPredicate isRunning = second -> second < 30 || second >= 38;
-    addSeconds(
-        isRunning,
-        second -> !isRunning.test(second) ? 0 : second == 38 || second == 39 ? 5000 : 1000);
+    addSeconds(second -> second < 30 || second >= 38, RangeReportTest::countAroundGap);
 
     Report report = buildReport();
 
@@ -145,7 +195,7 @@ class RangeReportTest implements HistorySource {
   @Override
   public NotePage readNotes(long fromMs, long toMs, long after) {
     int endIndex = Math.min(notes.size(), (int) after + 50);
-    return new NotePage(notes.subList((int) after, endIndex), endIndex, endIndex == notes.size());
+    return new NotePage(notes.subList((int) after, endIndex).stream().filter(note -> note.timeMs() >= fromMs && note.timeMs() < toMs).toList(), endIndex, endIndex == notes.size());
   }
 
   @Override
@@ -194,6 +244,11 @@ class RangeReportTest implements HistorySource {
       int count = messageCount.applyAsInt(second);
       rows.add(new LatencyPage.Row(START_SECOND + second, "m1", count, Map.of(100, count)));
     }
+  }
+
+  /** The messages of seconds 30 to 37 arrive in seconds 38 and 39. */
+  private static int countAroundGap(int second) {
+    return second < 30 || second >= 40 ? 1000 : second < 38 ? 0 : 5000;
   }
 
   private static HistoryNote createTrafficNote(int second, HistoryNote.Traffic traffic) {
