@@ -1,5 +1,6 @@
 package dev.headstart.cli;
 
+import dev.headstart.cli.common.NodeOptions;
 import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.worker.process.InstanceId;
@@ -30,6 +31,6 @@ final class WorkerNodeCommand implements Runnable {
                 () ->
                     new InvalidInputException(
                         "--instance-id must be AGENT_NAME--WORKER_ID, found '" + instanceId + "'"));
-    RemoteWorker.run(id, WorkerSettings.fromConfig(configOptions.loadConfig()));
+    RemoteWorker.run(id, WorkerSettings.fromConfig(NodeOptions.prepareLogging(configOptions.loadConfig())));
   }
 }

@@ -1,5 +1,6 @@
 package dev.headstart.broker.http;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -47,7 +48,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
    * What is common to connections.
    *
    * @param responseBudget bounds the complete responses that clients have not yet read
-   * @param keepAlive false to close the connection after its first response
+   * @param keepAlive whether the connection may stay open after the response to a request
    * @param statusListener receives the status of each response
    */
   record Settings(
@@ -55,7 +56,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       InFlightBudget responseBudget,
       Duration requestTimeout,
       Duration idleTimeout,
-      boolean keepAlive,
+      Predicate<HttpRequest> keepAlive,
       IntConsumer statusListener) {}
 
   private final Channel channel;
@@ -121,7 +122,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     try {
       if (message instanceof HttpRequest head) {
         request = head;
-        keepAlive = settings.keepAlive() && HttpUtil.isKeepAlive(head);
+        keepAlive = settings.keepAlive().test(head) && HttpUtil.isKeepAlive(head);
         scheduleTimeout(settings.requestTimeout());
       }
       if (message.decoderResult().isFailure()) {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.http;
 
+import io.netty.handler.codec.http.HttpRequest;
 import dev.headstart.broker.http.ConnectionHandler.Settings;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
@@ -78,7 +79,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
             responseBudget,
             limits.requestTimeout(),
             limits.idleTimeout(),
-            true,
+            this::mayKeepAlive,
             statusCounter);
     excessSettings =
         new Settings(
@@ -89,7 +90,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
             responseBudget,
             EXCESS_CONNECTION_TIMEOUT,
             EXCESS_CONNECTION_TIMEOUT,
-            false,
+            request -> false,
             statusCounter);
     Gauge.builder("headstart.http.connections", connectionCount::get).register(meters);
     Gauge.builder("headstart.http.in.flight.bytes", budget::getReservedBytes).register(meters);
@@ -113,6 +114,15 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
     channel
         .pipeline()
         .addLast(new ConnectionHandler(channel, excessCount > 0 ? excessSettings : normalSettings));
+  }
+
+  /**
+   * Readers of matches and scores may number thousands, and one that polls, or retries a 503, would
+   * hold its connection indefinitely. The last quarter of the connections is left to producers.
+   */
+  private boolean mayKeepAlive(HttpRequest request) {
+    return connectionCount.get() <= maxConnections - maxConnections / 4
+        || !(request.uri().startsWith("/v1/matches") || request.uri().startsWith("/v1/scores"));
   }
 
   private static CorsConfig createCorsConfig(List<String> origins) {

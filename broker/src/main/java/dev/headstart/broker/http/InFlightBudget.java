@@ -12,10 +12,16 @@ final class InFlightBudget {
   }
 
   boolean tryReserveBytes(long byteCount) {
+    return tryReserveBytes(byteCount, 0);
+  }
+
+  /** Fails unless {@code headroomBytes} of the limit remain free afterwards. */
+  boolean tryReserveBytes(long byteCount, long headroomBytes) {
+    long maxBytes = limitBytes - headroomBytes;
     long before =
         reservedBytes.getAndUpdate(
-            used -> used + byteCount <= limitBytes ? used + byteCount : used);
-    return before + byteCount <= limitBytes;
+            used -> used + byteCount <= maxBytes ? used + byteCount : used);
+    return before + byteCount <= maxBytes;
   }
 
   void releaseBytes(long byteCount) {

@@ -23,6 +23,9 @@ final class RequestBody {
   /** Bodies up to this size bypass the budget, so message load never refuses a match event. */
   private static final int UNMETERED_BYTES = 4096;
 
+  /** Larger bodies leave part of the budget free, so a few stalled uploads cannot take it all. */
+  private static final int SMALL_BODY_BYTES = 256 << 10;
+
   private static final Refusal BUDGET_REFUSAL = new Refusal(Refusal.Reason.CAPACITY, 250);
   private static final int INFLATER_BUFFER_BYTES = 16 << 10;
   private static final byte[] EMPTY = new byte[0];
@@ -101,13 +104,18 @@ final class RequestBody {
     }
     int capacity = (int) Math.min(maxBytes, Math.max(requiredBytes, 2L * bytes.length));
     long addedBytes = countMeteredBytes(capacity) - countMeteredBytes(bytes.length);
-    if (!budget.tryReserveBytes(addedBytes)) {
+    if (!budget.tryReserveBytes(addedBytes, capacity > SMALL_BODY_BYTES ? getHeadroomBytes() : 0)) {
       String detail = "the request bodies in flight on this broker reach limits.max_in_flight_size";
       throw new BodyRefusedException(
           refusalHandler.apply(ApiException.ofRefusal(BUDGET_REFUSAL, detail).getResponse()));
     }
     reservedBytes += addedBytes;
     bytes = Arrays.copyOf(bytes, capacity);
+  }
+
+  /** The largest body must still fit, both compressed and decompressed. */
+  private long getHeadroomBytes() {
+    return Math.min(budget.getLimitBytes() / 8, budget.getLimitBytes() - 2L * maxBytes);
   }
 
   private static long countMeteredBytes(int capacity) {

@@ -81,16 +81,19 @@ final class BatchWriter {
     long waitMs =
         TimeUnit.NANOSECONDS.toMillis(
             System.nanoTime() - recentBatches.getArrivalNs(id.producer(), id.sequence()));
-    gate.recordSave(batch.getMessageCountsByMatch(), refusals.removeRefusal(id), waitMs);
+    if (recentBatches.recordSave(id.producer(), id.sequence())) {
+      gate.recordSave(batch.getMessageCountsByMatch(), refusals.removeRefusal(id), waitMs);
+    }
   }
 
   private CompletableFuture<Void> admitAndSave(BatchId id, ParsedBatch batch, boolean isReported) {
     boolean isLarge = gate.isLargeBatch(batch);
+    boolean isFirstAttempt = recentBatches.recordAttempt(id.producer(), id.sequence());
     if (batch.getMessageCount() == 0
         || isSequenceUsed(id.sequence(), shards.findLatestBatchLocally(id.producer()))) {
       return registerAndAppend(id, compressBlocks(id, batch), isLarge);
     }
-    if (!isReported && recentBatches.recordAttempt(id.producer(), id.sequence())) {
+    if (isFirstAttempt && !isReported) {
       gate.sampleBatch(batch);
     }
     Optional<Refusal> refusal = admitBatch(batch, isLarge);
@@ -107,9 +110,11 @@ final class BatchWriter {
   }
 
   /** Takes a batch through sampling and admission only, as a shadow cluster does. */
-  void observeBatch(BatchId id, ParsedBatch batch) {
+  void observeBatch(BatchId id, ParsedBatch batch, boolean isReported) {
     if (recentBatches.recordAttempt(id.producer(), id.sequence())) {
+      if (!isReported) {
       gate.sampleBatch(batch);
+      }
       gate.admitBatch(batch)
           .ifPresent(
               refusal ->

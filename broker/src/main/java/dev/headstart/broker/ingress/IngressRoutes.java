@@ -14,7 +14,6 @@ import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.LimitsConfig;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
@@ -67,8 +66,9 @@ public final class IngressRoutes implements RouteHandler {
     ParsedBatch batch = ParsedBatch.parseBody(body, limits, shardCount);
     estimator.recordBatch(request, batch.getMessageCountsByMatch());
     BatchId id = new BatchId(producer, sequence, BODY_HASH.hash(body, 0, body.length, 0));
+    boolean isReported = request.getFlag("reported", false);
     if (isShadow) {
-      writer.observeBatch(id, batch);
+      writer.observeBatch(id, batch, isReported);
       return completedFuture(
           ApiResponse.ofJson(
               202,
@@ -79,7 +79,7 @@ public final class IngressRoutes implements RouteHandler {
     }
     ApiResponse acknowledgement = ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()));
     return writer
-        .saveBatch(id, batch, request.getQueryParameter("reported").equals(Optional.of("true")))
+        .saveBatch(id, batch, isReported)
         .thenApply(saved -> acknowledgement);
   }
 

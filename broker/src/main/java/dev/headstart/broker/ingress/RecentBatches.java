@@ -1,5 +1,6 @@
 package dev.headstart.broker.ingress;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class RecentBatches {
   private static final int SLOT_COUNT = 1 << 16;
 
-  private record FirstAttempt(String producer, long sequence, long arrivalNs) {}
+  private record FirstAttempt(String producer, long sequence, long arrivalNs, AtomicBoolean isSaved) {}
 
   private final AtomicReferenceArray<FirstAttempt> attempts =
       new AtomicReferenceArray<>(SLOT_COUNT);
@@ -21,8 +22,14 @@ final class RecentBatches {
     if (findAttempt(producer, sequence) != null) {
       return false;
     }
-    attempts.set(getSlot(producer), new FirstAttempt(producer, sequence, System.nanoTime()));
+    attempts.set(getSlot(producer), new FirstAttempt(producer, sequence, System.nanoTime(), new AtomicBoolean()));
     return true;
+  }
+
+  /** Returns false if another attempt of the batch has already been recorded as saved. */
+  boolean recordSave(String producer, long sequence) {
+    FirstAttempt attempt = findAttempt(producer, sequence);
+    return attempt == null || !attempt.isSaved().getAndSet(true);
   }
 
   /** Forgets the attempt, and returns whether it was the producer's previous one. */

@@ -13,7 +13,7 @@ final class DescriptorBudget {
 
   private DescriptorBudget() {}
 
-  /** Returns {@code config} with a {@code limits.max_connections} that this process can afford. */
+  /** Returns {@code config} with limits on connections that this process can afford. */
   static HeadstartConfig limitConnections(HeadstartConfig config) {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
             && system.getMaxFileDescriptorCount() > 0
@@ -31,6 +31,8 @@ final class DescriptorBudget {
         config.limits().maxConnections(),
         availableCount,
         descriptorLimit);
-    return config.with("limits.max_connections", Long.toString(availableCount));
+    // Series take three quarters of the connections, so this leaves producers an eighth.
+    long consumerCount = Math.min(config.limits().maxConsumers(), availableCount / 8);
+    return config.with("limits.max_connections", Long.toString(availableCount)).with("limits.max_consumers", Long.toString(consumerCount));
   }
 }

@@ -1,5 +1,7 @@
 package dev.headstart.broker.http;
 
+import java.util.ArrayList;
+import java.util.List;
 import static dev.headstart.broker.http.TestServer.compressGzip;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -217,6 +219,26 @@ class HttpServerTest {
       assertThat(server.sendPut("/length/n", new byte[100]).statusCode()).isEqualTo(200);
     }
     deferred.complete(ApiResponse.ofJson(Map.of()));
+  }
+
+  @Test
+  void acceptsAnOrdinaryBatchWhileLargeUploadsStall() throws Exception {
+    server.close();
+    server = startServer(HeadstartConfig.DEFAULTS);
+    List<RawConnection> uploads = new ArrayList<>();
+    try {
+      for (int index = 0; index < 16; index++) {
+        RawConnection upload = server.openConnection();
+        uploads.add(upload);
+        upload.sendText(formatPut("/length/n", 8 << 20, "Expect: 100-continue\r\n"));
+        upload.readUntil("\r\n\r\n");
+      }
+      assertThat(server.sendPut("/length/n", new byte[100_000]).statusCode()).isEqualTo(200);
+    } finally {
+      for (RawConnection upload : uploads) {
+        upload.close();
+      }
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.headstart.broker.ingress;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,6 +41,7 @@ class IngressRoutesTest implements IngressGate {
   private final AtomicInteger sampledCount = new AtomicInteger();
   private final AtomicInteger observedSaveCount = new AtomicInteger();
   private final Map<Refusal.Reason, Double> refusedCounts = new ConcurrentHashMap<>();
+  private final List<Long> waitsMs = new CopyOnWriteArrayList<>();
   private final AtomicInteger partRoom = new AtomicInteger();
   private volatile Optional<Refusal> refusal = Optional.empty();
 
@@ -83,7 +85,9 @@ class IngressRoutesTest implements IngressGate {
       Refusal.Reason reason, Map<String, ? extends Number> countsByMatch) {}
 
   @Override
-  public void recordSave(Map<String, Integer> countsByMatch, boolean wasRefused, long waitMs) {}
+  public void recordSave(Map<String, Integer> countsByMatch, boolean wasRefused, long waitMs) {
+ waitsMs.add(waitMs);
+}
 
   @Override
   public void observeSave(CompletableFuture<?> save) {
@@ -107,6 +111,33 @@ class IngressRoutesTest implements IngressGate {
         body.getBytes(UTF_8),
         "Content-Type",
         "application/x-www-form-urlencoded");
+  }
+
+  @Test
+  void recordsTheWaitOfAReportedBatchOnce() throws Exception {
+    String target = "/v1/producers/p/batches/1?reported=true";
+    refusal = Optional.of(new Refusal(Refusal.Reason.CAPACITY, 100));
+    server.sendPut(target, BODY.getBytes(UTF_8));
+    Thread.sleep(50);
+    refusal = Optional.empty();
+
+    server.sendPut(target, BODY.getBytes(UTF_8));
+    server.sendPut(target, BODY.getBytes(UTF_8));
+
+    assertThat(sampledCount).hasValue(0);
+    assertThat(waitsMs).singleElement().satisfies(waitMs -> assertThat(waitMs).isGreaterThanOrEqualTo(50));
+  }
+
+  @Test
+  void shadowClusterDoesNotSampleAReportedBatch() throws Exception {
+    try (TestServer shadow = new TestServer(HeadstartConfig.DEFAULTS)) {
+      IngressRoutes.registerRoutes(
+          shadow.router, HeadstartConfig.DEFAULTS.with("cluster.shadow", "true"), shards, this, shadow.meters);
+
+      assertThat(shadow.sendPut("/v1/producers/p/batches/1?reported=true", BODY.getBytes(UTF_8)).statusCode())
+          .isEqualTo(202);
+      assertThat(sampledCount).hasValue(0);
+    }
   }
 
   @Test

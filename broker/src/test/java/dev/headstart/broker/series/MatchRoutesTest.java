@@ -83,6 +83,27 @@ class MatchRoutesTest {
   }
 
   @Test
+  void keepsConnectionsForProducersWhileRefusedFollowersRetry() throws Exception {
+    try (TestServer small =
+        new TestServer(HeadstartConfig.DEFAULTS.with("limits.max_connections", "4"))) {
+      MatchRoutes.registerRoutes(small.router, 4, shards, series, small.meters);
+      String target = "/v1/matches/m1/series?from_ms=900000";
+      List<InputStream> streams = new ArrayList<>();
+      for (int index = 0; index < 3; index++) {
+        streams.add(small.openStream(target).body());
+      }
+
+      assertThat(small.sendGet(target, "Accept", "text/event-stream").headers().firstValue("Connection"))
+          .hasValue("close");
+
+      small.waitForGauge("headstart.http.connections", 3);
+      for (InputStream stream : streams) {
+        stream.close();
+      }
+    }
+  }
+
+  @Test
   void sendsOnlyWholeIntervalsThatStartInTheRange() throws Exception {
     assertThat(readLines(SERIES + "&interval=20s"))
         .containsExactly(

@@ -8,6 +8,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DescriptorBudgetTest {
   @ParameterizedTest
+  @CsvSource({"1024, 64", "4096, 256"})
+  void leavesAnEighthOfTheConnectionsBesideAllStreams(long descriptorLimit, int expectedConsumers) {
+    assertThat(
+            DescriptorBudget.limitConnections(HeadstartConfig.DEFAULTS, descriptorLimit)
+                .limits()
+                .maxConsumers())
+        .isEqualTo(expectedConsumers);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1024, 512", "10000, 5904", "65536, 8000"})
   void leavesDescriptorsForTheReplicas(long descriptorLimit, int expectedConnections) {
     HeadstartConfig config = HeadstartConfig.DEFAULTS.with("limits.max_connections", "8000");

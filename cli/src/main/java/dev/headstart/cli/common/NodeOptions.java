@@ -26,7 +26,11 @@ public final class NodeOptions {
 
   /** Loads the configuration, and sets up the logging that every long-running node needs. */
   public HeadstartConfig prepareNode() {
-    HeadstartConfig config = loadConfig();
+    return prepareLogging(loadConfig());
+  }
+
+  /** Keeps logging from blocking, warns of expiring certificates, and returns {@code config}. */
+  public static HeadstartConfig prepareLogging(HeadstartConfig config) {
     NonBlockingErrorStream.install();
     config.security().getCredentials().ifPresent(CertificateMonitor::start);
     return config;
