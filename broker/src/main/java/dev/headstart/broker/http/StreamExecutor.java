@@ -22,7 +22,9 @@ final class StreamExecutor extends ThreadPoolExecutor {
   private final TimeSliceScheduler scheduler;
   private long sliceStartNs;
   private Backlog backlog = Backlog.NONE;
-  private boolean holdsCore;
+  
+/** The backlog with which the running task acquired its core; null if it has none. */
+private @Nullable Backlog granted;
 
   StreamExecutor(TimeSliceScheduler scheduler) {
     super(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), THREADS, new DiscardPolicy());
@@ -39,9 +41,9 @@ final class StreamExecutor extends ThreadPoolExecutor {
   /** Implements {@link BodySink#awaitTimeSlice}. */
   void awaitTimeSlice(Backlog backlog) {
     this.backlog = backlog;
-    if (!holdsCore || hasTimeSliceEnded()) {
-      scheduler.acquireCore(backlog, holdsCore);
-      holdsCore = true;
+    if (granted == null || hasTimeSliceEnded()) {
+      scheduler.acquireCore(backlog, granted);
+granted = backlog;
       sliceStartNs = System.nanoTime();
     }
   }
@@ -58,9 +60,9 @@ final class StreamExecutor extends ThreadPoolExecutor {
 
   @Override
   protected void afterExecute(Runnable task, @Nullable Throwable failure) {
-    if (holdsCore) {
-      holdsCore = false;
-      scheduler.releaseCore();
+    if (granted != null) {
+scheduler.releaseCore(granted);
+granted = null;
     }
   }
 }

@@ -1,4 +1,7 @@
 package dev.headstart.broker.http;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 
 import static dev.headstart.broker.http.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +19,7 @@ class StreamExecutorTest {
 
   @BeforeEach
   void occupyTheOnlyCore() {
-    scheduler.acquireCore(Backlog.NONE, /* holdsCore= */ false);
+    scheduler.acquireCore(Backlog.NONE, null);
   }
 
   @Test
@@ -55,7 +58,39 @@ class StreamExecutorTest {
   }
 
   @Test
-  void aTaskStartsWithoutACoreAndQueuesAfterItsFirstSlice() throws InterruptedException {
+  void streamsThatCatchUpLeaveACoreIdleOnlyWhileACurrentOneIsBehind() throws InterruptedException {
+    TimeSliceScheduler twoCores = new TimeSliceScheduler(2);
+    Backlog behind = new Backlog(1000, false);
+    Backlog catchingUp = new Backlog(9000, true);
+    twoCores.acquireCore(behind, null);
+    twoCores.releaseCore(behind);
+    twoCores.acquireCore(catchingUp, null);
+
+    // The two take turns on one core, and the last slice ends only once both hold a core.
+    CountDownLatch bothRunning = new CountDownLatch(2);
+    AtomicInteger sliceCount = new AtomicInteger();
+    Runnable runSlices =
+        () -> {
+          while (sliceCount.incrementAndGet() < TimeSliceScheduler.YIELDING_SLICE_COUNT) {
+            twoCores.acquireCore(catchingUp, catchingUp);
+          }
+          bothRunning.countDown();
+        };
+    var unused =
+        CompletableFuture.runAsync(
+            () -> {
+              twoCores.acquireCore(catchingUp, null);
+              runSlices.run();
+            });
+    waitUntil(() -> twoCores.getWaiterCount() == 1);
+    assertThat(sliceCount).hasValue(0);
+
+    runSlices.run();
+    bothRunning.await();
+    assertThat(twoCores.getWaiterCount()).isZero();
+  }
+
+  @Test void aTaskStartsWithoutACoreAndQueuesAfterItsFirstSlice() throws InterruptedException {
     StreamExecutor executor = new StreamExecutor(scheduler);
     var unused =
         executor.submit(
@@ -72,10 +107,10 @@ class StreamExecutorTest {
   }
 
   private String runSlices(int sliceCount) throws InterruptedException {
-    scheduler.releaseCore();
+    scheduler.releaseCore(Backlog.NONE);
     waitUntil(() -> slices.size() == sliceCount);
     scheduler.acquireCore(
-        Backlog.NONE, /* holdsCore= */ false); // Returns only if the streams released it.
+        Backlog.NONE, null); // Returns only if the streams released it.
     return String.join("", slices);
   }
 
