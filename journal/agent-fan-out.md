@@ -34,3 +34,18 @@ On a shared machine at a load average above 100, one decision took 587 ms for 94
 
 The benchmark's workers are threads, so it does not show what SIGCONT of 600 JVMs costs, nor a real network.
 The controller therefore publishes both durations in status, metrics and its log.
+
+## Figures of release 0.2
+
+One idle machine (32 cores, AMD EPYC), three broker processes, 40,000 messages/s, six rounds in three runs
+of `bin/benchmark controller --rounds 2`. The 1,000 agents run the production agent core in one process,
+each with its own sockets and synced fence file. Their workers are threads that wait 1 ms per message.
+
+| Measure | Range |
+|---|---|
+| From a decision to the acknowledgement of the last of 600 agents | 125 to 158 ms |
+| From SIGKILL of the controller until all 1,000 agents have accepted its successor | 471 to 641 ms |
+| The same from SIGSTOP | 486 to 753 ms |
+| Elections in any Raft group while 600 workers resume together | 0 |
+
+A running cluster reports its own [fan-out and reconciliation times](../docs/monitoring.md).

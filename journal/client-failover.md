@@ -98,3 +98,17 @@ With one URL the client cannot tell a slow link from a broker that is short of C
 ## Limits
 
 A process with one producer, or only consumers, has no other batches as evidence and uses the plain 600 ms. So do the Python examples.
+
+## The consumer's rules in full
+
+While a following consumer receives records, its client polls the end offsets (`/v1/scores?follow=false&from=latest`) every 100 ms, from each broker in turn. All consumers of a client share the polls. A record's lag is the time since a poll first covered its offset, so stripes and filters do not affect it.
+
+A consumer stays on its broker while any of these holds:
+
+- The lag falls by at least 100 ms per second.
+- It waits for the broker less than half of the time, so the application is the bottleneck.
+- It reads records that were scored before it started, or `follow` is off.
+
+Each move doubles the 300 ms, up to 4.8 s, which limits reconnections when every broker is slow. Five seconds without lag reset it.
+
+A consumer whose client knows only one URL, as behind a proxy, cannot move. If its stream is compressed, it causes no polls. Otherwise it reconnects once and requests Zstandard, unless the link delays every poll by over 600 ms; then use `withCompression(true)`.

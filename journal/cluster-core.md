@@ -59,3 +59,17 @@ Only the first placement and planned moves compared machines. A replacement that
 | **Brokers on one machine exchange no Raft message** | Chosen. A leader commits only what it has synced itself, so every commit spans two machines. The check has no state. |
 
 The layout reports the shared machine, and the planner moves that replica like a lost one.
+
+## Threads
+
+| Thread | Does | Blocks |
+|---|---|---|
+| `cluster` | Runs the core. After an exception the broker exits. | No |
+| `cluster-sample` | Reads the local replicas for a poll | On a log's lock |
+| `cluster-disk` | Saves the topology and probes the disk | Yes |
+| `replica-lifecycle` | Starts, stops and deletes replicas, in the core's order | Yes |
+| `GROUP-replica` | Loads the log, saves and installs snapshots, repairs files | Yes |
+| Ratis's, per group | Append, vote and apply. Each message is checked against the view. | Yes |
+
+A replica goes from `STARTING` through `WAITING` and `CATCHING_UP` to `ACTIVE` as it passes the
+[rejoin guard](../docs/recovery.md#the-rejoin-guard). Each start is a run with a random id, and the view grants nothing to an earlier run.

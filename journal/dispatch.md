@@ -102,3 +102,25 @@ would still add itself to the resume, and would fail on a busy broker. So a remo
 old flows, the time from wake-up to hot was at most 0.1 s with live and with dead connections (one run of two workers each, shared machine).
 
 The balancer's rule that one task is never deferred is superseded in [admission.md](admission.md).
+
+## Worker faults and overhead in release 0.2
+
+`bin/benchmark dispatch` runs three dispatchers, an agent and real worker processes, without ingress or the log. 80%
+of the load goes to one dispatcher. Latency runs from the offer of a block to its scores in order. Texts are real
+tweets (`--texts FILE`). All figures are from **one machine** with 32 cores.
+
+Faults, with `--workers 30 --rate 22k/s --duration 15s --fault NAME`, the `paced` scorer, one run each on a shared
+machine:
+
+| Fault | Workers lost | p99 | Maximum |
+|---|---|---|---|
+| `kill` (10%) | 3 | 173 ms | 261 ms |
+| `freeze` (10%) | 3 | 276 ms | 634 ms |
+| `slow` (one worker, 20x) | 0 | 284 ms | 359 ms |
+| `throw` | 0 | 148 ms | 205 ms |
+| `exit` | 4 | 1,008 ms | 1,184 ms |
+| `hang` | 4 | 1,705 ms | 1,899 ms |
+
+With release 0.1's model, a saturated `minilm` worker spends 95.0% to 96.6% of its core in the scorer in its first minute (three runs, shared
+machine, `--workers 2 --rate 8k/s --set worker.scorer=minilm`, `--duration` 15s or 20s). Most of the rest is JIT
+compilation. It needs about 220 MiB, and an agent with few workers about 125 MiB.

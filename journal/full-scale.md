@@ -1,6 +1,6 @@
 # From 40 to 747 machines
 
-docs/full-scale.md has the last two runs. Every run had a clean audit.
+Every run had a clean audit.
 
 | Commit | Machines | Scorer and peak | Result |
 |---|---|---|---|
@@ -46,3 +46,70 @@ opposite change, to longer texts in a burst, would make it underestimate the fle
 
 The power loss was not silent: the machine returned at once with nothing running, so its peers got connection resets.
 Partitions were tested at 150,000/s (journal/fault-testing.md). The run was not repeated, so its spread is unknown.
+
+## The last two runs
+
+On **747 machines** with its real model (`minilm`), release 0.1 held the contract through two bursts from 40,000 to
+600,000 messages/s. The first had the minimum lead of 30 s. At the second peak, with 80% of the burst on one key, the broker that
+was both the hot shard's leader and the controller lost power. It was restarted 16 s later.
+
+![Load, signals, pools and latency of the run](../docs/images/full-scale.png)
+
+Each column is one run of the six-minute `full-scale` scenario (three matches, four decoys) with a fresh seed, a 60 s cold
+start, a 10 s resume and a warm price of 10%.
+
+| | 747 machines | 150 machines |
+|---|---|---|
+| One-core workers | 740 | 143 |
+| Peak, messages/s | 600,000 | 72,000 |
+| Real tweets in bursts | Those of at most 55 bytes (median 35) | All (mean 77 bytes) |
+| TLS and tokens | No | Yes |
+| Fault | Power loss at 306 s | None |
+| Contract | Held in 24 of 24 windows | Held in 24 of 24 windows |
+| Messages; late or refused | 57,355,249; 0 | 6,860,875; 0 |
+| Lost, duplicated or reordered | 0 | 0 |
+| p99; in the worst burst | 895 ms; 1,199 ms | 795 ms; 887 ms |
+| Longest output stall | 838 ms | 602 ms |
+| Cost, core-seconds | 204,890 | 52,884 |
+
+Both had six 8-core brokers, six shards and one 8-core replayer. The machines are AMD EPYC virtual machines on shared hosts, with a
+tunnelled network and a round trip of 2 ms or more. Their speeds differ by up to a factor of 2.
+
+**Text length decides the machine count.** Fans write less in a burst: the median real tweet shrinks from 68 to 34 bytes,
+and the large run matches that. A worker then scored 1,000 to 1,130 messages/s. At that scorer's 663/s for full-length
+tweets, 740 workers would score about 490,000/s, and 600,000/s with its reserve would need about 950. That was not run.
+The current scorer is [2.4 times as fast](../docs/scorers.md#throughput).
+
+**The controller.** Its largest decision during the trace reached 292 agents in 77 ms. Its successor had reconciled all 740 agents within 0.9 s of
+the power loss. Resuming 660 workers within 12 s changed no leader.
+
+**The simulator's prediction** for the same trace is 213,442 core-seconds (4% above the live cost) with the contract held,
+at 1,000 messages/s per worker. It does not model text length: at the 600/s that the cluster was configured to expect, it
+predicts a miss. It also predicts a p99 of 200 ms, because it models neither broker load nor the fault.
+
+### Repeating it
+
+[Deploy](../docs/deployment.md) the brokers and agents with these settings:
+
+```yaml
+cluster: {shards: 6}          # and six brokers
+autoscaler: {worker_rate: 600/s, min_workers: 80}
+prices: {broker_cores: 48}
+agent: {cold_start_delay: 60s, resume_delay: 10s}
+storage: {retention: 10m}
+```
+
+`min_workers` covers the baseline, because the trace opens at that rate with no warning. On new virtual machines, write to the
+brokers' and the replayer's memory once beforehand, since the first access is slow. When `/v1/status` shows
+`reserve_complete`, replay:
+
+```sh
+bin/headstart generate full-scale --seed 9004 --vocabulary held-out --output full.jsonl.gz
+bin/headstart replay full.jsonl.gz --url URL --report full.json --compress --stripes 3 --producers 128 \
+  --texts short-tweets.jsonl.gz --texts-above 25000/s
+bin/headstart simulate full.jsonl.gz --report predicted.json --set autoscaler.max_workers=740 \
+  --set autoscaler.min_workers=80 --set prices.broker_cores=48
+```
+
+A match's first 25,000 messages/s keep the trace's generated texts, which carry the warnings and decoys. The rest are drawn from
+tweets about Manchester City v Newcastle, 2015, collected by the Clouded Minds team and not distributed here.

@@ -7,7 +7,7 @@ decompressed everything, and were not limited while they wrote nothing.
 
 ## Method
 
-`bin/benchmark readers` and `client`, with the commands in [clients.md](../docs/clients.md#speed). Two benchmarks ran at a time on
+`bin/benchmark readers` and `client`, with the commands in [the last section](#figures-of-release-02). Two benchmarks ran at a time on
 disjoint cores of one otherwise idle machine, and shared its disk. Steal was under 1.5% of the CPU time used. For ddbfdb6 the
 three benchmark classes were copied into its checkout. Round one alternated ddbfdb6 with bdab8e5; round two measured 43b6de6.
 A change's own gain comes from a build with only that change switched off.
@@ -72,3 +72,17 @@ skips the gaps without reading them. The benchmark's matches are all live, so it
 offsets. Records before a checkpoint of release 0.1 are not indexed.
 
 Both caches were first keyed by offset alone. That was wrong, because `recover` reuses offsets; fa79eb9 fixed it.
+
+## Figures of release 0.2
+
+These ran on one 32-core AMD EPYC virtual machine, with free scoring, [real tweets](../docs/benchmarks.md) and 80% of the messages on one key. Each command also had `--texts`, and `JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=4`.
+
+| Load | `bin/benchmark` | Each run |
+|---|---|---|
+| One `Producer` for 10 s, on 12 cores with a cluster that has just started | `client` | 137,000, 215,000 and 240,000/s, in order |
+| One `ScoreConsumer` that reads those messages | the same | 0.4, 2.2 and 2.1 million/s |
+| Two cores send, read and audit 600,000/s | `readers --full 0 --filtered 0 --cpus 20-29 20-29 20-29 30-31` | 0 late in four runs; p99 0.5 to 1.0 s |
+| 600,000/s on three 4-core brokers, with ten JSON Lines readers of everything | `readers --filtered 0 --cpus 0-3 4-7 8-11 12-19` | Java consumer: 0 late in three runs. The JSON readers lagged up to 1.0, 1.2 and 3.3 s. |
+| The same, and 100 filtered readers that keep restarting from `earliest` | `readers --cpus 0-3 4-7 8-11 12-19` | Java consumer: 0, 0 and **14%** late. **The JSON readers lagged up to 8, 12 and 19 s.** |
+
+Each row's worst figure, except on two cores, is from the machine's first run. A JSON reader at the peak needs spare broker cores.

@@ -85,3 +85,10 @@ Three brokers on one shared machine, under light load, with the output of all th
 Disk and heap are level. The restart times are too noisy to show the same, and the last three are high; they need an idle
 machine. An earlier run stopped in round 4 with a replica that never caught up. That exposed the two replication bugs
 that commit a6c7a27 fixes.
+
+## Disk and heap under retention
+
+Over ten rounds of 25 s at 100,000 messages/s with a retention of 60 s, one broker's disk use stayed between 282
+and 369 MiB from the second round on, and its live heap between 186 and 213 MiB. Another broker, killed after each round,
+restarted in 3.0 to 4.1 s. This is one run on one idle 32-core machine, with real tweets and the `paced` scorer without
+its wait: `bin/benchmark retention --texts TWEETS.jsonl.gz`.
