@@ -1,7 +1,7 @@
 package dev.headstart.cli;
 
-import dev.headstart.cli.common.NodeOptions;
 import dev.headstart.cli.common.ConfigOptions;
+import dev.headstart.cli.common.NodeOptions;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.worker.process.InstanceId;
 import dev.headstart.worker.process.RemoteWorker;
@@ -31,6 +31,7 @@ final class WorkerNodeCommand implements Runnable {
                 () ->
                     new InvalidInputException(
                         "--instance-id must be AGENT_NAME--WORKER_ID, found '" + instanceId + "'"));
-    RemoteWorker.run(id, WorkerSettings.fromConfig(NodeOptions.prepareLogging(configOptions.loadConfig())));
+    RemoteWorker.run(
+        id, WorkerSettings.fromConfig(NodeOptions.prepareLogging(configOptions.loadConfig())));
   }
 }

@@ -30,7 +30,11 @@ public final class HeadstartSinkConnector extends SinkConnector {
               List.of(),
               Importance.MEDIUM,
               "Those of 'topics' that hold match events instead of messages.")
-          .define(SHADOW, ConfigDef.Type.BOOLEAN, false, Importance.LOW,
+          .define(
+              SHADOW,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.LOW,
               "Whether to commit the offsets of messages that a shadow cluster has observed, but not saved.")
           .define(
               PRODUCER_PREFIX,

@@ -1,11 +1,10 @@
 package dev.headstart.connect;
 
-import org.apache.kafka.connect.errors.ConnectException;
-import dev.headstart.client.RequestRejectedException;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.headstart.client.RequestRejectedException;
 import dev.headstart.client.Role;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
 
@@ -163,9 +163,11 @@ public final class HeadstartSinkTask extends SinkTask {
     if (answer.has("observed") && !allowsShadow) {
       throw new ConnectException(
           "this is a shadow cluster, which saves no message; to mirror the topic to it, set "
-              + HeadstartSinkConnector.SHADOW + "=true");
+              + HeadstartSinkConnector.SHADOW
+              + "=true");
     } else if (!answer.has("observed") && !answer.has("accepted")) {
-      throw new ConnectException("the response to " + target + " is not an acknowledgement of a Headstart broker");
+      throw new ConnectException(
+          "the response to " + target + " is not an acknowledgement of a Headstart broker");
     }
   }
 

@@ -24,43 +24,66 @@ class SinkAcknowledgementTest {
   private static final TopicPartition PARTITION = new TopicPartition("messages", 0);
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"202|{\"observed\":1}|headstart.shadow", "200|<html>|not an acknowledgement"})
+  @CsvSource(
+      delimiter = '|',
+      value = {"202|{\"observed\":1}|headstart.shadow", "200|<html>|not an acknowledgement"})
   void failsOnASuccessThatSavedNothing(int status, String answer, String expectedMessage) {
-    assertThatThrownBy(() -> forwardRecord(status, answer, false)).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> forwardRecord(status, answer, false))
+        .hasMessageContaining(expectedMessage);
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"200|{\"accepted\":1}|false", "202|{\"observed\":1}|true"})
-  void commitsAnAcknowledgedRecord(int status, String answer, boolean allowsShadow) throws Exception {
+  @CsvSource(
+      delimiter = '|',
+      value = {"200|{\"accepted\":1}|false", "202|{\"observed\":1}|true"})
+  void commitsAnAcknowledgedRecord(int status, String answer, boolean allowsShadow)
+      throws Exception {
     assertThat(forwardRecord(status, answer, allowsShadow)).isEqualTo(1);
   }
 
   /** Returns the offset that a task commits after a server has answered its only record. */
   private static long forwardRecord(int status, String answer, boolean allowsShadow)
       throws IOException, InterruptedException {
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", exchange -> {
-      exchange.sendResponseHeaders(status, answer.length());
-      exchange.getResponseBody().write(answer.getBytes(UTF_8));
-      exchange.close();
-    });
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(status, answer.length());
+          exchange.getResponseBody().write(answer.getBytes(UTF_8));
+          exchange.close();
+        });
     server.start();
     String address = "127.0.0.1:" + server.getAddress().getPort();
     HeadstartSinkTask task = new HeadstartSinkTask();
     try {
-      task.initialize((SinkTaskContext) Proxy.newProxyInstance(
-          SinkTaskContext.class.getClassLoader(), new Class<?>[] {SinkTaskContext.class}, (proxy, method, arguments) -> null));
-      task.start(Map.of(
-          "name", "sink",
-          "headstart.urls", "http://" + address,
-          "headstart.discovery", "false",
-          "headstart.shadow", String.valueOf(allowsShadow),
-          "headstart.lag.consumer.bootstrap.servers", address));
+      task.initialize(
+          (SinkTaskContext)
+              Proxy.newProxyInstance(
+                  SinkTaskContext.class.getClassLoader(),
+                  new Class<?>[] {SinkTaskContext.class},
+                  (proxy, method, arguments) -> null));
+      task.start(
+          Map.of(
+              "name",
+              "sink",
+              "headstart.urls",
+              "http://" + address,
+              "headstart.discovery",
+              "false",
+              "headstart.shadow",
+              String.valueOf(allowsShadow),
+              "headstart.lag.consumer.bootstrap.servers",
+              address));
       task.open(List.of(PARTITION));
-      task.put(List.of(new SinkRecord("messages", 0, null, null, null, "{\"match\":\"m1\",\"text\":\"goal\"}", 0)));
+      task.put(
+          List.of(
+              new SinkRecord(
+                  "messages", 0, null, null, null, "{\"match\":\"m1\",\"text\":\"goal\"}", 0)));
       while (true) {
         task.put(List.of());
-        OffsetAndMetadata committed = task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(1))).get(PARTITION);
+        OffsetAndMetadata committed =
+            task.preCommit(Map.of(PARTITION, new OffsetAndMetadata(1))).get(PARTITION);
         if (committed != null) {
           return committed.offset();
         }

@@ -62,7 +62,10 @@ final class MatchForecaster {
   }
 
   MatchForecast updateForecast(String match, double ceiling, long horizonMs, long nowMs) {
-    SignalReading reading = textSignals == null ? SignalReading.ofRates(burst.getRates()) : textSignals.createReading(burst.getRates());
+    SignalReading reading =
+        textSignals == null
+            ? SignalReading.ofRates(burst.getRates())
+            : textSignals.createReading(burst.getRates());
     alert.addFirings(reading.firings(), nowMs);
     if (!burst.isBeforePeak()) {
       alert.expireWarnings(nowMs);

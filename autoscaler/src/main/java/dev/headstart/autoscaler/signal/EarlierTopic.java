@@ -34,7 +34,8 @@ final class EarlierTopic {
       firstOrdinaryShare = ordinaryShare;
       meanOrdinaryShare = ordinaryShare;
     }
-    meanShare += textCount == 0 ? 0 : ((double) topicCount / textCount - meanShare) / AVERAGED_INTERVALS;
+    meanShare +=
+        textCount == 0 ? 0 : ((double) topicCount / textCount - meanShare) / AVERAGED_INTERVALS;
     meanOrdinaryShare += (ordinaryShare - meanOrdinaryShare) / AVERAGED_INTERVALS;
     double slope =
         (firstShare - meanShare) / (Math.max(0, meanOrdinaryShare - firstOrdinaryShare) + 0.01);
@@ -48,6 +49,7 @@ final class EarlierTopic {
     char feature = FeatureExtractor.Group.NEW_TOPIC.feature;
     double baselineShare = history.baseline.getShare(feature);
     double contextExcess = Math.max(0, history.context.getShare(feature) - baselineShare);
-    return Math.min(1, (Math.max(0, expectedShare - baselineShare) + 0.01) / (contextExcess + 0.01));
+    return Math.min(
+        1, (Math.max(0, expectedShare - baselineShare) + 0.01) / (contextExcess + 0.01));
   }
 }

@@ -23,6 +23,7 @@ final class FeatureExtractor {
     /** The text is unlike the baseline, as a warning or a reaction to a burst is. */
     NEW_TOPIC;
 
+    @SuppressWarnings("EnumOrdinal") // Feature indexes are never stored.
     final char feature = (char) ordinal();
   }
 

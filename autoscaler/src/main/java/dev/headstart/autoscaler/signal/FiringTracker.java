@@ -38,12 +38,15 @@ final class FiringTracker {
   }
 
   /** Adds one interval. With a {@code strongShare} of 0, duration alone confirms a firing. */
-  void addInterval(double strength, double share, double strongShare, int addedTextCount, long nowMs) {
+  void addInterval(
+      double strength, double share, double strongShare, int addedTextCount, long nowMs) {
     shareIndex = (shareIndex + 1) % SHARE_INTERVALS;
     shares[shareIndex] = share;
     textCount.addValue(addedTextCount);
-    // A signal's duration counts from its first evidence, which in sparse text is long before it fires.
-    if (strength < (firing == null ? FIRST_EVIDENCE_STRENGTH : RELEASE_STRENGTH) || (firing != null && firing.confirmed() && nowMs - firing.startMs() > maxDurationMs)) {
+    // A signal's duration counts from its first evidence, which in sparse text is long before it
+    // fires.
+    if (strength < (firing == null ? FIRST_EVIDENCE_STRENGTH : RELEASE_STRENGTH)
+        || (firing != null && firing.confirmed() && nowMs - firing.startMs() > maxDurationMs)) {
       firing = null;
       nearPeakMs = 0;
       peakShare = 0;

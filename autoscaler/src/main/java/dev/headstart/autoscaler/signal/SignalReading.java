@@ -28,6 +28,14 @@ public record SignalReading(
   /** Returns the reading of a match that has had no sampled text. */
   public static SignalReading ofRates(RateDetector rates) {
     return new SignalReading(
-        rates.getRate(1), rates.getSlope(), rates.getBaselineRate(), 0, 0, 0, 0, List.of(), List.of());
+        rates.getRate(1),
+        rates.getSlope(),
+        rates.getBaselineRate(),
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        List.of());
   }
 }

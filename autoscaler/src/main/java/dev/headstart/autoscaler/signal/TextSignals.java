@@ -115,7 +115,8 @@ public final class TextSignals {
     Detectors pair =
         new Detectors(
             new TopicDetector(
-                new TopicModel(history, featureCount), new FiringTracker(signal, minDurationMs, Long.MAX_VALUE)),
+                new TopicModel(history, featureCount),
+                new FiringTracker(signal, minDurationMs, Long.MAX_VALUE)),
             // A signal enters the context soon, and so seems shorter than it is.
             new TopicDetector(
                 new TopicModel(history, featureCount),
@@ -129,9 +130,14 @@ public final class TextSignals {
   }
 
   /** Runs the tests, and adds {@link Group#NEW_TOPIC} to the texts that belong to it. */
-  private void testTexts(List<char[]> texts, double ordinaryShare, boolean burstRising, long nowMs) {
-    double noise = Math.min(MAX_NOISE_SHARE, config.noiseMargin() * Math.max(0, noiseFloor.getShare() - TOLERATED_NOISE_FLOOR));
-    Thresholds thresholds = new Thresholds(config.minKeywordShare(), config.warningShare(), noise, 1);
+  private void testTexts(
+      List<char[]> texts, double ordinaryShare, boolean burstRising, long nowMs) {
+    double noise =
+        Math.min(
+            MAX_NOISE_SHARE,
+            config.noiseMargin() * Math.max(0, noiseFloor.getShare() - TOLERATED_NOISE_FLOOR));
+    Thresholds thresholds =
+        new Thresholds(config.minKeywordShare(), config.warningShare(), noise, 1);
     for (Detectors pair : detectors.values()) {
       pair.againstBaseline.addTexts(texts, 0, thresholds, !explained || burstRising, nowMs);
     }

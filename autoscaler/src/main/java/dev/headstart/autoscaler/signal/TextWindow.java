@@ -18,7 +18,9 @@ final class TextWindow {
     this.minTextCount = minTextCount;
   }
 
-  /** Appends an interval, and keeps {@code intervalCount} or as many as hold the minimum of texts. */
+  /**
+   * Appends an interval, and keeps {@code intervalCount} or as many as hold the minimum of texts.
+   */
   void addInterval(List<char[]> addedTexts, int intervalCount) {
     if (addedTexts.isEmpty() && intervalSizes.size() >= intervalCount) {
       return;

@@ -26,7 +26,8 @@ final class TopicDetector {
    * @param firing the smallest share of a topic that fires
    * @param strong the share at which a firing can be confirmed
    * @param noise a share that is added to both
-   * @param dilution the share of the texts that are no reactions, which may be all that a warning replaces
+   * @param dilution the share of the texts that are no reactions, which may be all that a warning
+   *     replaces
    */
   record Thresholds(double firing, double strong, double noise, double dilution) {}
 
@@ -49,7 +50,11 @@ final class TopicDetector {
    * @param mayFire if false, only the strength and the share are updated
    */
   void addTexts(
-      List<char[]> texts, double contextWeight, Thresholds thresholds, boolean mayFire, long nowMs) {
+      List<char[]> texts,
+      double contextWeight,
+      Thresholds thresholds,
+      boolean mayFire,
+      long nowMs) {
     double[] ratios = new double[texts.size()];
     if (!texts.isEmpty()) {
       model.fitWeights(contextWeight);
@@ -62,9 +67,15 @@ final class TopicDetector {
     // With this ratio, the evidence for a topic of rare tokens grows above thresholds.firing().
     double smallShare = 2.2 * thresholds.dilution() * thresholds.firing();
     smallTopicEvidence = addEvidence(smallTopicEvidence, ratios, smallShare, thresholds);
-    largeTopicEvidence = addEvidence(largeTopicEvidence, ratios, Math.max(smallShare, LARGE_TOPIC_SHARE), thresholds);
+    largeTopicEvidence =
+        addEvidence(
+            largeTopicEvidence, ratios, Math.max(smallShare, LARGE_TOPIC_SHARE), thresholds);
     tracker.addInterval(
-        mayFire ? getStrength() : 0, getShare(), thresholds.strong() + thresholds.noise(), texts.size(), nowMs);
+        mayFire ? getStrength() : 0,
+        getShare(),
+        thresholds.strong() + thresholds.noise(),
+        texts.size(),
+        nowMs);
   }
 
   void resetEvidence(long nowMs) {
@@ -89,8 +100,11 @@ final class TopicDetector {
   }
 
   /** Returns the new sum of the test for a topic of {@code topicShare}. */
-  private static double addEvidence(double sum, double[] ratios, double topicShare, Thresholds thresholds) {
-    double toleratedShare = thresholds.dilution() * Math.max(thresholds.firing() / 3, topicShare / 8) + thresholds.noise();
+  private static double addEvidence(
+      double sum, double[] ratios, double topicShare, Thresholds thresholds) {
+    double toleratedShare =
+        thresholds.dilution() * Math.max(thresholds.firing() / 3, topicShare / 8)
+            + thresholds.noise();
     double raisedShare = Math.min(0.95, topicShare + 1.5 * thresholds.noise());
     double evidence = -thresholds.dilution() * LEAK_PER_INTERVAL;
     for (double ratio : ratios) {

@@ -50,7 +50,8 @@ final class TopicModel {
     Arrays.fill(weights, 0);
     Arrays.fill(referenceWeights, 0);
     TextWindow baseline = history.baseline;
-    // Otherwise ordinary tokens would seem to rise when reactions that the baseline has learned fade.
+    // Otherwise ordinary tokens would seem to rise when reactions that the baseline has learned
+    // fade.
     double ordinaryShare = Math.max(0.5, 1 - baseline.getShare(Group.NEW_TOPIC.feature));
     double baselineTextShare = 1 / (ordinaryShare * baseline.getTextCount());
     double contextTextShare = contextWeight / (history.context.getTextCount() + 1);
@@ -73,7 +74,8 @@ final class TopicModel {
         weights[feature] = (float) computeWeight(feature, share, textShare);
         referenceWeights[feature] = (float) referenceWeight;
         score += referenceWeight * share;
-        variance += referenceWeight * referenceWeight * share * Math.max(0.25, 1 - share) * textShare;
+        variance +=
+            referenceWeight * referenceWeight * share * Math.max(0.25, 1 - share) * textShare;
       }
     }
     // An upper bound of the reference's mean score, even if none of its texts has a weight.
@@ -144,8 +146,10 @@ final class TopicModel {
     }
     // The square root stabilizes the variance of a count.
     double squaredScore =
-        4 * (count + expected - 2 * Math.sqrt(count * expected))
-            / (1 + textShare * window.getTextCount()) / Math.max(0.25, 1 - share);
+        4
+            * (count + expected - 2 * Math.sqrt(count * expected))
+            / (1 + textShare * window.getTextCount())
+            / Math.max(0.25, 1 - share);
     double halfScore =
         expected < 1 || feature < FeatureExtractor.FIRST_HASHED_FEATURE
             ? RARE_HALF_SCORE

@@ -83,7 +83,12 @@ class TextSignalsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"GOAL, 0.2", "GOAL, 0.6", "GOAL, 1", "we all follow this team over land and sea and on to glory, 0.3"})
+  @CsvSource({
+    "GOAL, 0.2",
+    "GOAL, 0.6",
+    "GOAL, 1",
+    "we all follow this team over land and sea and on to glory, 0.3"
+  })
   void confirmsOneRepeatedText(String text, double share) {
     sendTopic("", 0, 60);
     assertThat(sendTexts(() -> random.nextDouble() < share ? text : drawWords("w", 3000, 5), 10))

@@ -1,6 +1,5 @@
 package dev.headstart.broker.http;
 
-import io.netty.handler.codec.http.HttpRequest;
 import dev.headstart.broker.http.ConnectionHandler.Settings;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
@@ -14,6 +13,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.cors.CorsConfig;
 import io.netty.handler.codec.http.cors.CorsConfigBuilder;

@@ -19,8 +19,7 @@ final class InFlightBudget {
   boolean tryReserveBytes(long byteCount, long headroomBytes) {
     long maxBytes = limitBytes - headroomBytes;
     long before =
-        reservedBytes.getAndUpdate(
-            used -> used + byteCount <= maxBytes ? used + byteCount : used);
+        reservedBytes.getAndUpdate(used -> used + byteCount <= maxBytes ? used + byteCount : used);
     return before + byteCount <= maxBytes;
   }
 

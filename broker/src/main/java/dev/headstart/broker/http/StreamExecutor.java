@@ -22,9 +22,9 @@ final class StreamExecutor extends ThreadPoolExecutor {
   private final TimeSliceScheduler scheduler;
   private long sliceStartNs;
   private Backlog backlog = Backlog.NONE;
-  
-/** The backlog with which the running task acquired its core; null if it has none. */
-private @Nullable Backlog granted;
+
+  /** The backlog with which the running task acquired its core; null if it has none. */
+  private @Nullable Backlog granted;
 
   StreamExecutor(TimeSliceScheduler scheduler) {
     super(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), THREADS, new DiscardPolicy());
@@ -43,7 +43,7 @@ private @Nullable Backlog granted;
     this.backlog = backlog;
     if (granted == null || hasTimeSliceEnded()) {
       scheduler.acquireCore(backlog, granted);
-granted = backlog;
+      granted = backlog;
       sliceStartNs = System.nanoTime();
     }
   }
@@ -61,8 +61,8 @@ granted = backlog;
   @Override
   protected void afterExecute(Runnable task, @Nullable Throwable failure) {
     if (granted != null) {
-scheduler.releaseCore(granted);
-granted = null;
+      scheduler.releaseCore(granted);
+      granted = null;
     }
   }
 }

@@ -1,5 +1,4 @@
 package dev.headstart.broker.http;
-import org.jspecify.annotations.Nullable;
 
 import dev.headstart.broker.http.BodySink.Backlog;
 import java.util.ArrayList;
@@ -7,9 +6,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Shares a fixed number of cores among the streams of one broker, a time slice at a time. Thread-safe.
+ * Shares a fixed number of cores among the streams of one broker, a time slice at a time.
+ * Thread-safe.
  *
  * <p>Current streams go first. In each class, every other slice goes to the stream that has waited
  * longest, so none starves. Turns alone would keep the streams apart, each encoding for itself
@@ -36,7 +37,7 @@ final class TimeSliceScheduler {
     private final List<Waiter> waiters = new ArrayList<>();
     private final Comparator<Waiter> preference;
     private boolean usesPreference;
-private int runningCount;
+    private int runningCount;
 
     WaiterQueue(Comparator<Waiter> preference) {
       this.preference = preference;
@@ -44,7 +45,7 @@ private int runningCount;
 
     Waiter removeNext() {
       runningCount++;
-usesPreference = !usesPreference;
+      usesPreference = !usesPreference;
       return waiters.remove(
           usesPreference ? waiters.indexOf(Collections.min(waiters, preference)) : 0);
     }

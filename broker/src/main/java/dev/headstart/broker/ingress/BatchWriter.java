@@ -113,7 +113,7 @@ final class BatchWriter {
   void observeBatch(BatchId id, ParsedBatch batch, boolean isReported) {
     if (recentBatches.recordAttempt(id.producer(), id.sequence())) {
       if (!isReported) {
-      gate.sampleBatch(batch);
+        gate.sampleBatch(batch);
       }
       gate.admitBatch(batch)
           .ifPresent(

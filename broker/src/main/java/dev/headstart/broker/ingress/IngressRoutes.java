@@ -78,9 +78,7 @@ public final class IngressRoutes implements RouteHandler {
                   "this is a shadow cluster, which saves no message")));
     }
     ApiResponse acknowledgement = ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()));
-    return writer
-        .saveBatch(id, batch, isReported)
-        .thenApply(saved -> acknowledgement);
+    return writer.saveBatch(id, batch, isReported).thenApply(saved -> acknowledgement);
   }
 
   @Override

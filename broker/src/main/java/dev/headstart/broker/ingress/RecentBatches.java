@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class RecentBatches {
   private static final int SLOT_COUNT = 1 << 16;
 
-  private record FirstAttempt(String producer, long sequence, long arrivalNs, AtomicBoolean isSaved) {}
+  private record FirstAttempt(
+      String producer, long sequence, long arrivalNs, AtomicBoolean isSaved) {}
 
   private final AtomicReferenceArray<FirstAttempt> attempts =
       new AtomicReferenceArray<>(SLOT_COUNT);
@@ -22,7 +23,9 @@ final class RecentBatches {
     if (findAttempt(producer, sequence) != null) {
       return false;
     }
-    attempts.set(getSlot(producer), new FirstAttempt(producer, sequence, System.nanoTime(), new AtomicBoolean()));
+    attempts.set(
+        getSlot(producer),
+        new FirstAttempt(producer, sequence, System.nanoTime(), new AtomicBoolean()));
     return true;
   }
 

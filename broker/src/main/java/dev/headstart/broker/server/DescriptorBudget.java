@@ -33,6 +33,8 @@ final class DescriptorBudget {
         descriptorLimit);
     // Series take three quarters of the connections, so this leaves producers an eighth.
     long consumerCount = Math.min(config.limits().maxConsumers(), availableCount / 8);
-    return config.with("limits.max_connections", Long.toString(availableCount)).with("limits.max_consumers", Long.toString(consumerCount));
+    return config
+        .with("limits.max_connections", Long.toString(availableCount))
+        .with("limits.max_consumers", Long.toString(consumerCount));
   }
 }

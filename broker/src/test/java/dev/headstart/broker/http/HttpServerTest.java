@@ -1,14 +1,14 @@
 package dev.headstart.broker.http;
 
-import java.util.ArrayList;
-import java.util.List;
 import static dev.headstart.broker.http.TestServer.compressGzip;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.HeadstartConfig;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;

@@ -1,15 +1,15 @@
 package dev.headstart.broker.http;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 
 import static dev.headstart.broker.http.TestServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.http.BodySink.Backlog;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -90,7 +90,8 @@ class StreamExecutorTest {
     assertThat(twoCores.getWaiterCount()).isZero();
   }
 
-  @Test void aTaskStartsWithoutACoreAndQueuesAfterItsFirstSlice() throws InterruptedException {
+  @Test
+  void aTaskStartsWithoutACoreAndQueuesAfterItsFirstSlice() throws InterruptedException {
     StreamExecutor executor = new StreamExecutor(scheduler);
     var unused =
         executor.submit(
@@ -109,8 +110,7 @@ class StreamExecutorTest {
   private String runSlices(int sliceCount) throws InterruptedException {
     scheduler.releaseCore(Backlog.NONE);
     waitUntil(() -> slices.size() == sliceCount);
-    scheduler.acquireCore(
-        Backlog.NONE, null); // Returns only if the streams released it.
+    scheduler.acquireCore(Backlog.NONE, null); // Returns only if the streams released it.
     return String.join("", slices);
   }
 

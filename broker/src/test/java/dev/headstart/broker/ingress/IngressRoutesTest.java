@@ -1,6 +1,5 @@
 package dev.headstart.broker.ingress;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -86,8 +86,8 @@ class IngressRoutesTest implements IngressGate {
 
   @Override
   public void recordSave(Map<String, Integer> countsByMatch, boolean wasRefused, long waitMs) {
- waitsMs.add(waitMs);
-}
+    waitsMs.add(waitMs);
+  }
 
   @Override
   public void observeSave(CompletableFuture<?> save) {
@@ -125,16 +125,25 @@ class IngressRoutesTest implements IngressGate {
     server.sendPut(target, BODY.getBytes(UTF_8));
 
     assertThat(sampledCount).hasValue(0);
-    assertThat(waitsMs).singleElement().satisfies(waitMs -> assertThat(waitMs).isGreaterThanOrEqualTo(50));
+    assertThat(waitsMs)
+        .singleElement()
+        .satisfies(waitMs -> assertThat(waitMs).isGreaterThanOrEqualTo(50));
   }
 
   @Test
   void shadowClusterDoesNotSampleAReportedBatch() throws Exception {
     try (TestServer shadow = new TestServer(HeadstartConfig.DEFAULTS)) {
       IngressRoutes.registerRoutes(
-          shadow.router, HeadstartConfig.DEFAULTS.with("cluster.shadow", "true"), shards, this, shadow.meters);
+          shadow.router,
+          HeadstartConfig.DEFAULTS.with("cluster.shadow", "true"),
+          shards,
+          this,
+          shadow.meters);
 
-      assertThat(shadow.sendPut("/v1/producers/p/batches/1?reported=true", BODY.getBytes(UTF_8)).statusCode())
+      assertThat(
+              shadow
+                  .sendPut("/v1/producers/p/batches/1?reported=true", BODY.getBytes(UTF_8))
+                  .statusCode())
           .isEqualTo(202);
       assertThat(sampledCount).hasValue(0);
     }

@@ -93,7 +93,11 @@ class MatchRoutesTest {
         streams.add(small.openStream(target).body());
       }
 
-      assertThat(small.sendGet(target, "Accept", "text/event-stream").headers().firstValue("Connection"))
+      assertThat(
+              small
+                  .sendGet(target, "Accept", "text/event-stream")
+                  .headers()
+                  .firstValue("Connection"))
           .hasValue("close");
 
       small.waitForGauge("headstart.http.connections", 3);

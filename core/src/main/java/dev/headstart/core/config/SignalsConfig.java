@@ -24,8 +24,8 @@ import java.util.stream.Stream;
  * @param keywords words that are also counted together, so that a rise spread over them is detected
  *     sooner; words outside this list are detected too
  * @param minKeywordShare smallest share of a match's messages on a new topic that fires
- * @param noiseMargin multiple of a match's noise floor, the share of its messages on a new
- *     topic at ordinary times, that is added to the text thresholds; 0 adds nothing
+ * @param noiseMargin multiple of a match's noise floor, the share of its messages on a new topic at
+ *     ordinary times, that is added to the text thresholds; 0 adds nothing
  * @param warningShare share of a match's messages on a new topic at which a signal is strong
  * @param minWarningDuration time for which a text signal must stay near its peak if its alert is to
  *     outlast it; 0s treats every firing as a full warning

@@ -124,7 +124,8 @@ class MemoryLimitsTest {
             + MAX_BODY_BYTES
             + "\r\n\r\n"
             + "\n".repeat(MAX_BODY_BYTES - 1);
-    String unfinishedSmall = "PUT /v1/producers/slow/batches/1 HTTP/1.1\r\nContent-Length: 30000\r\n\r\n";
+    String unfinishedSmall =
+        "PUT /v1/producers/slow/batches/1 HTTP/1.1\r\nContent-Length: 30000\r\n\r\n";
     try (ResourceStack unused = openConnections(300, unfinished);
         ResourceStack unusedSmall = openConnections(80, unfinishedSmall)) {
       TestCluster.waitUntil(

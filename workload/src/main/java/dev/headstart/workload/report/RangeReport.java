@@ -1,12 +1,10 @@
 package dev.headstart.workload.report;
 
-import dev.headstart.core.control.Refusal;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.MatchStatus;
+import dev.headstart.core.control.Refusal;
 import dev.headstart.core.control.ScalingDecision;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.HistorySource;
@@ -26,10 +24,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -192,7 +192,9 @@ public final class RangeReport {
     while (!page.complete()) {
       page =
           source.readNotes(
-              Math.max(0, startMs - MARGIN_S * 1000L), startMs + (durationS + MARGIN_S) * 1000L, page.next());
+              Math.max(0, startMs - MARGIN_S * 1000L),
+              startMs + (durationS + MARGIN_S) * 1000L,
+              page.next());
       page.notes().stream()
           .filter(note -> seenItems.add(note.timeMs() + ":" + note.brokerId()))
           .forEach(note -> addNote(note, deadlineMs));
@@ -269,8 +271,7 @@ public final class RangeReport {
                             taken ->
                                 addMessages(
                                     traffic.match(),
-                                    taken.addWait(
-                                        (int) (second - waitMs / 1000), waitMs))));
+                                    taken.addWait((int) (second - waitMs / 1000), waitMs))));
       }
     }
     for (ClusterStatus.Event event : note.events()) {
@@ -346,7 +347,7 @@ public final class RangeReport {
       int gapS = endS - startS;
       if (gapS * 1000L < deadlineMs
           || (2 * availableSeconds.subSet(startS, endS).size() > gapS
-   && getBlockedSeconds(match).subSet(startS - 1, endS + 1).isEmpty())) {
+              && getBlockedSeconds(match).subSet(startS - 1, endS + 1).isEmpty())) {
         continue;
       }
       // The last second before the gap has only a part of its messages.
@@ -371,8 +372,8 @@ public final class RangeReport {
       }
       for (int second = startS; second < endS && backlogCount > 0; second++) {
         if (isInRange(second)) {
-report.addProblem(second, OUTAGE);
-}
+          report.addProblem(second, OUTAGE);
+        }
         long count = Math.min(rate, backlogCount);
         backlogCount -= count;
         for (Cohort taken : takeMessages(cohorts, endS, count)) {

@@ -24,7 +24,9 @@ public final class OutputFiles {
   /** A kind of output. A file is replaced only by an output of its own kind. */
   public enum Kind {
     CALIBRATION("a configuration that calibrate wrote", "^# Written by headstart calibrate"),
-    REPORT("a Headstart report", "^\\{\\s*\"mode\"\\s*:\\s*\"[^\"]*\",\\s*\"(policy|parameters|start_ms)\""),
+    REPORT(
+        "a Headstart report",
+        "^\\{\\s*\"mode\"\\s*:\\s*\"[^\"]*\",\\s*\"(policy|parameters|start_ms)\""),
     REPORT_PAGE("a Headstart report", "<title>Headstart report</title>"),
     MEASUREMENTS("the measurements of a replay", "^\\{\"type\":\"Start\""),
     GROUND_TRUTH("the ground truth of a trace", "\"headstart_truth_version\"");

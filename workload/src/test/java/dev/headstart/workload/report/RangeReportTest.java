@@ -1,10 +1,5 @@
 package dev.headstart.workload.report;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +19,8 @@ import dev.headstart.core.history.HistorySource;
 import dev.headstart.core.history.LatencyPage;
 import dev.headstart.core.history.NotePage;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +28,9 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RangeReportTest implements HistorySource {
   private static final long START_SECOND = 1_800_000_000;
@@ -71,7 +71,8 @@ class RangeReportTest implements HistorySource {
     notes.add(
         createTrafficNote(
             30,
-            new HistoryNote.Traffic("m1", 100, Map.of(Refusal.Reason.DISK, 100L), 0, Map.of(), null)));
+            new HistoryNote.Traffic(
+                "m1", 100, Map.of(Refusal.Reason.DISK, 100L), 0, Map.of(), null)));
     notes.add(
         createTrafficNote(38, new HistoryNote.Traffic("m1", 0, Map.of(), 100, Map.of(), null)));
 
@@ -195,7 +196,12 @@ class RangeReportTest implements HistorySource {
   @Override
   public NotePage readNotes(long fromMs, long toMs, long after) {
     int endIndex = Math.min(notes.size(), (int) after + 50);
-    return new NotePage(notes.subList((int) after, endIndex).stream().filter(note -> note.timeMs() >= fromMs && note.timeMs() < toMs).toList(), endIndex, endIndex == notes.size());
+    return new NotePage(
+        notes.subList((int) after, endIndex).stream()
+            .filter(note -> note.timeMs() >= fromMs && note.timeMs() < toMs)
+            .toList(),
+        endIndex,
+        endIndex == notes.size());
   }
 
   @Override
