@@ -614,20 +614,21 @@ components:
       required: [time_ms, brokers, workers, policy, phase, ceiling, load, fleet, cost, matches, events, signal_records, parameters, shards, replicas_share_machine, readiness, warnings]
       properties:
         time_ms: {type: integer}
-        age_ms: {type: integer}
+        age_ms: {type: integer, description: "Age of the controller's figures, normally under 250. If it is omitted, none has arrived and the zeros mean nothing."}
         controller:
+          description: Omitted after 3 s of silence.
           type: object
           required: [broker_id, epoch]
           properties:
             broker_id: {type: integer}
             epoch: {type: integer}
-            reconcile_ms: {type: integer}
+            reconcile_ms: {type: integer, description: "From the election to the last agent's acknowledgement."}
             last_fan_out: {$ref: "#/components/schemas/FanOut"}
             largest_fan_out: {$ref: "#/components/schemas/FanOut"}
         brokers: {type: array, items: {$ref: "#/components/schemas/Broker"}}
         workers: {$ref: "#/components/schemas/Workers"}
         policy: {enum: [signal, feedback]}
-        phase: {type: string}
+        phase: {type: string, description: "quiet, alert, burst or decay."}
         ceiling: {type: number}
         load: {$ref: "#/components/schemas/Load"}
         fleet:
@@ -637,7 +638,7 @@ components:
             agents: {type: integer}
             slots: {type: integer}
             worker_rate: {type: number}
-            reserve_capacity: {type: number}
+            reserve_capacity: {type: number, description: "The rate that is available without a cold start."}
             reserve_released: {type: boolean}
             reserve_complete: {type: boolean}
             ceiling_reachable: {type: boolean}
@@ -648,7 +649,7 @@ components:
             recent_launch_failures: {type: integer, description: Launches and resumes that have failed since their agent's last successful one.}
             last_launch_error: {type: string}
             planned_peak: {type: number, description: The highest total rate for which the reserve is sized.}
-            learned: {type: object, additionalProperties: {type: number}}
+            learned: {type: object, additionalProperties: {type: number}, description: "The values that the autoscaler has measured."}
             tiers:
               type: array
               description: The warm tiers, fastest first.
@@ -662,6 +663,7 @@ components:
                   suspending: {type: integer}
                   resuming: {type: integer}
         cost:
+          description: Core-seconds since the cluster was created, at the configured prices.
           type: object
           required: [core_seconds, hot, starting, warm, broker]
           properties:
@@ -670,8 +672,8 @@ components:
             starting: {type: number}
             warm: {type: number}
             broker: {type: number}
-        matches: {type: array, items: {$ref: "#/components/schemas/MatchStatus"}}
-        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        matches: {type: array, items: {$ref: "#/components/schemas/MatchStatus"}, description: "Up to 16, chosen by alert and then by rate. Each signal fires at 1."}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}, description: "The last 20 match events."}
         signal_records:
           type: array
           items:
@@ -693,6 +695,7 @@ components:
             scorer: {type: string}
             shadow: {type: boolean}
         shards:
+          description: As the answering broker sees them.
           type: array
           items:
             type: object
@@ -702,8 +705,8 @@ components:
               leader: {type: integer}
               replicas: {type: array, items: {type: integer}}
               backlog: {type: integer}
-              late_messages: {type: integer}
-        replicas_share_machine: {type: boolean}
+              late_messages: {type: integer, description: "Scored after the deadline since this leader's election."}
+        replicas_share_machine: {type: boolean, description: "True with cluster.single_machine, as in local mode."}
         readiness:
           type: object
           required: [verdict, reasons]
@@ -717,7 +720,7 @@ components:
                 properties:
                   code: {type: string}
                   message: {type: string}
-        warnings: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}, description: "The messages of the readiness reasons."}
     Broker:
       type: object
       required: [id, url, healthy]
@@ -736,8 +739,9 @@ components:
       required: [agents, duration_ms]
       properties:
         agents: {type: integer}
-        duration_ms: {type: integer}
+        duration_ms: {type: integer, description: "From a decision of this epoch to its last acknowledgement. Agents that take over 10 s are left out."}
     Workers:
+      description: hot includes draining workers, and starting includes resuming ones.
       type: object
       required: [hot, starting, warm]
       properties:
@@ -748,18 +752,18 @@ components:
       type: object
       required: [offered_rate, admitted_rate, refused_rate, scored_rate, capacity, forecast, backlog]
       properties:
-        offered_rate: {type: number}
+        offered_rate: {type: number, description: "First attempts."}
         admitted_rate: {type: number}
-        refused_rate: {type: number}
+        refused_rate: {type: number, description: "Includes retries."}
         refused_rate_by_reason: {type: object, additionalProperties: {type: number}}
         scored_rate: {type: number}
-        capacity: {type: number}
-        forecast: {type: number}
+        capacity: {type: number, description: "Of the hot pool."}
+        forecast: {type: number, description: "The capacity that the policy aims for."}
         backlog: {type: integer}
-        p99_ms: {type: number}
+        p99_ms: {type: number, description: "Of the worst shard, from admission to score. It excludes the time in producers and consumers."}
         failing_scorers: {type: integer}
         quarantined_texts: {type: integer}
-        models: {type: object, additionalProperties: {type: integer}}
+        models: {type: object, additionalProperties: {type: integer}, description: "The number of hot workers that run each model."}
     MatchStatus:
       type: object
       required: [match, offered_rate, signals, alert]

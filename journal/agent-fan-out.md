@@ -49,3 +49,18 @@ each with its own sockets and synced fence file. Their workers are threads that 
 | Elections in any Raft group while 600 workers resume together | 0 |
 
 A running cluster reports its own [fan-out and reconciliation times](../docs/monitoring.md).
+
+## The controller's responses in 0.3
+
+| Failure | What happens |
+|---|---|
+| The controller is killed, frozen or cut off | A standby takes over with the committed fleet, alerts and settings. |
+| The control group has no majority | Shards that have a majority continue on the current fleet. A broker keeps the last ceiling that it received, also through a restart. Events and settings get 503 after 5 s. |
+| An agent is silent or applies no command for 4 s, or is silent for 1.5 s while its hot workers fail too | Its workers stop counting as capacity, and warm workers are resumed instead. |
+| An agent is silent for 16 s | Cold starts replace its workers, also at `max_workers`. If it returns, idle workers above that limit are terminated. |
+| An agent is silent for 30 s | Its workers are released once all are replaced; it terminates them when it returns. |
+| An agent restarts, or a worker exits | The missing workers are replaced at the next decision. For 5 minutes that agent gets a launch only if no other agent has a free slot. |
+| Dispatchers report a worker as frozen, failing or slow | It is replaced about a second later, unless only a minority reports it and it still scores for another broker. If most hot workers are reported, the delay is 20 s. At most a quarter of the hot pool is replaced in 10 s. |
+| The controller's clock steps | Kickoffs and the end of a pin move by the step. Timeouts and alerts use a monotonic clock. |
+
+A broker accepts at most 10,000 agents.

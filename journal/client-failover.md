@@ -112,3 +112,15 @@ A consumer stays on its broker while any of these holds:
 Each move doubles the 300 ms, up to 4.8 s, which limits reconnections when every broker is slow. Five seconds without lag reset it.
 
 A consumer whose client knows only one URL, as behind a proxy, cannot move. If its stream is compressed, it causes no polls. Otherwise it reconnects once and requests Zstandard, unless the link delays every poll by over 600 ms; then use `withCompression(true)`.
+
+## The rules in 0.3
+
+| Observation | Reaction |
+|---|---|
+| Connection refused or reset, 408, 5xx | Moves to another broker at once. |
+| Silence | Moves after 600 ms (`withAttemptTimeout`). A batch waits at least twice the recent acknowledgement time. |
+| Silence, while only other brokers acknowledge batches or answer a consumer's polls | Moves after half that time. |
+| A slow batch, while its broker acknowledges others | Waits three times as long. |
+| Every broker has failed twice | Doubles the timeout each round, up to 16 times, until the retry timeout. |
+| A failed broker's `/readyz` answers 200 | Uses that broker again. |
+| A broker's `/readyz` answers 503 while another's answers 200 (polled every 500 ms, with discovery on) | Moves producers and consumers to the ready brokers. |

@@ -73,3 +73,46 @@ The layout reports the shared machine, and the planner moves that replica like a
 
 A replica goes from `STARTING` through `WAITING` and `CATCHING_UP` to `ACTIVE` as it passes the
 [rejoin guard](../docs/recovery.md#the-rejoin-guard). Each start is a run with a random id, and the view grants nothing to an earlier run.
+
+## The protocol in 0.3
+
+Each broker has one `ClusterCore`, without I/O, threads or clock. `handleEvent(event, nowNs)` returns actions and replaces an
+immutable `ClusterView`, which is all that other threads read. The view is in force before any action starts.
+
+Every broker polls every other each 100 ms. The response holds its topology, replicas, disk state, fitness and shard
+statistics. A broker without a response for 1 s is unreachable.
+
+### Connections
+
+`PeerRpc` carries every call between brokers. Each `TrafficClass` has its own connections, so a heartbeat never waits behind data.
+One handshake per connection, also from agents and workers, exchanges the cluster id, incarnation and machine id, and picks the highest
+common protocol version. `LeaderClient` retries a call at its group's current leader.
+
+### Topology
+
+The topology holds the cluster id, the brokers, their incarnations, and each group's voters and recoveries. A broker needs it to find
+its groups, so it is in no Raft log: each broker stores a copy, and polls merge the copies in any order. It only describes the groups,
+whose own logs decide who votes. The file has format version 3, and version 2 is converted when it is read.
+
+`recover` first makes a majority store a term 1,000,000 higher, and only then adds the recovery to the topology. A replica
+follows no leader across such a gap before it has heard of that recovery and compared its log with the surviving one.
+
+### Incarnations
+
+An incarnation is one process's claim to a broker id: a generation and a random number, of which the highest wins. Raft messages pass
+only between the latest incarnations, and only between different machines. A rejoin guard counts a peer's report only after that peer
+has saved the new incarnation, so the report covers everything that the predecessor did.
+
+### Unfit leaders
+
+A leader hands over to a caught-up follower that has been fitter for 0.4 s, even in a burst. If all replicas are equally unfit,
+nothing moves. A broker that has handed over takes no such leadership from another unfit one for 30 s.
+
+| Leader of | Is less fit than a follower if |
+|---|---|
+| A shard | It reaches fewer than half as many workers. A worker drops out after 0.8 s without an answer to a task. |
+| The control group | It reaches fewer than half as many agents. An agent drops out after 3 s of silence. |
+| Any group | Its disk has failed, it is stopping, or one of its threads threw an unchecked exception in the last 30 s. |
+
+`CoreSimulationTest` runs the core around a model of Raft, with moves, snapshots, partitions, old disks, duplicate ids and `recover`.
+It checks named invariants, and that it finds six planted bugs. `-Dcluster.seeds` lengthens it.

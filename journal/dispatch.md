@@ -124,3 +124,24 @@ machine:
 With release 0.1's model, a saturated `minilm` worker spends 95.0% to 96.6% of its core in the scorer in its first minute (three runs, shared
 machine, `--workers 2 --rate 8k/s --set worker.scorer=minilm`, `--duration` 15s or 20s). Most of the rest is JIT
 compilation. It needs about 220 MiB, and an agent with few workers about 125 MiB.
+
+## The rules in 0.3
+
+A shard leader cuts committed messages into tasks of 8 ms at the worker's measured rate, 1 to 1,024 messages each.
+They grow to 50 ms with a backlog, above 6,000 tasks/s, or if the scorer has a fixed cost per call.
+A broker may have two tasks on a worker, or one while other brokers have work queued there.
+
+- A worker's first tasks after a start or resume are sized for 10 ms. A task lasts at least 1.5 times the fleet's mean round
+  trip, up to 125 ms. Behind the backlog of over 300 workers, it lasts up to 15 round trips.
+- From `storage.shared_dispatch_rate` with a backlog, each replica dispatches a third of a shard, also during an election.
+  A follower that fails or blocks the output for 400 ms is left out for 30 s.
+- A saturated fleet scores messages in order of arrival across all brokers: a broker defers its messages while other
+  brokers' older ones are queued on the workers, for 90% of the deadline at most.
+
+| Event | Response |
+|---|---|
+| A worker disconnects | Its tasks are reissued at once, ahead of new messages. |
+| A task takes 150 ms plus twice the mean turnaround, or 1 s | It is reissued, and the first result wins. The worker gets no task until it responds. |
+| A task takes 20 ms plus three mean deviations longer than usual, and a worker is idle | The same, for the first tasks of a resumed worker and up to 0.2% of the others. |
+| A worker holds a task for 2 s, runs below a fifth of the median rate for 5 s, or keeps failing while most others score | It is reported to the controller for replacement. |
+| A broker does not answer a heartbeat within 3 s | The worker reconnects. The other brokers' credits are unaffected. |

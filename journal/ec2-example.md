@@ -45,3 +45,14 @@ one copy on several brokers is not offered, since each data directory belongs to
 
 The upgrade procedure also ran once with the real programs: 300 messages on release 0.2, a backup, a start of 0.3 (identical output, and the retried batch added
 nothing), 300 more, and a rollback to 0.2 (identical output, and new batches saved).
+
+## The command provisioner's responses in 0.3
+
+| Fault | Response |
+|---|---|
+| `launch` fails for 10 s without throttling, or the worker misses `assignment_timeout` | The instance is terminated and launched anew, on another agent if possible. |
+| `suspend` fails, or has no effect | It is repeated. Meanwhile the worker can return to work at once. |
+| `resume` fails for 3 s | Another worker is resumed, and 12 s later one is launched. The machine is terminated only if it still fails `assignment_timeout` after another has started. |
+| A hot worker is silent for 3 s | Another is resumed. It is terminated after 10 s, or after `assignment_timeout` if most are silent. |
+| `list` fails, is empty or omits a responding hot worker | The answer is ignored. |
+| Two other answers in a row omit a warm machine | It is resumed as a test, and terminated if that fails. |

@@ -37,3 +37,17 @@ drains and later exceeds that one. This is never milder for a drained backlog, a
 On three 4-core brokers, the steepest burst with a kill or a freeze held, with a burst p99 of 1.5 to 1.9 s against a target of
 1.5 s. The queue before the fault was 0.85 to 0.95 s of that, pipeline included. Near the default, each 100 ms off the planned
 wait costs about 0.6 points.
+
+## The queue budget in 0.3
+
+The budget is the time that the fleet may need for the whole backlog. It is `admission.deadline` less these parts, and at least 40% of it:
+
+| Part | Size |
+|---|---|
+| The producer and the consumer | 7.5% of the deadline |
+| Saving a batch, and the scoring latency (p99) that the backlog does not explain | Measured; a median over 30 s |
+| Tasks of other brokers on the same worker | 50 ms for each other broker |
+
+The autoscaler plans with the same budget. Bursting matches get 65% of it after 2 s of overload, or as soon as the queue is
+certain to overflow. The budget assumes the workers' measured rate, so a full queue is late if they suddenly slow down, as on
+much longer texts, or if a resume is late.
