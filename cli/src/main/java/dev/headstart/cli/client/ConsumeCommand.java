@@ -35,11 +35,15 @@ public final class ConsumeCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "POSITION",
-      description = "earliest (the default), latest, or next offsets such as 0:18,1:43.")
+      description =
+          "earliest (the default), latest, next offsets such as 0:18,1:43, or a time in ISO 8601 or Unix milliseconds.")
   String from = "earliest";
 
   @Option(names = "--match", paramLabel = "MATCH", description = "Prints only this match.")
   @Nullable String match;
+
+  @Option(names = "--player", paramLabel = "PLAYER", description = "Prints only this player.")
+  @Nullable String player;
 
   @Option(
       names = "--shard",
@@ -69,7 +73,11 @@ public final class ConsumeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var commandLine = requireNonNull(spec).commandLine();
     Subscription subscription =
-        Subscription.startFrom(from).withShards(shards).withMatch(match).withFollow(follow);
+        Subscription.startFrom(from)
+            .withShards(shards)
+            .withMatch(match)
+            .withPlayer(player)
+            .withFollow(follow);
     try (HeadstartClient client =
             HeadstartClient.connect(
                 clientOptions.createConfig().withCompression(compression.enabled));

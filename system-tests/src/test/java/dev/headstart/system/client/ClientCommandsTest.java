@@ -79,6 +79,22 @@ class ClientCommandsTest {
   }
 
   @Test
+  void consumeFiltersByPlayerFromATime() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("messages.jsonl"),
+            """
+            {"match":"players","player":"a","text":"first"}
+            {"match":"players","player":"b","text":"second"}
+            """);
+    runCommand(0, "produce", file);
+    TestCluster.waitUntil("both messages are scored", () -> consumeMatch("players").size() == 2);
+    assertThat(runCommand(0, "consume", "--player=b", "--from=2020-01-01T00:00Z", "--follow=false"))
+        .contains("second")
+        .doesNotContain("first");
+  }
+
+  @Test
   void reportsStatusAndInputErrors() throws Exception {
     assertThat(runCommand(0, "status")).contains("Controller", cluster.getUrl(2).toString());
     assertThat(runCommand(2, "consume", "--from", "0:0")).contains("no offset");
