@@ -168,7 +168,7 @@ final class CapacityPolicy {
                 MIN_SUSPENDING_OF_RESERVE * supply.reserveCapacity(),
                 fleet.getTotalCapacity() - ceiling)
             : Double.POSITIVE_INFINITY,
-        chooseShrink(forecast),
+        chooseShrink(forecast, levels[levels.length - 1] >= supply.getPeakCapacity(limits)),
         forecast.describePhase() + ": " + reason);
   }
 
@@ -221,7 +221,7 @@ final class CapacityPolicy {
   }
 
   /** A rise stops the shrinking unless the plan already covers its worst case. */
-  private PoolTarget.Shrink chooseShrink(ClusterForecast forecast) {
+  private PoolTarget.Shrink chooseShrink(ClusterForecast forecast, boolean coversPeak) {
     if (uptimeMs < START_UP_HOLD_MS
         || (forecast.phase() == Phase.BURST && forecast.rise().onset() != Rise.Onset.WARNED)
         || !forecast.complete()
@@ -231,7 +231,10 @@ final class CapacityPolicy {
     if (!holds.isReserveNeeded()) {
       return PoolTarget.Shrink.RELEASE;
     }
-    return holds.getCoverHoldMs() > 0 ? PoolTarget.Shrink.SUSPEND : PoolTarget.Shrink.TERMINATE;
+    // The hold keeps what an alert has launched beyond a target that is too small for the peak.
+    return !coversPeak && holds.getCoverHoldMs() > 0
+        ? PoolTarget.Shrink.SUSPEND
+        : PoolTarget.Shrink.TERMINATE;
   }
 
   /** Returns the capacity that serves an unscheduled kickoff while the reserve is launched. */

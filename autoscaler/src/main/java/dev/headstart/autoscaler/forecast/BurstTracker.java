@@ -27,6 +27,7 @@ final class BurstTracker {
   private static final long MAX_DECAY_MS = 180_000;
 
   private final GapFilter gaps = new GapFilter();
+  private final DipHold dip = new DipHold();
   private final RateDetector rates = new RateDetector();
   private final double steepRiseOfCeiling;
   private Phase phase = Phase.QUIET;
@@ -54,9 +55,11 @@ final class BurstTracker {
     double precedingRate = rates.getRate(4);
     boolean maySpike =
         phase != Phase.QUIET && lastRiseMs - onsetMs < MIN_BURST_DURATION_MS && !warned;
-    double lastingRate = Math.min(rates.getRate(1), maySpike ? onsetRate : Double.MAX_VALUE);
+    double maxLastingRate = maySpike ? onsetRate : Double.MAX_VALUE;
+    double filteredRate = gaps.filterRate(rate, Math.min(rates.getRate(1), maxLastingRate));
+    dip.addRate(filteredRate, Math.min(rates.getRate(2), maxLastingRate), nowMs);
     rates.addRate(
-        gaps.filterRate(rate, lastingRate),
+        filteredRate,
         phase == Phase.QUIET || (phase == Phase.DECAY && !isLarge(peakRate, ceiling)));
     double significance = rates.getRiseSignificance(MIN_RISE_OF_CEILING * ceiling);
     if (significance >= ONSET_SIGNIFICANCE) {
@@ -117,7 +120,9 @@ final class BurstTracker {
   /** Returns the current rate, averaged over a longer window when it is stable. */
   double getLoad() {
     return gaps.getFlushCapacity()
-        + rates.getRate(phase == Phase.QUIET ? 6 : phase == Phase.DECAY ? 2 : 1);
+        + Math.max(
+            dip.getHeldRate(),
+            rates.getRate(phase == Phase.QUIET ? 6 : phase == Phase.DECAY ? 2 : 1));
   }
 
   /** Returns the load that remains after a large burst has decayed for a little longer. */

@@ -12,7 +12,8 @@ import java.util.Arrays;
  * fall would suspend workers, and each return would look like an onset.
  */
 final class GapFilter {
-  private static final int MAX_GAP_INTERVALS = (int) (10_000 / TrafficDigest.INTERVAL_MS);
+  static final long MAX_GAP_MS = 10_000;
+  private static final int MAX_GAP_INTERVALS = (int) (MAX_GAP_MS / TrafficDigest.INTERVAL_MS);
   private static final int INTERVALS_PER_SECOND = (int) (1000 / TrafficDigest.INTERVAL_MS);
   private static final double FALL_RATIO = 0.7;
 

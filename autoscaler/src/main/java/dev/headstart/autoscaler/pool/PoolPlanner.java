@@ -18,6 +18,9 @@ public final class PoolPlanner {
   /** A reserve that is only too large is trimmed after this long, as measured rates fluctuate. */
   static final long TRIM_DELAY_MS = 300_000;
 
+  /** The same for a reserve of more than twice the target, which no fluctuation explains. */
+  private static final long SHORT_TRIM_DELAY_MS = 60_000;
+
   private static final double REFILL_BELOW = 0.975;
   private static final double TRIM_ABOVE = 1.1;
 
@@ -49,10 +52,14 @@ public final class PoolPlanner {
     if (plan.actions().isEmpty() && target.shrink() != PoolTarget.Shrink.NONE) {
       surplus.planHotSurplus(target, fleet, plan, nowMs);
     }
+    long trimDelayMs =
+        fleet.getTotalCapacity() > 2 * target.getTotalCapacity()
+            ? SHORT_TRIM_DELAY_MS
+            : TRIM_DELAY_MS;
     if (plan.actions().isEmpty()
         && (target.shrink() == PoolTarget.Shrink.RELEASE
             || (target.shrink() == PoolTarget.Shrink.TERMINATE
-                && nowMs - reserveNeededMs >= TRIM_DELAY_MS))) {
+                && nowMs - reserveNeededMs >= trimDelayMs))) {
       planWarmSurplus(target, fleet, plan);
     }
     surplus.planDemotions(target, fleet, plan, nowMs);

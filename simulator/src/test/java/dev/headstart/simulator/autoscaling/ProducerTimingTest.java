@@ -60,6 +60,24 @@ class ProducerTimingTest {
     assertThat(report.totals().late()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2000, 1", "3000, 1", "1, 0.28"})
+  void aGradualOrPartialPauseKeepsTheFleet(int edgeMs, double pausedShare) throws IOException {
+    Report report =
+        simulateRates(
+            170,
+            MatchEventType.GOAL,
+            25,
+            timeMs -> {
+              double depth = 1 - (Math.abs(timeMs - 140_000) - 1000.0) / edgeMs;
+              return (40_000 + 23 * Math.min(20_000, Math.max(0, timeMs - 45_000)))
+                  * (1 - pausedShare * Math.max(0, Math.min(1, depth)));
+            });
+
+    assertThat(report.timeline().subList(130, 160)).allMatch(row -> row.hot() >= 490);
+    assertThat(report.totals().late()).isZero();
+  }
+
   @Test
   void anAnnouncedKickoffHasNothingLate() throws IOException {
     Report report =

@@ -67,6 +67,14 @@ class SignalPolicyTest {
     assertThat(simulateScenario(Scenario.BACK_TO_BACK, tiers).listFailedWindows()).isEmpty();
   }
 
+  @Test
+  void trimsTheReserveForAFastScorerDespiteFrequentAlerts() {
+    Report report = simulateScenario(Scenario.BURST_AFTER_DECOYS, "simulation.worker_speed=7.8");
+    assertThat(report.listFailedWindows()).isEmpty();
+    assertThat(report.timeline().subList(120, report.timeline().size()))
+        .allSatisfy(row -> assertThat(row.hot() + row.starting() + row.warm()).isBetween(77, 90));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {4, 21})
   void losesTheBusiestMachineWithoutALateMessageOrResumingTheReserve(int machineCount) {
