@@ -20,7 +20,9 @@ final class Batch {
   private final int[] offeredByMatch = new int[BatchContent.MATCH_COUNT];
   private final int[] onTimeByMatch = new int[BatchContent.MATCH_COUNT];
   private volatile long acknowledgedMs = Long.MAX_VALUE;
-  private long maxLatencyMs;
+  private long firstDeliveryMs = Long.MAX_VALUE;
+private long maxLatencyMs;
+private int failureCount;
 
   Batch(BatchContent content, long scheduledMs, long createdMs) {
     this.content = content;
@@ -45,9 +47,20 @@ final class Batch {
     return acknowledgedMs;
   }
 
-  synchronized void addAttempt(History.Attempt attempt) {
+  /** Returns the index after the last attempt's broker, from which the rotation continues. */
+synchronized int getNextBroker() {
+return attempts.isEmpty() ? content.sequence() : attempts.get(attempts.size() - 1).broker() + 1;
+}
+
+/** Returns the number of attempts since the last 200 or 409. */
+synchronized int getFailureCount() {
+return failureCount;
+}
+
+synchronized void addAttempt(History.Attempt attempt) {
+failureCount = attempt.status() == 200 || attempt.status() == 409 ? 0 : failureCount + 1;
     attempts.add(attempt);
-    if (attempt.status() == 200) {
+    if (attempt.body() == History.Body.MESSAGES && attempt.status() == 200) {
       acknowledgedMs = Math.min(acknowledgedMs, attempt.endMs());
     }
   }
@@ -58,6 +71,7 @@ final class Batch {
       return false;
     }
     deliveredIndexes.set(index);
+firstDeliveryMs = Math.min(firstDeliveryMs, nowMs);
     maxLatencyMs = Math.max(maxLatencyMs, nowMs - scheduledMs);
     if (scored && nowMs - scheduledMs <= DEADLINE_MS) {
       onTimeByMatch[content.getKey(index) / BatchContent.PLAYER_COUNT]++;
@@ -75,8 +89,7 @@ final class Batch {
         scheduledMs,
         List.copyOf(attempts),
         content.messageCount(),
-        deliveredIndexes.cardinality(),
-        Arrays.stream(offeredByMatch).boxed().toList(),
+        deliveredIndexes.cardinality(), firstDeliveryMs, Arrays.stream(offeredByMatch).boxed().toList(),
         Arrays.stream(onTimeByMatch).boxed().toList(),
         maxLatencyMs);
   }

@@ -65,7 +65,8 @@ record FaultScenario(List<Step> steps) {
         case "move_hot_shard" -> recorder.moveHotShard(Integer.parseInt(arguments.get(0)));
         case "pin_broker" -> recorder.getSender().pinBroker(Integer.parseInt(arguments.get(0)));
         case "unpin_broker" -> recorder.getSender().pinBroker(BrokerPool.NO_BROKER);
-        case "window", "end" -> {}
+        case "check_times" -> recorder.checkTimes();
+case "window", "end" -> {}
         default -> throw new IllegalArgumentException("unknown action: " + step);
       }
     }

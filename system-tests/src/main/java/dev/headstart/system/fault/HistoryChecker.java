@@ -16,8 +16,8 @@ final class HistoryChecker {
       if (batch.wasAcknowledged() && batch.deliveredCount() < batch.messageCount()) {
         violations.addViolation(Promise.NO_LOSS, batch.toString());
       }
-      if (batch.wasRefused() && batch.deliveredCount() > 0) {
-        violations.addViolation(Promise.NO_UNEXPECTED_RECORD, "refused, but saved: " + batch);
+      if ((batch.wasRefused() || batch.wasAccepted(History.Body.EMPTY)) && batch.deliveredCount() > 0) {
+        violations.addViolation(Promise.NO_UNEXPECTED_RECORD, "refused or cancelled, but saved: " + batch);
       }
       checkAttempts(batch, violations);
     }
@@ -35,11 +35,12 @@ final class HistoryChecker {
   private static void checkAttempts(History.BatchOutcome batch, Violations violations) {
     boolean acknowledged = false;
     for (History.Attempt attempt : batch.attempts()) {
-      // The recorder sends only valid batches, so 400, 409 and 413 are wrong answers.
+      // The recorder sends only valid batches, so 400 and 413 are wrong answers.
       boolean documented =
           switch (attempt.status()) {
             case 0, 200, 408, 500 -> true;
-            case 429 -> attempt.hasRetryAfter() && REFUSAL_REASONS.contains(attempt.reason());
+            case 409 -> attempt.body() != History.Body.MESSAGES;
+case 429 -> attempt.body() != History.Body.EMPTY && attempt.hasRetryAfter() && REFUSAL_REASONS.contains(attempt.reason());
             case 503 -> attempt.hasRetryAfter();
             default -> false;
           };
@@ -47,8 +48,9 @@ final class HistoryChecker {
         violations.addViolation(
             Promise.EXPLICIT_REFUSAL, "batch " + batch.sequence() + ": " + attempt);
       }
-      if ((attempt.status() == 200 && attempt.acceptedCount() != batch.messageCount())
-          || (attempt.status() == 429 && acknowledged)) {
+      int expectedCount = attempt.body() == History.Body.MESSAGES ? batch.messageCount() : 0;
+boolean partlySaved = acknowledged || batch.firstDeliveryMs() < attempt.startMs();
+if ((attempt.status() == 200 && attempt.acceptedCount() != expectedCount) || (attempt.status() == 429 && partlySaved)) {
         violations.addViolation(
             Promise.IDEMPOTENT_RETRY, "batch " + batch.sequence() + ": " + attempt);
       }

@@ -9,26 +9,31 @@ import java.io.IOException;
 record OutputRecord(
     int shard,
     long offset,
-    String match,
+ long receivedMs,
+ String match,
     String player,
     String id,
     String text,
     double score,
-    boolean hasError,
-    long keySequence,
+    boolean hasError, boolean hasModel, long keySequence,
     double keyScore) {
-  private static final JsonFactory JSON_FACTORY =
+  /** The {@code receivedMs} of a record that a release before 0.3 received. */
+ static final long NO_TIME = -1;
+
+ private static final JsonFactory JSON_FACTORY =
       JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
 
   static OutputRecord parseLine(byte[] buffer, int start, int length) throws IOException {
     int shard = -1;
     long offset = -1;
+long receivedMs = NO_TIME;
     String match = "";
     String player = "";
     String id = "";
     String text = "";
     double score = Double.NaN;
     boolean hasError = false;
+boolean hasModel = false;
     long keySequence = -1;
     double keyScore = Double.NaN;
     try (JsonParser parser = JSON_FACTORY.createParser(buffer, start, length)) {
@@ -38,19 +43,21 @@ record OutputRecord(
         switch (field) {
           case "shard" -> shard = parser.getIntValue();
           case "offset" -> offset = parser.getLongValue();
-          case "match" -> match = parser.getText();
+          case "received_ms" -> receivedMs = parser.getLongValue();
+case "match" -> match = parser.getText();
           case "player" -> player = parser.getText();
           case "id" -> id = parser.getText();
           case "text" -> text = parser.getText();
           case "score" -> score = parser.getDoubleValue();
           case "error" -> hasError = true;
-          case "key_sequence" -> keySequence = parser.getLongValue();
+          case "model" -> hasModel = true;
+case "key_sequence" -> keySequence = parser.getLongValue();
           case "key_score" -> keyScore = parser.getDoubleValue();
           default -> parser.skipChildren();
         }
       }
     }
     return new OutputRecord(
-        shard, offset, match, player, id, text, score, hasError, keySequence, keyScore);
+        shard, offset, receivedMs, match, player, id, text, score, hasError, hasModel, keySequence, keyScore);
   }
 }

@@ -6,20 +6,30 @@ enum Promise {
   NO_LOSS,
   /** No message appears twice, however often its batch is sent. */
   NO_DUPLICATE,
-  /** Every record is a message that was sent, unchanged, and that was not refused. */
+  /** Every record is a message that was sent, unchanged, and not refused or cancelled. */
   NO_UNEXPECTED_RECORD,
-  /** A retry of an acknowledged batch is never refused, and a 200 counts the whole batch. */
+  /** A retry of a partly saved batch is never refused, a 200 counts the whole batch, and another body under its sequence gets 409. */
   IDEMPOTENT_RETRY,
   /** A key's records follow batch order, and precede whatever was sent after their 200. */
   KEY_ORDER,
   /** {@code key_sequence} has no gap, and {@code key_score} recomputes. */
   KEY_STATE,
-  /** A record has a score in [-1, 1], unless its own text makes the scorer fail. */
+  /** A record has the score of its text, in [-1, 1], unless its own text makes the scorer fail. */
   VALID_SCORE,
   /** A shard's offsets count from 0 without a gap. */
   CONTIGUOUS_OFFSETS,
   /** Every read of an offset returns the same bytes, from any broker and at any time. */
   IMMUTABLE_OUTPUT,
+/** {@code received_ms} never decreases within a shard. */
+MONOTONIC_TIME,
+/** One wrong clock changes the time of no record, event or decision. */
+CORRECT_TIME,
+/** A series has exactly the sums of the raw records. */
+EXACT_SERIES,
+/** Every read of a series returns the same rows, from any broker and at any time. */
+FINAL_SERIES,
+/** The cluster's history keeps every note that was read, and counts each record once. */
+DURABLE_HISTORY,
   /** A refusal has a documented status, a documented reason and {@code Retry-After}. */
   EXPLICIT_REFUSAL,
   /** An epoch has one controller. */

@@ -15,7 +15,9 @@ final class RecordChecker {
   private final Map<Integer, Batch> batchesBySequence;
   private final Violations violations;
   private final KeyState[] keys = new KeyState[BatchContent.KEY_COUNT];
-  private long nextOffset;
+  private final Map<String, Double> scoresByText = new HashMap<>();
+private long nextOffset;
+private long receivedMs = OutputRecord.NO_TIME;
   private volatile boolean hasHotKey;
 
   private static final class KeyState {
@@ -43,6 +45,10 @@ final class RecordChecker {
           Promise.CONTIGUOUS_OFFSETS, "expected " + shard + ":" + nextOffset + ": " + record);
     }
     nextOffset = record.offset() + 1;
+ if (record.receivedMs() < receivedMs) {
+ violations.addViolation(Promise.MONOTONIC_TIME, "follows received_ms " + receivedMs + ": " + record);
+ }
+ receivedMs = record.receivedMs();
     String id = record.id();
     int separator = id.indexOf('-');
     Batch batch;
@@ -62,7 +68,7 @@ final class RecordChecker {
       violations.addViolation(Promise.NO_DUPLICATE, record.toString());
     }
     boolean validScore =
-        record.hasError() ? batch.getContent().isInjected(index) : Math.abs(record.score()) <= 1;
+        record.hasError() ? batch.getContent().isInjected(index) : Math.abs(record.score()) <= 1 && scoresByText.computeIfAbsent(record.text(), text -> record.score()) == record.score();
     if (!validScore) {
       violations.addViolation(Promise.VALID_SCORE, record.toString());
     }
@@ -98,12 +104,13 @@ final class RecordChecker {
   private void checkKeyState(KeyState state, OutputRecord record) {
     double expectedScore = state.keyScore;
     if (!record.hasError()) {
-      expectedScore =
+// Releases before 0.3 named no model, and had a constant weight.
+double weight = Math.max(0.01, record.hasModel() ? 1.0 / (state.keySequence + 1) : 0);
+expectedScore =
           Double.isNaN(state.keyScore)
               ? record.score()
               : state.keyScore
-                  + Math.max(0.01, 1.0 / (state.keySequence + 1))
-                      * (record.score() - state.keyScore);
+                  + weight * (record.score() - state.keyScore);
     }
     boolean scoreMatches =
         Double.isNaN(expectedScore)

@@ -25,6 +25,7 @@ final class ShardOutput {
   private final int shard;
   private final RecordChecker checker;
   private final Violations violations;
+private final RecordTotals totals;
   private final Map<Long, Page> pages = new ConcurrentHashMap<>();
   private final Queue<History.OutputGap> gaps = new ConcurrentLinkedQueue<>();
   private final AtomicLong endOffset = new AtomicLong();
@@ -40,8 +41,9 @@ final class ShardOutput {
     }
   }
 
-  ShardOutput(int shard, Map<Integer, Batch> batchesBySequence, Violations violations) {
+  ShardOutput(int shard, Map<Integer, Batch> batchesBySequence, RecordTotals totals, Violations violations) {
     this.shard = shard;
+this.totals = totals;
     this.violations = violations;
     checker = new RecordChecker(shard, batchesBySequence, violations);
   }
@@ -52,7 +54,9 @@ final class ShardOutput {
     }
     lastArrivalMs = nowMs;
     try {
-      checker.checkRecord(OutputRecord.parseLine(buffer, start, length), nowMs);
+      OutputRecord record = OutputRecord.parseLine(buffer, start, length);
+totals.addRecord(record);
+checker.checkRecord(record, nowMs);
     } catch (IOException e) {
       violations.addViolation(
           Promise.NO_UNEXPECTED_RECORD,
