@@ -63,6 +63,19 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** IntervalTimer uses only the phase of the local clock. */
+  @Test
+  void brokersTakeTheUnixTimeFromTheClusterClock() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.headstart.broker..")
+        .and()
+        .doNotHaveSimpleName("IntervalTimer")
+        .should()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(CLASSES);
+  }
+
   @Test
   void noPublicSignatureNamesRatis() {
     assertThat(CLASSES)

@@ -133,7 +133,8 @@ public final class ControlService implements AutoCloseable {
     ControlClient client = service.client;
     StatusRoutes.registerRoutes(router, service.status, client);
     HistoryRoutes.registerRoutes(router, shards.getHistory(), service::getStatus);
-    EventRoute.registerRoute(router, client, context.config().autoscaler());
+    EventRoute.registerRoute(
+        router, client, context.config().autoscaler(), shards.getHistory()::getTimeMs);
     new SettingsRoutes(context.config(), client, shards, service.retention).registerRoutes(router);
     replication.register(
         GroupId.Kind.CONTROL, (group, directory, snapshot) -> service.openReplica(group, snapshot));
@@ -183,7 +184,13 @@ public final class ControlService implements AutoCloseable {
 
   private ControllerRunner openReplica(ReplicatedGroup group, Optional<StateSnapshot> snapshot) {
     ControllerRunner opened =
-        new ControllerRunner(context, group, snapshot, agents, this::getShardStatistics);
+        new ControllerRunner(
+            context,
+            group,
+            snapshot,
+            agents,
+            this::getShardStatistics,
+            shards.getHistory()::getTimeMs);
     opened.startDeciding();
     runner = opened;
     return opened;

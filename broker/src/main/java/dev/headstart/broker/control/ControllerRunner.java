@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,7 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
   private final AgentConnections agents;
   private final PeerRpc rpc;
   private final Supplier<List<ShardStatistics>> shardStatistics;
+  private final LongSupplier clusterTimeMs;
   private final IntervalTimer timer = new IntervalTimer("controller");
   private final Map<String, AgentReport> agentReports = new ConcurrentHashMap<>();
   private final BlockingQueue<LoadReport> brokerReports =
@@ -77,11 +79,13 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
       ReplicatedGroup group,
       Optional<StateSnapshot> snapshot,
       AgentConnections agents,
-      Supplier<List<ShardStatistics>> shardStatistics) {
+      Supplier<List<ShardStatistics>> shardStatistics,
+      LongSupplier clusterTimeMs) {
     this.group = group;
     this.agents = agents;
     this.rpc = context.rpc();
     this.shardStatistics = shardStatistics;
+    this.clusterTimeMs = clusterTimeMs;
     ControlState state =
         snapshot
             .map(saved -> ControlCodec.decodeValue(saved.checkpoint(), ControlState.class))
@@ -253,6 +257,6 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
 
   private void makeDecision() {
     lastDecisionMs = IntervalTimer.getNowMs();
-    controller.makeDecision(shardStatistics.get(), System.currentTimeMillis(), lastDecisionMs);
+    controller.makeDecision(shardStatistics.get(), clusterTimeMs.getAsLong(), lastDecisionMs);
   }
 }

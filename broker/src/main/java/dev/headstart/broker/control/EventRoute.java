@@ -15,6 +15,7 @@ import dev.headstart.core.message.MatchEvent;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +38,11 @@ final class EventRoute {
 
   private EventRoute() {}
 
-  static void registerRoute(HttpRouter router, ControlClient client, AutoscalerConfig config) {
+  static void registerRoute(
+      HttpRouter router,
+      ControlClient client,
+      AutoscalerConfig config,
+      LongSupplier clusterTimeMs) {
     router.addRoute(
         "POST",
         "/v1/events",
@@ -46,7 +51,7 @@ final class EventRoute {
           Body body = request.parseJsonBody(Body.class);
           MatchEvent event = createEvent(body);
           config.signals().checkEventName(event.event());
-          long nowMs = System.currentTimeMillis();
+          long nowMs = clusterTimeMs.getAsLong();
           Long timeMs = body.timeMs();
           boolean stale =
               timeMs != null

@@ -92,7 +92,7 @@ final class SettingsParser {
     return ConfigWriter.formatChanges(calibrated, configured);
   }
 
-  static RuntimeSettings.Pin parsePin(ApiRequest request, int maxWorkers) {
+  static RuntimeSettings.Pin parsePin(ApiRequest request, int maxWorkers, long timeMs) {
     PinBody body = request.parseJsonBody(PinBody.class);
     int workerCount = requireField("workers", body.workers());
     if (workerCount < 1 || workerCount > maxWorkers) {
@@ -107,6 +107,6 @@ final class SettingsParser {
     if (duration.toSeconds() < 1 || duration.compareTo(MAX_PIN_DURATION) > 0) {
       throw new ApiException(400, "field \"duration\" must be between 1s and 24h");
     }
-    return new RuntimeSettings.Pin(workerCount, System.currentTimeMillis() + duration.toMillis());
+    return new RuntimeSettings.Pin(workerCount, timeMs + duration.toMillis());
   }
 }

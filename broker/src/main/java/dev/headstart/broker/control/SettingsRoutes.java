@@ -68,7 +68,10 @@ final class SettingsRoutes {
     addSetting(
         router,
         "pin",
-        request -> setPin(SettingsParser.parsePin(request, config.autoscaler().maxWorkers())),
+        request ->
+            setPin(
+                SettingsParser.parsePin(
+                    request, config.autoscaler().maxWorkers(), shards.getHistory().getTimeMs())),
         request -> setPin(null));
     addSetting(
         router,
@@ -157,7 +160,7 @@ final class SettingsRoutes {
         new SettingsStatus(
             settings.resolveCeiling(config.admission()),
             retention.findRetentionMs(view.retention()).orElse(null),
-            pin == null || pin.untilMs() <= System.currentTimeMillis()
+            pin == null || pin.untilMs() <= shards.getHistory().getTimeMs()
                 ? null
                 : new SettingsStatus.Pin(pin.workerCount(), formatTime(pin.untilMs())),
             settings.fixtures().stream()

@@ -89,7 +89,7 @@ final class StatusSource {
     Readiness readiness = checkReadiness(current, shards, statistics, nowMs);
     Optional<ControllerUpdate> update = Optional.ofNullable(received).map(ReceivedUpdate::update);
     return new ClusterStatus(
-        System.currentTimeMillis(),
+        shardService.getHistory().getTimeMs(),
         received == null ? null : Long.valueOf(nowMs - received.receivedMs()),
         current == null ? null : current.controller(),
         describeBrokers(),

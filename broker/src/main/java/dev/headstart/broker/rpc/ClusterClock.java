@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Unix time on which most brokers agree, so that a wrong clock on one of them has no effect.
@@ -23,34 +24,42 @@ import java.util.function.LongSupplier;
  * <p>A call to a peer bounds its clock from both sides, by the times of the request and the
  * response. Each peer votes for the time in its bounds that is nearest to this broker's clock, and
  * the median wins. So the result is exactly the local clock while the clocks agree within a round
- * trip, however slow that is. In a tie, the previous result votes too.
+ * trip, however slow that is. In a tie, the previous result votes too. A broker that starts takes
+ * that from a peer. If no peer has one, the earlier time wins, because a shard cannot undo a step
+ * forward.
  */
 public final class ClusterClock implements AutoCloseable {
-  private static final RpcMethod<Boolean, Long> GET_TIME =
-      RpcMethod.ofJson(130, "get-time", TrafficClass.QUERY, Boolean.class, Long.class);
+  private static final RpcMethod<Boolean, Reading> GET_TIME =
+      RpcMethod.ofJson(130, "get-time", TrafficClass.QUERY, Boolean.class, Reading.class);
   private static final long POLL_INTERVAL_MS = 250;
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
   /** The bounds of a peer's Unix time minus the local monotonic time. */
-  private record Offset(long minMs, long maxMs) {}
+  private record Offset(long minMs, long maxMs) {
+    long clampValue(long valueMs) {
+      return Math.max(minMs, Math.min(maxMs, valueMs));
+    }
+  }
+
+  /** {@code clusterTimeMs} is null until the broker has read a peer's clock. */
+  record Reading(long localTimeMs, @Nullable Long clusterTimeMs) {}
 
   private final LongSupplier localTimeMs;
   private final LongSupplier monotonicMs;
   private final Map<Integer, Offset> offsetsByPeer = new HashMap<>();
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("cluster-clock", true));
-  private long previousOffsetMs;
+  private long previousOffsetMs = Long.MIN_VALUE;
 
   ClusterClock(LongSupplier localTimeMs, LongSupplier monotonicMs) {
     this.localTimeMs = localTimeMs;
     this.monotonicMs = monotonicMs;
-    previousOffsetMs = localTimeMs.getAsLong() - monotonicMs.getAsLong();
   }
 
   public static ClusterClock start(PeerRpc rpc, LongSupplier localTimeMs) {
     ClusterClock clock =
         new ClusterClock(localTimeMs, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-    rpc.registerHandler(GET_TIME, (sender, unused) -> completedFuture(localTimeMs.getAsLong()));
+    rpc.registerHandler(GET_TIME, (sender, unused) -> completedFuture(clock.getReading()));
     LoopGuard.scheduleRepeating(clock.executor, POLL_INTERVAL_MS, () -> clock.pollPeers(rpc));
     return clock;
   }
@@ -60,15 +69,19 @@ public final class ClusterClock implements AutoCloseable {
     long timeMs = localTimeMs.getAsLong();
     long nowMs = monotonicMs.getAsLong();
     long localOffsetMs = timeMs - nowMs;
-    long[] votes = new long[offsetsByPeer.size() + 1 + offsetsByPeer.size() % 2];
-    votes[votes.length - 1] = previousOffsetMs;
+    if (offsetsByPeer.isEmpty()) {
+      return timeMs;
+    }
+    long[] votes = new long[offsetsByPeer.size() + 1];
     votes[0] = localOffsetMs;
     int index = 1;
     for (Offset offset : offsetsByPeer.values()) {
-      votes[index++] = Math.max(offset.minMs(), Math.min(offset.maxMs(), localOffsetMs));
+      votes[index++] = offset.clampValue(localOffsetMs);
     }
     Arrays.sort(votes);
-    previousOffsetMs = votes[votes.length / 2];
+    previousOffsetMs =
+        new Offset(votes[(votes.length - 1) / 2], votes[votes.length / 2])
+            .clampValue(previousOffsetMs);
     return nowMs + previousOffsetMs;
   }
 
@@ -77,11 +90,25 @@ public final class ClusterClock implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  /** Records that a peer's clock showed {@code timeMs} after the monotonic time {@code sentMs}. */
-  synchronized void recordReading(int brokerId, long timeMs, long sentMs) {
+  synchronized Reading getReading() {
+    return new Reading(
+        localTimeMs.getAsLong(), offsetsByPeer.isEmpty() ? null : Long.valueOf(getTimeMs()));
+  }
+
+  /** Records that a peer took {@code reading} after the monotonic time {@code sentMs}. */
+  synchronized void recordReading(int brokerId, Reading reading, long sentMs) {
+    Long clusterTimeMs = reading.clusterTimeMs();
+    if (offsetsByPeer.isEmpty() && clusterTimeMs != null) {
+      previousOffsetMs =
+          computeOffset(clusterTimeMs, sentMs)
+              .clampValue(localTimeMs.getAsLong() - monotonicMs.getAsLong());
+    }
+    offsetsByPeer.put(brokerId, computeOffset(reading.localTimeMs(), sentMs));
+  }
+
+  private Offset computeOffset(long timeMs, long sentMs) {
     // Both clocks are rounded down to milliseconds.
-    offsetsByPeer.put(
-        brokerId, new Offset(timeMs - monotonicMs.getAsLong() - 2, timeMs - sentMs + 2));
+    return new Offset(timeMs - monotonicMs.getAsLong() - 2, timeMs - sentMs + 2);
   }
 
   private void pollPeers(PeerRpc rpc) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,9 +49,31 @@ class ClusterClockTest {
     assertThat(clock.getTimeMs()).isCloseTo(START_MS + elapsedMs, within(4L));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MS, HOUR_MS})
+  void continuesTheOnlyPeersTimeAfterARestartWithAWrongClock(long errorMs) {
+    localErrorMs = errorMs;
+    assertThat(clock.getTimeMs()).isEqualTo(START_MS + errorMs);
+    try (ClusterClock peer = new ClusterClock(() -> START_MS, () -> 0)) {
+      peer.recordReading(2, new ClusterClock.Reading(START_MS, null), 0);
+      peer.recordReading(0, clock.getReading(), 0);
+      clock.recordReading(1, peer.getReading(), 0);
+    }
+    assertThat(clock.getTimeMs()).isCloseTo(START_MS, within(4L));
+  }
+
+  @Test
+  void takesTheEarlierTimeWhenTwoBrokersStartTogether() {
+    localErrorMs = HOUR_MS;
+    assertThat(clock.getTimeMs()).isEqualTo(START_MS + HOUR_MS);
+    clock.recordReading(1, new ClusterClock.Reading(START_MS, null), 0);
+    assertThat(clock.getTimeMs()).isCloseTo(START_MS + elapsedMs, within(4L));
+  }
+
   private void pollPeer(int brokerId, long errorMs, long roundTripMs) {
     long sentMs = elapsedMs;
     elapsedMs += roundTripMs;
-    clock.recordReading(brokerId, START_MS + sentMs + roundTripMs / 2 + errorMs, sentMs);
+    long timeMs = START_MS + sentMs + roundTripMs / 2;
+    clock.recordReading(brokerId, new ClusterClock.Reading(timeMs + errorMs, timeMs), sentMs);
   }
 }

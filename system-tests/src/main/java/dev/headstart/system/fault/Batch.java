@@ -21,8 +21,8 @@ final class Batch {
   private final int[] onTimeByMatch = new int[BatchContent.MATCH_COUNT];
   private volatile long acknowledgedMs = Long.MAX_VALUE;
   private long firstDeliveryMs = Long.MAX_VALUE;
-private long maxLatencyMs;
-private int failureCount;
+  private long maxLatencyMs;
+  private int failureCount;
 
   Batch(BatchContent content, long scheduledMs, long createdMs) {
     this.content = content;
@@ -48,17 +48,17 @@ private int failureCount;
   }
 
   /** Returns the index after the last attempt's broker, from which the rotation continues. */
-synchronized int getNextBroker() {
-return attempts.isEmpty() ? content.sequence() : attempts.get(attempts.size() - 1).broker() + 1;
-}
+  synchronized int getNextBroker() {
+    return attempts.isEmpty() ? content.sequence() : attempts.get(attempts.size() - 1).broker() + 1;
+  }
 
-/** Returns the number of attempts since the last 200 or 409. */
-synchronized int getFailureCount() {
-return failureCount;
-}
+  /** Returns the number of attempts since the last 200 or 409. */
+  synchronized int getFailureCount() {
+    return failureCount;
+  }
 
-synchronized void addAttempt(History.Attempt attempt) {
-failureCount = attempt.status() == 200 || attempt.status() == 409 ? 0 : failureCount + 1;
+  synchronized void addAttempt(History.Attempt attempt) {
+    failureCount = attempt.status() == 200 || attempt.status() == 409 ? 0 : failureCount + 1;
     attempts.add(attempt);
     if (attempt.body() == History.Body.MESSAGES && attempt.status() == 200) {
       acknowledgedMs = Math.min(acknowledgedMs, attempt.endMs());
@@ -71,7 +71,7 @@ failureCount = attempt.status() == 200 || attempt.status() == 409 ? 0 : failureC
       return false;
     }
     deliveredIndexes.set(index);
-firstDeliveryMs = Math.min(firstDeliveryMs, nowMs);
+    firstDeliveryMs = Math.min(firstDeliveryMs, nowMs);
     maxLatencyMs = Math.max(maxLatencyMs, nowMs - scheduledMs);
     if (scored && nowMs - scheduledMs <= DEADLINE_MS) {
       onTimeByMatch[content.getKey(index) / BatchContent.PLAYER_COUNT]++;
@@ -89,7 +89,9 @@ firstDeliveryMs = Math.min(firstDeliveryMs, nowMs);
         scheduledMs,
         List.copyOf(attempts),
         content.messageCount(),
-        deliveredIndexes.cardinality(), firstDeliveryMs, Arrays.stream(offeredByMatch).boxed().toList(),
+        deliveredIndexes.cardinality(),
+        firstDeliveryMs,
+        Arrays.stream(offeredByMatch).boxed().toList(),
         Arrays.stream(onTimeByMatch).boxed().toList(),
         maxLatencyMs);
   }

@@ -16,8 +16,8 @@ final class ClusterHistoryChecker {
   private final BrokerPool brokers;
   private final Violations violations;
   private final List<JsonNode> notes = new ArrayList<>();
-private final Set<String> acknowledgedEventPlayers = ConcurrentHashMap.newKeySet();
-private final Set<String> notedEventPlayers = ConcurrentHashMap.newKeySet();
+  private final Set<String> acknowledgedEventPlayers = ConcurrentHashMap.newKeySet();
+  private final Set<String> notedEventPlayers = ConcurrentHashMap.newKeySet();
 
   ClusterHistoryChecker(BrokerPool brokers, Violations violations) {
     this.brokers = brokers;
@@ -60,7 +60,8 @@ private final Set<String> notedEventPlayers = ConcurrentHashMap.newKeySet();
       JsonNode page = fetchPage(broker, "/v1/history/latencies?from_second=" + second);
       for (JsonNode row : page.path("rows")) {
         excessCounts.merge(
-            new RecordTotals.Key(row.path("second").asLong() * 1000, row.path("match").asText(), ""),
+            new RecordTotals.Key(
+                row.path("second").asLong() * 1000, row.path("match").asText(), ""),
             row.path("count").asLong(),
             Long::sum);
       }
@@ -70,7 +71,8 @@ private final Set<String> notedEventPlayers = ConcurrentHashMap.newKeySet();
     excessCounts.forEach(
         (key, count) ->
             violations.addViolation(
-                Promise.DURABLE_HISTORY, "the count of " + key + " exceeds its records by " + count));
+                Promise.DURABLE_HISTORY,
+                "the count of " + key + " exceeds its records by " + count));
   }
 
   /** Records the acknowledgement of an event, which its {@code player} identifies. */
@@ -85,24 +87,25 @@ private final Set<String> notedEventPlayers = ConcurrentHashMap.newKeySet();
   }
 
   /** Returns the Unix time of each event and decision. */
-synchronized Map<String, Long> getTimesByItem() {
-Map<String, Long> timesByItem = new HashMap<>();
-for (JsonNode note : notes) {
-for (String field : List.of("events", "decisions")) {
-note.path(field).forEach(item -> timesByItem.put(item.toString(), item.path("time_ms").asLong()));
-}
-}
-return timesByItem;
-}
+  synchronized Map<String, Long> getTimesByItem() {
+    Map<String, Long> timesByItem = new HashMap<>();
+    for (JsonNode note : notes) {
+      for (String field : List.of("events", "decisions")) {
+        note.path(field)
+            .forEach(item -> timesByItem.put(item.toString(), item.path("time_ms").asLong()));
+      }
+    }
+    return timesByItem;
+  }
 
-private synchronized int getNoteCount() {
+  private synchronized int getNoteCount() {
     return notes.size();
   }
 
   private synchronized void addNote(int index, JsonNode note) {
     if (index == notes.size()) {
       notes.add(note);
-note.path("events").forEach(event -> notedEventPlayers.add(event.path("player").asText()));
+      note.path("events").forEach(event -> notedEventPlayers.add(event.path("player").asText()));
     } else if (!notes.get(index).equals(note)) {
       violations.addViolation(
           Promise.DURABLE_HISTORY,

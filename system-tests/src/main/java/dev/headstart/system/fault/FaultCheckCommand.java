@@ -53,13 +53,13 @@ public final class FaultCheckCommand {
   }
 
   @Command(name = "generate", description = "Prints a scenario of random overlapping faults.")
-void generateScenario(
- @Parameters(paramLabel = "SEED") long seed,
- @Option(names = "--brokers", defaultValue = "3") int brokerCount) {
- System.out.print(new RandomScenario(seed, brokerCount).generateText());
-}
+  void generateScenario(
+      @Parameters(paramLabel = "SEED") long seed,
+      @Option(names = "--brokers", defaultValue = "3") int brokerCount) {
+    System.out.print(new RandomScenario(seed, brokerCount).generateText());
+  }
 
-@Command(
+  @Command(
       name = "check",
       description = "Checks a history against the promises and the scenario's targets.")
   int checkHistory(

@@ -66,7 +66,7 @@ record FaultScenario(List<Step> steps) {
         case "pin_broker" -> recorder.getSender().pinBroker(Integer.parseInt(arguments.get(0)));
         case "unpin_broker" -> recorder.getSender().pinBroker(BrokerPool.NO_BROKER);
         case "check_times" -> recorder.checkTimes();
-case "window", "end" -> {}
+        case "window", "end" -> {}
         default -> throw new IllegalArgumentException("unknown action: " + step);
       }
     }

@@ -26,16 +26,17 @@ record History(
     long comparedRecordCount) {
 
   /** What a request sent under a batch's sequence. */
-enum Body {
- MESSAGES,
- /** Cancels the batch. */
- EMPTY,
- /** A message that must never appear. */
- CONFLICTING
-}
+  enum Body {
+    MESSAGES,
+    /** Cancels the batch. */
+    EMPTY,
+    /** A message that must never appear. */
+    CONFLICTING
+  }
 
-/** One request. A {@code status} of 0 means that no answer arrived. */
-  record Attempt(Body body,
+  /** One request. A {@code status} of 0 means that no answer arrived. */
+  record Attempt(
+      Body body,
       int broker,
       long startMs,
       long endMs,
@@ -50,17 +51,19 @@ enum Body {
       long scheduledMs,
       List<Attempt> attempts,
       int messageCount,
-      int deliveredCount, long firstDeliveryMs,
+      int deliveredCount,
+      long firstDeliveryMs,
       List<Integer> offeredByMatch,
       List<Integer> onTimeByMatch,
       long maxLatencyMs) {
     boolean wasAcknowledged() {
       return wasAccepted(Body.MESSAGES);
-}
+    }
 
-boolean wasAccepted(Body body) {
-return attempts.stream().anyMatch(attempt -> attempt.body() == body && attempt.status() == 200);
-}
+    boolean wasAccepted(Body body) {
+      return attempts.stream()
+          .anyMatch(attempt -> attempt.body() == body && attempt.status() == 200);
+    }
 
     boolean wasRefused() {
       return !attempts.isEmpty() && attempts.stream().allMatch(attempt -> attempt.status() == 429);

@@ -16,8 +16,10 @@ final class HistoryChecker {
       if (batch.wasAcknowledged() && batch.deliveredCount() < batch.messageCount()) {
         violations.addViolation(Promise.NO_LOSS, batch.toString());
       }
-      if ((batch.wasRefused() || batch.wasAccepted(History.Body.EMPTY)) && batch.deliveredCount() > 0) {
-        violations.addViolation(Promise.NO_UNEXPECTED_RECORD, "refused or cancelled, but saved: " + batch);
+      if ((batch.wasRefused() || batch.wasAccepted(History.Body.EMPTY))
+          && batch.deliveredCount() > 0) {
+        violations.addViolation(
+            Promise.NO_UNEXPECTED_RECORD, "refused or cancelled, but saved: " + batch);
       }
       checkAttempts(batch, violations);
     }
@@ -40,7 +42,10 @@ final class HistoryChecker {
           switch (attempt.status()) {
             case 0, 200, 408, 500 -> true;
             case 409 -> attempt.body() != History.Body.MESSAGES;
-case 429 -> attempt.body() != History.Body.EMPTY && attempt.hasRetryAfter() && REFUSAL_REASONS.contains(attempt.reason());
+            case 429 ->
+                attempt.body() != History.Body.EMPTY
+                    && attempt.hasRetryAfter()
+                    && REFUSAL_REASONS.contains(attempt.reason());
             case 503 -> attempt.hasRetryAfter();
             default -> false;
           };
@@ -49,8 +54,9 @@ case 429 -> attempt.body() != History.Body.EMPTY && attempt.hasRetryAfter() && R
             Promise.EXPLICIT_REFUSAL, "batch " + batch.sequence() + ": " + attempt);
       }
       int expectedCount = attempt.body() == History.Body.MESSAGES ? batch.messageCount() : 0;
-boolean partlySaved = acknowledged || batch.firstDeliveryMs() < attempt.startMs();
-if ((attempt.status() == 200 && attempt.acceptedCount() != expectedCount) || (attempt.status() == 429 && partlySaved)) {
+      boolean partlySaved = acknowledged || batch.firstDeliveryMs() < attempt.startMs();
+      if ((attempt.status() == 200 && attempt.acceptedCount() != expectedCount)
+          || (attempt.status() == 429 && partlySaved)) {
         violations.addViolation(
             Promise.IDEMPOTENT_RETRY, "batch " + batch.sequence() + ": " + attempt);
       }

@@ -12,7 +12,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-
 import java.util.stream.IntStream;
 
 /**
@@ -24,21 +23,25 @@ final class LoadRecorder implements AutoCloseable {
   private static final long ADMIN_TIMEOUT_MS = 120_000;
   private static final long END_OFFSET_INTERVAL_MS = 100;
 
-/** Covers the decisions of a cluster that starts before its load. */
-private static final long TIME_TOLERANCE_MS = 600_000;
+  /** Covers the decisions of a cluster that starts before its load. */
+  private static final long TIME_TOLERANCE_MS = 600_000;
 
   private final RunClock clock = new RunClock();
   private final long startTimeMs = System.currentTimeMillis();
-private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final ExecutorService executor = Executors.newCachedThreadPool();
   private final Violations violations = new Violations();
   private final List<ShardOutput> outputs = new ArrayList<>();
   private final List<Future<?>> producers = new ArrayList<>();
   private final List<History.Warning> warnings = new ArrayList<>();
   private final RecordTotals totals = new RecordTotals();
-private final List<SeriesChecker> seriesCheckers = List.of(new SeriesChecker("m1", 1000, true, violations), new SeriesChecker("m2", 1000, false, violations), new SeriesChecker("m1", 5000, false, violations));
+  private final List<SeriesChecker> seriesCheckers =
+      List.of(
+          new SeriesChecker("m1", 1000, true, violations),
+          new SeriesChecker("m2", 1000, false, violations),
+          new SeriesChecker("m1", 5000, false, violations));
 
-private final ClusterHistoryChecker clusterHistory;
-private final BrokerPool brokers;
+  private final ClusterHistoryChecker clusterHistory;
+  private final BrokerPool brokers;
   private final BatchSchedule schedule;
   private final RecordingBatchSender sender;
   private final StatusSampler sampler;
@@ -54,10 +57,11 @@ private final BrokerPool brokers;
     sender = new RecordingBatchSender(brokers, clock);
     sampler = new StatusSampler(brokers, clock);
     clusterHistory = new ClusterHistoryChecker(brokers, violations);
-IntStream.range(0, urls.size()).forEach(this::observeBroker);
+    IntStream.range(0, urls.size()).forEach(this::observeBroker);
     List<ShardConsumer> firstConsumers = new ArrayList<>();
     for (int shard = 0; shard < shardCount; shard++) {
-      ShardOutput output = new ShardOutput(shard, schedule.getBatchesBySequence(), totals, violations);
+      ShardOutput output =
+          new ShardOutput(shard, schedule.getBatchesBySequence(), totals, violations);
       outputs.add(output);
       ShardConsumer firstConsumer = createConsumer(output);
       firstConsumers.add(firstConsumer);
@@ -86,11 +90,13 @@ IntStream.range(0, urls.size()).forEach(this::observeBroker);
   /** Sends a goal event in the background, until a broker acknowledges it. */
   void sendGoal(String match) {
     warnings.add(new History.Warning(clock.getNowMs(), match, "event"));
-String player = "scorer-" + warnings.size();
-    startTask(() -> {
-postUntilAccepted("/v1/events", Map.of("match", match, "event", "goal", "player", player));
-clusterHistory.expectEvent(player);
-});
+    String player = "scorer-" + warnings.size();
+    startTask(
+        () -> {
+          postUntilAccepted(
+              "/v1/events", Map.of("match", match, "event", "goal", "player", player));
+          clusterHistory.expectEvent(player);
+        });
   }
 
   void startTextWarning(String match) {
@@ -106,18 +112,22 @@ clusterHistory.expectEvent(player);
   }
 
   /** Requires every Unix time that was read so far to lie within this run. */
-void checkTimes() {
-long nowMs = System.currentTimeMillis();
-Map<String, Long> timesByItem = clusterHistory.getTimesByItem();
-totals.sumIntervals(1000, false).keySet().forEach(key -> timesByItem.put(key.toString(), key.startMs()));
-timesByItem.forEach((item, timeMs) -> {
-if (timeMs < startTimeMs - TIME_TOLERANCE_MS || timeMs > nowMs + TIME_TOLERANCE_MS) {
-violations.addViolation(Promise.CORRECT_TIME, "at " + nowMs + ": " + item);
-}
-});
-}
+  void checkTimes() {
+    long nowMs = System.currentTimeMillis();
+    Map<String, Long> timesByItem = clusterHistory.getTimesByItem();
+    totals
+        .sumIntervals(1000, false)
+        .keySet()
+        .forEach(key -> timesByItem.put(key.toString(), key.startMs()));
+    timesByItem.forEach(
+        (item, timeMs) -> {
+          if (timeMs < startTimeMs - TIME_TOLERANCE_MS || timeMs > nowMs + TIME_TOLERANCE_MS) {
+            violations.addViolation(Promise.CORRECT_TIME, "at " + nowMs + ": " + item);
+          }
+        });
+  }
 
-int getHotShard() {
+  int getHotShard() {
     return outputs.stream()
         .filter(ShardOutput::hasHotKey)
         .findFirst()
@@ -138,10 +148,13 @@ int getHotShard() {
     awaitTasks("the output of the barrier batch", List.of(submitTask(this::sendBarrier)), timeout);
     List<Future<?>> rereads = new ArrayList<>();
     for (int broker = 0; broker < brokers.getBrokerCount(); broker++) {
-rereads.addAll(rereadBroker(broker, rereadCount));
-}
+      rereads.addAll(rereadBroker(broker, rereadCount));
+    }
     awaitTasks("the output, series and history from every broker", rereads, timeout);
-awaitTasks("every acknowledged event in the history", List.of(submitTask(clusterHistory::awaitEvents)), timeout);
+    awaitTasks(
+        "every acknowledged event in the history",
+        List.of(submitTask(clusterHistory::awaitEvents)),
+        timeout);
     return new History(
         schedule.getBatchesBySequence().values().stream().map(Batch::getOutcome).toList(),
         outputs.stream().flatMap(output -> output.getGaps(loadEndMs).stream()).toList(),
@@ -158,25 +171,28 @@ awaitTasks("every acknowledged event in the history", List.of(submitTask(cluster
   }
 
   private void observeBroker(int broker) {
-startTask(() -> sampler.sampleBroker(broker));
-startTask(() -> clusterHistory.readNotes(broker, true));
-seriesCheckers.forEach(series -> startTask(() -> series.readRows(brokers, broker, Long.MAX_VALUE / 16)));
-}
+    startTask(() -> sampler.sampleBroker(broker));
+    startTask(() -> clusterHistory.readNotes(broker, true));
+    seriesCheckers.forEach(
+        series -> startTask(() -> series.readRows(brokers, broker, Long.MAX_VALUE / 16)));
+  }
 
-private List<Future<?>> rereadBroker(int broker, long rereadCount) {
-List<Future<?>> tasks = new ArrayList<>();
-for (ShardOutput output : outputs) {
-tasks.add(submitTask(() -> createConsumer(output).rereadOutput(broker, rereadCount)));
-}
-long endMs = totals.getEndMs();
-for (SeriesChecker series : seriesCheckers) {
-tasks.add(submitTask(() -> series.checkRows(series.readRows(brokers, broker, endMs), totals, endMs)));
-}
-tasks.add(submitTask(() -> clusterHistory.checkBroker(broker, totals)));
-return tasks;
-}
+  private List<Future<?>> rereadBroker(int broker, long rereadCount) {
+    List<Future<?>> tasks = new ArrayList<>();
+    for (ShardOutput output : outputs) {
+      tasks.add(submitTask(() -> createConsumer(output).rereadOutput(broker, rereadCount)));
+    }
+    long endMs = totals.getEndMs();
+    for (SeriesChecker series : seriesCheckers) {
+      tasks.add(
+          submitTask(
+              () -> series.checkRows(series.readRows(brokers, broker, endMs), totals, endMs)));
+    }
+    tasks.add(submitTask(() -> clusterHistory.checkBroker(broker, totals)));
+    return tasks;
+  }
 
-private ShardConsumer createConsumer(ShardOutput output) {
+  private ShardConsumer createConsumer(ShardOutput output) {
     return new ShardConsumer(brokers, clock, output);
   }
 

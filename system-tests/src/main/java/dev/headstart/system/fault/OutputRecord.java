@@ -9,31 +9,33 @@ import java.io.IOException;
 record OutputRecord(
     int shard,
     long offset,
- long receivedMs,
- String match,
+    long receivedMs,
+    String match,
     String player,
     String id,
     String text,
     double score,
-    boolean hasError, boolean hasModel, long keySequence,
+    boolean hasError,
+    boolean hasModel,
+    long keySequence,
     double keyScore) {
   /** The {@code receivedMs} of a record that a release before 0.3 received. */
- static final long NO_TIME = -1;
+  static final long NO_TIME = -1;
 
- private static final JsonFactory JSON_FACTORY =
+  private static final JsonFactory JSON_FACTORY =
       JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
 
   static OutputRecord parseLine(byte[] buffer, int start, int length) throws IOException {
     int shard = -1;
     long offset = -1;
-long receivedMs = NO_TIME;
+    long receivedMs = NO_TIME;
     String match = "";
     String player = "";
     String id = "";
     String text = "";
     double score = Double.NaN;
     boolean hasError = false;
-boolean hasModel = false;
+    boolean hasModel = false;
     long keySequence = -1;
     double keyScore = Double.NaN;
     try (JsonParser parser = JSON_FACTORY.createParser(buffer, start, length)) {
@@ -44,20 +46,31 @@ boolean hasModel = false;
           case "shard" -> shard = parser.getIntValue();
           case "offset" -> offset = parser.getLongValue();
           case "received_ms" -> receivedMs = parser.getLongValue();
-case "match" -> match = parser.getText();
+          case "match" -> match = parser.getText();
           case "player" -> player = parser.getText();
           case "id" -> id = parser.getText();
           case "text" -> text = parser.getText();
           case "score" -> score = parser.getDoubleValue();
           case "error" -> hasError = true;
           case "model" -> hasModel = true;
-case "key_sequence" -> keySequence = parser.getLongValue();
+          case "key_sequence" -> keySequence = parser.getLongValue();
           case "key_score" -> keyScore = parser.getDoubleValue();
           default -> parser.skipChildren();
         }
       }
     }
     return new OutputRecord(
-        shard, offset, receivedMs, match, player, id, text, score, hasError, hasModel, keySequence, keyScore);
+        shard,
+        offset,
+        receivedMs,
+        match,
+        player,
+        id,
+        text,
+        score,
+        hasError,
+        hasModel,
+        keySequence,
+        keyScore);
   }
 }

@@ -8,7 +8,10 @@ enum Promise {
   NO_DUPLICATE,
   /** Every record is a message that was sent, unchanged, and not refused or cancelled. */
   NO_UNEXPECTED_RECORD,
-  /** A retry of a partly saved batch is never refused, a 200 counts the whole batch, and another body under its sequence gets 409. */
+  /**
+   * A retry of a partly saved batch is never refused, a 200 counts the whole batch, and another
+   * body under its sequence gets 409.
+   */
   IDEMPOTENT_RETRY,
   /** A key's records follow batch order, and precede whatever was sent after their 200. */
   KEY_ORDER,
@@ -20,16 +23,16 @@ enum Promise {
   CONTIGUOUS_OFFSETS,
   /** Every read of an offset returns the same bytes, from any broker and at any time. */
   IMMUTABLE_OUTPUT,
-/** {@code received_ms} never decreases within a shard. */
-MONOTONIC_TIME,
-/** One wrong clock changes the time of no record, event or decision. */
-CORRECT_TIME,
-/** A series has exactly the sums of the raw records. */
-EXACT_SERIES,
-/** Every read of a series returns the same rows, from any broker and at any time. */
-FINAL_SERIES,
-/** The cluster's history keeps every note that was read, and counts each record once. */
-DURABLE_HISTORY,
+  /** {@code received_ms} never decreases within a shard. */
+  MONOTONIC_TIME,
+  /** One wrong clock changes the time of no record, event or decision. */
+  CORRECT_TIME,
+  /** A series has exactly the sums of the raw records. */
+  EXACT_SERIES,
+  /** Every read of a series returns the same rows, from any broker and at any time. */
+  FINAL_SERIES,
+  /** The cluster's history keeps every note that was read, and counts each record once. */
+  DURABLE_HISTORY,
   /** A refusal has a documented status, a documented reason and {@code Retry-After}. */
   EXPLICIT_REFUSAL,
   /** An epoch has one controller. */

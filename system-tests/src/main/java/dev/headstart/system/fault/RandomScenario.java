@@ -62,7 +62,8 @@ final class RandomScenario {
       addBrokerFaults(node, broker == dataLossBroker);
       for (String action : List.of("partition ", "drop_packets_from ", "drop_packets_to ")) {
         networkFaults.add(new Fault(action + node, "heal"));
-        networkFaults.add(new Fault(action + node + " broker" + (broker + 1) % brokerCount, "heal"));
+        networkFaults.add(
+            new Fault(action + node + " broker" + (broker + 1) % brokerCount, "heal"));
       }
       loadChanges.add(new Fault("move_hot_shard " + broker, "send_goal m1"));
     }
@@ -74,8 +75,14 @@ final class RandomScenario {
         List.of(
             new Fault("step_clock +3600", "step_clock -3600"),
             new Fault("step_clock -3600", "step_clock +3600")));
-    addFaults("agent0", 60_000, List.of(new Fault("kill", "start"), new Fault("kill_workers 1", "start")));
-    addFaults("agent[12]", 30_000, List.of(new Fault("freeze", "unfreeze"), new Fault("freeze_workers 1", "unfreeze")));
+    addFaults(
+        "agent0",
+        60_000,
+        List.of(new Fault("kill", "start"), new Fault("kill_workers 1", "start")));
+    addFaults(
+        "agent[12]",
+        30_000,
+        List.of(new Fault("freeze", "unfreeze"), new Fault("freeze_workers 1", "unfreeze")));
     return lines.stream()
         .sorted(Comparator.comparingLong(Line::timeMs))
         .map(line -> line.timeMs() / 1000.0 + " " + line.text() + "\n")

@@ -16,8 +16,8 @@ final class RecordChecker {
   private final Violations violations;
   private final KeyState[] keys = new KeyState[BatchContent.KEY_COUNT];
   private final Map<String, Double> scoresByText = new HashMap<>();
-private long nextOffset;
-private long receivedMs = OutputRecord.NO_TIME;
+  private long nextOffset;
+  private long receivedMs = OutputRecord.NO_TIME;
   private volatile boolean hasHotKey;
 
   private static final class KeyState {
@@ -45,10 +45,11 @@ private long receivedMs = OutputRecord.NO_TIME;
           Promise.CONTIGUOUS_OFFSETS, "expected " + shard + ":" + nextOffset + ": " + record);
     }
     nextOffset = record.offset() + 1;
- if (record.receivedMs() < receivedMs) {
- violations.addViolation(Promise.MONOTONIC_TIME, "follows received_ms " + receivedMs + ": " + record);
- }
- receivedMs = record.receivedMs();
+    if (record.receivedMs() < receivedMs) {
+      violations.addViolation(
+          Promise.MONOTONIC_TIME, "follows received_ms " + receivedMs + ": " + record);
+    }
+    receivedMs = record.receivedMs();
     String id = record.id();
     int separator = id.indexOf('-');
     Batch batch;
@@ -68,7 +69,11 @@ private long receivedMs = OutputRecord.NO_TIME;
       violations.addViolation(Promise.NO_DUPLICATE, record.toString());
     }
     boolean validScore =
-        record.hasError() ? batch.getContent().isInjected(index) : Math.abs(record.score()) <= 1 && scoresByText.computeIfAbsent(record.text(), text -> record.score()) == record.score();
+        record.hasError()
+            ? batch.getContent().isInjected(index)
+            : Math.abs(record.score()) <= 1
+                && scoresByText.computeIfAbsent(record.text(), text -> record.score())
+                    == record.score();
     if (!validScore) {
       violations.addViolation(Promise.VALID_SCORE, record.toString());
     }
@@ -104,13 +109,12 @@ private long receivedMs = OutputRecord.NO_TIME;
   private void checkKeyState(KeyState state, OutputRecord record) {
     double expectedScore = state.keyScore;
     if (!record.hasError()) {
-// Releases before 0.3 named no model, and had a constant weight.
-double weight = Math.max(0.01, record.hasModel() ? 1.0 / (state.keySequence + 1) : 0);
-expectedScore =
+      // Releases before 0.3 named no model, and had a constant weight.
+      double weight = Math.max(0.01, record.hasModel() ? 1.0 / (state.keySequence + 1) : 0);
+      expectedScore =
           Double.isNaN(state.keyScore)
               ? record.score()
-              : state.keyScore
-                  + weight * (record.score() - state.keyScore);
+              : state.keyScore + weight * (record.score() - state.keyScore);
     }
     boolean scoreMatches =
         Double.isNaN(expectedScore)

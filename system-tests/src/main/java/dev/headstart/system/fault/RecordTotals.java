@@ -17,7 +17,8 @@ final class RecordTotals {
   }
 
   /** {@code count} includes the records with an error, and {@code scoredCount} does not. */
-  record Sums(long count, long scoredCount, long positiveCount, long negativeCount, double scoreSum) {
+  record Sums(
+      long count, long scoredCount, long positiveCount, long negativeCount, double scoreSum) {
     Sums addSums(Sums other) {
       return new Sums(
           count + other.count,
@@ -48,7 +49,10 @@ final class RecordTotals {
     sumsByKey.forEach(
         (key, sums) ->
             rows.merge(
-                new Key(key.startMs() / intervalMs * intervalMs, key.match(), byPlayer ? key.player() : ""),
+                new Key(
+                    key.startMs() / intervalMs * intervalMs,
+                    key.match(),
+                    byPlayer ? key.player() : ""),
                 sums,
                 Sums::addSums));
     return rows;

@@ -6,13 +6,14 @@ import java.util.function.IntPredicate;
 
 /**
  * Sends batches by the retry rules of docs/http-api.md, and records every attempt. It also repeats
- * some acknowledged batches, as a producer does whose answer was lost, and reuses the sequence of some others. Thread-safe.
+ * some acknowledged batches, as a producer does whose answer was lost, and reuses the sequence of
+ * some others. Thread-safe.
  */
 final class RecordingBatchSender {
   private static final int REPEAT_INTERVAL = 100;
   private static final int CANCELLATION_INTERVAL = 5;
-private static final IntPredicate IS_FINAL = Set.of(200, 400, 409, 413)::contains;
-private static final long RETRY_DELAY_MS = 25;
+  private static final IntPredicate IS_FINAL = Set.of(200, 400, 409, 413)::contains;
+  private static final long RETRY_DELAY_MS = 25;
 
   private final BrokerPool brokers;
   private final RunClock clock;
@@ -66,7 +67,8 @@ private static final long RETRY_DELAY_MS = 25;
     while (true) {
       int failureCount = batch.getFailureCount();
       int pinned = pinnedBroker;
-      int broker = pinned == BrokerPool.NO_BROKER ? brokers.chooseBroker(batch.getNextBroker()) : pinned;
+      int broker =
+          pinned == BrokerPool.NO_BROKER ? brokers.chooseBroker(batch.getNextBroker()) : pinned;
       long startMs = clock.getNowMs();
       BrokerPool.Response response =
           brokers.sendRequest(broker, "PUT", path, bytes, BrokerPool.getTimeoutMs(failureCount));

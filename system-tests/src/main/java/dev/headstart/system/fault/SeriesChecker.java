@@ -45,7 +45,12 @@ final class SeriesChecker {
     for (; ; Thread.sleep(RETRY_DELAY_MS)) {
       String path =
           "/v1/matches/%s/series?interval=%dms&from_ms=%d&to_ms=%d%s"
-              .formatted(match, intervalMs, resumeMs, endMs - endMs % intervalMs, byPlayer ? "&by=player" : "");
+              .formatted(
+                  match,
+                  intervalMs,
+                  resumeMs,
+                  endMs - endMs % intervalMs,
+                  byPlayer ? "&by=player" : "");
       try (BrokerPool.ResponseStream stream = brokers.openStream(broker, path, READ_TIMEOUT_MS)) {
         if (stream.status() != 200) {
           continue;
@@ -91,7 +96,8 @@ final class SeriesChecker {
           Promise.EXACT_SERIES, match + " has " + rowCount + " rows, expected " + expected.size());
     }
     for (int index = 0; index < Math.min(rowCount, expected.size()); index++) {
-      if (!matchesSums(rows.get(index), expected.get(index).getKey(), expected.get(index).getValue())) {
+      if (!matchesSums(
+          rows.get(index), expected.get(index).getKey(), expected.get(index).getValue())) {
         violations.addViolation(
             Promise.EXACT_SERIES, "expected " + expected.get(index) + ": " + rows.get(index));
       }

@@ -25,7 +25,7 @@ final class ShardOutput {
   private final int shard;
   private final RecordChecker checker;
   private final Violations violations;
-private final RecordTotals totals;
+  private final RecordTotals totals;
   private final Map<Long, Page> pages = new ConcurrentHashMap<>();
   private final Queue<History.OutputGap> gaps = new ConcurrentLinkedQueue<>();
   private final AtomicLong endOffset = new AtomicLong();
@@ -41,9 +41,13 @@ private final RecordTotals totals;
     }
   }
 
-  ShardOutput(int shard, Map<Integer, Batch> batchesBySequence, RecordTotals totals, Violations violations) {
+  ShardOutput(
+      int shard,
+      Map<Integer, Batch> batchesBySequence,
+      RecordTotals totals,
+      Violations violations) {
     this.shard = shard;
-this.totals = totals;
+    this.totals = totals;
     this.violations = violations;
     checker = new RecordChecker(shard, batchesBySequence, violations);
   }
@@ -55,8 +59,8 @@ this.totals = totals;
     lastArrivalMs = nowMs;
     try {
       OutputRecord record = OutputRecord.parseLine(buffer, start, length);
-totals.addRecord(record);
-checker.checkRecord(record, nowMs);
+      totals.addRecord(record);
+      checker.checkRecord(record, nowMs);
     } catch (IOException e) {
       violations.addViolation(
           Promise.NO_UNEXPECTED_RECORD,

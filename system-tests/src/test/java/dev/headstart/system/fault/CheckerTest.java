@@ -27,7 +27,7 @@ class CheckerTest {
       new Batch(new BatchContent(1 + BatchContent.KEY_COUNT, 1, 0, "", ""), 20, 20);
   private final Violations violations = new Violations();
   private final RecordTotals totals = new RecordTotals();
-private final ShardOutput output =
+  private final ShardOutput output =
       new ShardOutput(
           0, Map.of(1, batch, laterBatch.getContent().sequence(), laterBatch), totals, violations);
   private final List<History.StatusSample> samples = new ArrayList<>();
@@ -98,44 +98,48 @@ private final ShardOutput output =
   }
 
   @ParameterizedTest
-@CsvSource({
-"EMPTY, 200, 0, NO_UNEXPECTED_RECORD",
-"CONFLICTING, 200, 1, IDEMPOTENT_RETRY",
-"MESSAGES, 429, 0, IDEMPOTENT_RETRY",
-"MESSAGES, 409, 0, EXPLICIT_REFUSAL"
-})
-void detectsAWrongAnswerForASavedBatch(History.Body body, int status, int acceptedCount, Promise expected) {
-appendRecord(laterBatch, 0, Map.of());
-laterBatch.addAttempt(new History.Attempt(body, 0, 40, 50, status, acceptedCount, "ceiling", true));
-assertViolations(expected);
-}
+  @CsvSource({
+    "EMPTY, 200, 0, NO_UNEXPECTED_RECORD",
+    "CONFLICTING, 200, 1, IDEMPOTENT_RETRY",
+    "MESSAGES, 429, 0, IDEMPOTENT_RETRY",
+    "MESSAGES, 409, 0, EXPLICIT_REFUSAL"
+  })
+  void detectsAWrongAnswerForASavedBatch(
+      History.Body body, int status, int acceptedCount, Promise expected) {
+    appendRecord(laterBatch, 0, Map.of());
+    laterBatch.addAttempt(
+        new History.Attempt(body, 0, 40, 50, status, acceptedCount, "ceiling", true));
+    assertViolations(expected);
+  }
 
-@Test
-void detectsADecreasingTime() {
-appendRecord(batch, 0, Map.of());
-appendRecord(batch, SECOND_INDEX, Map.of("received_ms", 6999));
-assertViolations(Promise.MONOTONIC_TIME);
-}
+  @Test
+  void detectsADecreasingTime() {
+    appendRecord(batch, 0, Map.of());
+    appendRecord(batch, SECOND_INDEX, Map.of("received_ms", 6999));
+    assertViolations(Promise.MONOTONIC_TIME);
+  }
 
-@ParameterizedTest
-@ValueSource(strings = {"start_ms", "count", "mean_score", "positive_count", "negative_count"})
-void detectsAWrongOrChangedSeriesRow(String field) {
-appendRecord(batch, 0, Map.of());
-String match = BatchContent.getMatch(batch.getContent().getKey(0));
-ObjectNode row = Json.MAPPER.valueToTree(Map.of("start_ms", 7000, "count", 1, "mean_score", 0.5, "positive_count", 1));
-SeriesChecker correct = new SeriesChecker(match, 1000, false, violations);
-correct.addRow(0, row);
-correct.checkRows(1, totals, 8000);
-assertViolations();
+  @ParameterizedTest
+  @ValueSource(strings = {"start_ms", "count", "mean_score", "positive_count", "negative_count"})
+  void detectsAWrongOrChangedSeriesRow(String field) {
+    appendRecord(batch, 0, Map.of());
+    String match = BatchContent.getMatch(batch.getContent().getKey(0));
+    ObjectNode row =
+        Json.MAPPER.valueToTree(
+            Map.of("start_ms", 7000, "count", 1, "mean_score", 0.5, "positive_count", 1));
+    SeriesChecker correct = new SeriesChecker(match, 1000, false, violations);
+    correct.addRow(0, row);
+    correct.checkRows(1, totals, 8000);
+    assertViolations();
 
-SeriesChecker wrong = new SeriesChecker(match, 1000, false, violations);
-wrong.addRow(0, row.deepCopy().put(field, 2));
-wrong.addRow(0, row);
-wrong.checkRows(1, totals, 8000);
-assertViolations(Promise.EXACT_SERIES, Promise.FINAL_SERIES);
-}
+    SeriesChecker wrong = new SeriesChecker(match, 1000, false, violations);
+    wrong.addRow(0, row.deepCopy().put(field, 2));
+    wrong.addRow(0, row);
+    wrong.checkRows(1, totals, 8000);
+    assertViolations(Promise.EXACT_SERIES, Promise.FINAL_SERIES);
+  }
 
-@Test
+  @Test
   void detectsTwoControllersInOneEpoch() {
     for (int broker = 0; broker < 2; broker++) {
       samples.add(new History.StatusSample(0, broker, true, broker, 7, 1, 0, List.of(), List.of()));
@@ -177,7 +181,8 @@ assertViolations(Promise.EXACT_SERIES, Promise.FINAL_SERIES);
   }
 
   private static History.Attempt createAttempt(int status, int acceptedCount, String reason) {
-    return new History.Attempt(History.Body.MESSAGES, 0, 0, 10, status, acceptedCount, reason, true);
+    return new History.Attempt(
+        History.Body.MESSAGES, 0, 0, 10, status, acceptedCount, reason, true);
   }
 
   /** Appends the next correct record of one key, with {@code changedFields} applied. */
@@ -191,8 +196,8 @@ assertViolations(Promise.EXACT_SERIES, Promise.FINAL_SERIES);
     fields.put("id", content.sequence() + "-" + index);
     fields.put("text", content.getText(index));
     fields.put("score", 0.5);
-fields.put("received_ms", 7000);
-fields.put("model", "paced:1");
+    fields.put("received_ms", 7000);
+    fields.put("model", "paced:1");
     fields.put("key_sequence", output.getEndOffset() + 1);
     fields.put("key_score", 0.5);
     fields.putAll(changedFields);
