@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -208,6 +209,7 @@ class SimulatorTest {
 
   @ParameterizedTest
   @EnumSource(value = PolicyKind.class, names = "SIGNAL", mode = EnumSource.Mode.EXCLUDE)
+  @Tag("long")
   void tunedPolicyHoldsReproduciblyAndIsCheaperThanStatic(PolicyKind policy) {
     Outcome tuned = Tuner.tunePolicy(DEMO, new Trial(policy, CONFIG, true, Map.of()));
     assertThat(tuned.contractHeld()).isTrue();

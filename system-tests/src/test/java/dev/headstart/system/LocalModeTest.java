@@ -17,10 +17,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Uses {@code headstart local} with the real model, through plain HTTP. */
+@Tag("long")
 class LocalModeTest {
   private static final byte[] BATCH =
       """

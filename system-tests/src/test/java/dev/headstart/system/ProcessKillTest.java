@@ -8,9 +8,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Kills one process of each kind while one key alone needs more than one worker. */
+@Tag("long")
 class ProcessKillTest {
   @AutoClose static TestCluster cluster;
   private BackgroundReplay replay;

@@ -9,10 +9,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster with TLS on every port and a token for each role. */
+@Tag("long")
 class SecuredClusterTest {
   @TempDir static Path directory;
   @AutoClose static TestCluster cluster;

@@ -11,9 +11,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** All brokers lose power while the shard's replica moves from broker 2 to broker 3. */
+@Tag("long")
 class InterruptedMoveTest extends ClusterTestBase {
   private static final List<Integer> OLD_IDS = List.of(0, 1, 2);
   private static final List<Integer> NEW_IDS = List.of(0, 1, 3);

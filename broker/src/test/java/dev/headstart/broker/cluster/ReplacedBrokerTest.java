@@ -15,11 +15,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * A follower is partitioned, a process with an empty disk takes its id, and the follower returns.
  */
+@Tag("long")
 class ReplacedBrokerTest extends ClusterTestBase {
   private static final int SPARE_ID = 3;
   private static final int REPLACEMENT_ID = 7;

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Pauses replication threads at random points while delayed links cause elections under load. The
  * seed fixes the faults, but not the scheduler. {@code -Dheadstart.pause.seeds} runs more seeds.
  */
+@Tag("long")
 class RandomPauseTest extends RaftTestBase {
   private static final int ROUND_COUNT = 12;
   private static final int TIMEOUT_MS = (int) RaftTestGroup.ELECTION_TIMEOUT.toMillis();

@@ -13,6 +13,7 @@ import dev.headstart.workload.report.Report;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,7 @@ class SignalPolicyTest {
   }
 
   @Test
+  @Tag("long")
   void holdsTheReferenceNightBelowFortyPercentOfTheStaticCost() {
     Report report = simulateScenario(Scenario.REFERENCE_NIGHT);
     assertThat(report.listFailedWindows()).isEmpty();
@@ -54,6 +56,7 @@ class SignalPolicyTest {
 
   @ParameterizedTest
   @ValueSource(strings = {THREE_TIERS, "autoscaler.min_ramp=20s"})
+  @Tag("long")
   void costsLessWithAFastTierOrTheTrueRamp(String setting) {
     Report report = simulateScenario(Scenario.FAULTY_EVENTS, setting);
     assertThat(report.listFailedWindows()).isEmpty();
@@ -102,6 +105,7 @@ class SignalPolicyTest {
         "UNWARNED",
         "OVERLOAD"
       })
+  @Tag("long")
   void holdsTheContractWithoutAColdStart(Scenario scenario) {
     Report report = simulateScenario(scenario);
     assertThat(report.listFailedWindows()).isEmpty();
@@ -110,6 +114,7 @@ class SignalPolicyTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"LONG_WARNING", "DECOY_STORM", "REPEATED_BURSTS"})
+  @Tag("long")
   void holdsWithACappedWarmPoolWithoutThrash(Scenario scenario) {
     Report report = simulateScenario(scenario, "autoscaler.max_warm_workers=200");
     assertThat(report.listFailedWindows()).isEmpty();
@@ -132,6 +137,7 @@ class SignalPolicyTest {
         "simulation.resume_failure_share=0.05",
         "simulation.rate_spread=2"
       })
+  @Tag("long")
   void correctsWrongExpectationsByTheSecondBurst(String settings) {
     Report report = simulateScenario(Scenario.REPEATED_BURSTS, settings.split(" ", -1));
     long secondWarningS = report.bursts().get(1).warningMs() / 1000;

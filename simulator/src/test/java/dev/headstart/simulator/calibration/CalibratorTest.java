@@ -12,6 +12,7 @@ import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.generator.Scenario;
 import dev.headstart.workload.trace.GroundTruth;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class CalibratorTest {
@@ -46,6 +47,7 @@ class CalibratorTest {
   }
 
   @Test
+  @Tag("long")
   void savesOnAnUnseenNightWhereEveryRampIsShallow() {
     Calibration calibration = calibrateNights(Scenario.REPEATED_BURSTS);
     Outcome calibrated = runUnseenNight(Scenario.REPEATED_BURSTS, calibration.getConfig());
@@ -63,6 +65,7 @@ class CalibratorTest {
   }
 
   @Test
+  @Tag("long")
   void addsCoverAndKeepsTheSignalsAfterAFewUnwarnedBursts() {
     HeadstartConfig config = calibrateNights(Scenario.UNWARNED).getConfig();
     assertThat(config.autoscaler().policy()).isEqualTo(AutoscalerConfig.Policy.SIGNAL);

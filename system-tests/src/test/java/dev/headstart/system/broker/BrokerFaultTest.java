@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.system.TestCluster;
 import dev.headstart.workload.replay.ReplayResult;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Audits the output through broker faults. {@code bin/benchmark failover} measures the stalls. */
+@Tag("long")
 class BrokerFaultTest {
   @Test
   void noFaultLosesDuplicatesOrReordersAMessage() throws Exception {

@@ -6,10 +6,12 @@ import dev.headstart.system.CommandProcess;
 import dev.headstart.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the procedures of docs/recovery.md with the real commands. */
+@Tag("long")
 class MembershipCommandsTest {
   @TempDir Path directory;
   private String urlOption;

@@ -14,9 +14,11 @@ import dev.headstart.core.io.FileTrees;
 import dev.headstart.system.TestCluster;
 import java.io.IOException;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Every broker is killed and started again, while the agent keeps running. */
+@Tag("long")
 class AllBrokersRestartTest {
   @Test
   void agentAcceptsRecreatedBrokers() throws Exception {

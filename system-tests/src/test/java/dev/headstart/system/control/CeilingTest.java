@@ -12,10 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Offers twice the ceiling to real brokers, open loop, with one producer id per batch. */
+@Tag("long")
 class CeilingTest {
   private static final int CEILING = 2000;
   private static final int BATCH_SIZE = 100;

@@ -8,9 +8,11 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The status, metrics and ceiling of the last running broker of three. */
+@Tag("long")
 class LostMajorityTest {
   private final HttpClient client = HttpClient.newHttpClient();
 

@@ -14,10 +14,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code headstart settings} against a running cluster. */
+@Tag("long")
 class SettingsCommandsTest {
   @TempDir static Path directory;
   @AutoClose static TestCluster cluster;

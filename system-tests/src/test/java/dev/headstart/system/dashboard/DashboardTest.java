@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,7 @@ import org.openqa.selenium.Keys;
 @EnabledIf(
     value = "dev.headstart.system.dashboard.Browser#isInstalled",
     disabledReason = "chromium or chromedriver is not on PATH (Debian: chromium, chromium-driver)")
+@Tag("long")
 class DashboardTest {
   @TempDir static Path directory;
   @AutoClose static Browser browser;

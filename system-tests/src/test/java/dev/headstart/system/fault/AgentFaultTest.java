@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.cli.local.NodeProcess;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.system.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Fencing, the two-minute rule and process leaks, with two hot workers and one suspended worker.
  */
+@Tag("long")
 class AgentFaultTest {
   private static final HeadstartConfig CONFIG =
       TestCluster.createPacedConfig()

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.system.TestCluster;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** With every worker frozen the backlog cannot drain, so a warning that arrives has bypassed it. */
+@Tag("long")
 class BacklogTest {
   private static final int BACKLOG_SIZE = 300_000;
   static final HeadstartConfig CONFIG =

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.message.ShardHash;
 import dev.headstart.system.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * The hot shard's leader is frozen for 90 s, while the others take snapshots and purge their logs.
  */
+@Tag("long")
 class LongPauseTest {
   private static final long PAUSE_MS = 90_000;
 

@@ -16,12 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 /** Three agents with four workers each, under a steady load that needs three workers. */
 @EnabledOnOs(OS.LINUX)
+@Tag("long")
 class MachineLossTest {
   private static final int SLOT_COUNT = 4;
   private static final HeadstartConfig CONFIG =

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.system.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Plants bugs in real processes, and requires the checker to name the violated promise. */
+@Tag("long")
 class PlantedBugTest {
   private static final HeadstartConfig CONFIG =
       TestCluster.createPacedConfig().with("admission.refuse_over_capacity", "false");

@@ -5,11 +5,13 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.system.TestCluster;
 import java.io.File;
 import java.util.Arrays;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Writes for ten retention periods. No consumer reads, because a slow one would rightly get 410.
  */
+@Tag("long")
 class RetentionTest {
   private static final long RETENTION_MS = 2000;
   private static final long MIN_SENT_BYTES = 64 << 20;

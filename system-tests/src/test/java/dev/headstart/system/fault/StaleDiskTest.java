@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Brokers 0 and 1 alone hold the latest entries. Broker 1 loses them and returns with broker 2,
  * while broker 0 is down. If those two formed a majority, acknowledged messages would be lost.
  */
+@Tag("long")
 class StaleDiskTest {
   /** Many election timeouts. A slower machine can hide a violation, but cannot cause a failure. */
   private static final long OBSERVATION_MS = 8000;

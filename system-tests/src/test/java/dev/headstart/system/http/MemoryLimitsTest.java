@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Exceeds each limit on brokers with a tenth of the usual memory, and limits scaled to match. Each
  * gets its documented refusal, and no broker exits, as one does on an OutOfMemoryError.
  */
+@Tag("long")
 class MemoryLimitsTest {
   private static final String MEMORY_CAP = "-Xms256m -Xmx256m -XX:MaxDirectMemorySize=100m";
   private static final int MAX_BODY_BYTES = 1 << 20;

@@ -26,10 +26,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Output that was read once never changes, whatever happens to the brokers' segment files. */
+@Tag("long")
 class StorageFaultTest {
   private static final int BROKER_COUNT = 3;
   private static final int ROUND_SIZE = 2000;

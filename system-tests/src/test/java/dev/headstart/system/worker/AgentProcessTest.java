@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The life cycle of real workers under a real agent, with both provisioners. */
 @EnabledOnOs(OS.LINUX)
+@Tag("long")
 class AgentProcessTest {
   private static final HeadstartConfig CONFIG =
       HeadstartConfig.DEFAULTS
