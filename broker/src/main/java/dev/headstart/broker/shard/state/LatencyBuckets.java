@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.state;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.io.CorruptDataException;
 import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,7 +36,11 @@ final class LatencyBuckets {
   static LatencyBuckets readFrom(BinaryReader reader) {
     LatencyBuckets buckets = new LatencyBuckets();
     for (int usedCount = reader.readInt(); usedCount > 0; usedCount--) {
-      buckets.counts[reader.readByte()] = reader.readInt();
+      int index = reader.readByte();
+      if (index > ERROR_INDEX) {
+        throw new CorruptDataException("latency bucket index " + index + " exceeds " + ERROR_INDEX);
+      }
+      buckets.counts[index] = reader.readInt();
     }
     return buckets;
   }
