@@ -49,3 +49,15 @@ not kept a shadow broker out of a cluster that saves.
 players, and a replay needs the hot key. The first version took all counts from the notes, and
 recorded 5,860 of 5,000 messages on a starved machine: a batch that times out is offered to a second broker. It now counts the output by `received_ms`, and adds the refusals. Counts have a
 resolution of 1 s, where it was 250 ms.
+
+## Against the replayer
+
+`full-scale` (seed 77) at a scale of 0.01, on one busy machine, with `paced` workers of 100/s, a ceiling of 75% of the peak, and the controller's
+broker killed at 200 s. [reports.md](../docs/reports.md#accuracy) has the result.
+
+A first run had a 10 s resume, while `autoscaler.resume` was still `local`'s 1 s. Its first burst missed the contract, which exposed two things.
+
+| Finding | Numbers | Response |
+|---|---|---|
+| Four seconds in which every batch was refused counted as an outage too, although the producers kept sending. | Offered and refused were exact, but 51,355 late against the replayer's 48,498 | A gap is no outage if over half of its expected messages were refused. Only a unit test covers the fix. |
+| A shadow cluster believes its configured delays. | 7,762 core-seconds and held, against 11,203 and missed | It has no machine to measure, so this is a documented limit. |

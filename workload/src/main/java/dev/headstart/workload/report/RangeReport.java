@@ -95,7 +95,10 @@ public final class RangeReport {
   private final ReportBuilder report;
   private final Map<String, NavigableMap<Integer, List<Cohort>>> cohortsByMatch = new HashMap<>();
   private final NavigableSet<Integer> availableSeconds = new TreeSet<>();
-  private final Map<String, NavigableSet<Integer>> blockedSecondsByMatch = new HashMap<>();
+
+  /** The seconds in which a batch was blocked, each with the number of refused messages. */
+  private final Map<String, NavigableMap<Integer, Long>> blockedSecondsByMatch = new HashMap<>();
+
   private final Set<Object> seenItems = new HashSet<>();
   private final List<Report.Decision> decisions = new ArrayList<>();
   private HistoryNote.@Nullable Sample openingSample;
@@ -234,7 +237,7 @@ public final class RangeReport {
     for (HistoryNote.Traffic traffic : note.traffic()) {
       if (traffic.refused().keySet().stream().anyMatch(reason -> reason != Refusal.Reason.CEILING)
           || traffic.countsByWaitMs().keySet().stream().anyMatch(waitMs -> waitMs >= deadlineMs)) {
-        getBlockedSeconds(traffic.match()).add(second);
+        getBlockedSeconds(traffic.match()).merge(second, traffic.countRefused(), Long::sum);
       }
       if (isInRange(second) && traffic.countRefused() > 0) {
         report.addOffered(traffic.match(), second, traffic.countRefused());
@@ -347,7 +350,7 @@ public final class RangeReport {
       int gapS = endS - startS;
       if (gapS * 1000L < deadlineMs
           || (2 * availableSeconds.subSet(startS, endS).size() > gapS
-              && getBlockedSeconds(match).subSet(startS - 1, endS + 1).isEmpty())) {
+              && getBlockedSeconds(match).subMap(startS - 1, endS + 1).isEmpty())) {
         continue;
       }
       // The last second before the gap has only a part of its messages.
@@ -361,6 +364,12 @@ public final class RangeReport {
                       .mapToLong(cohort -> cohort.count)
                       .sum()
                   / (startS - 1 - earlier.firstKey());
+      long refusedCount =
+          getBlockedSeconds(match).subMap(startS, endS).values().stream().reduce(0L, Long::sum);
+      if (2 * refusedCount > rate * gapS) {
+        // The producers kept offering their messages, which already count as refused.
+        continue;
+      }
       // What the match sends after the outage is new, up to its previous rate.
       long excessCount = 0;
       long backlogCount = 0;
@@ -383,8 +392,8 @@ public final class RangeReport {
     }
   }
 
-  private NavigableSet<Integer> getBlockedSeconds(String match) {
-    return blockedSecondsByMatch.computeIfAbsent(match, key -> new TreeSet<>());
+  private NavigableMap<Integer, Long> getBlockedSeconds(String match) {
+    return blockedSecondsByMatch.computeIfAbsent(match, key -> new TreeMap<>());
   }
 
   /** Removes and returns up to {@code count} messages, the earliest from {@code second} on. */

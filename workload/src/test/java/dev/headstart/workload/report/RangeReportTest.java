@@ -80,6 +80,23 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
+  void assumesNoWaitingMessagesWhileProducersKeepOfferingNewOnes() throws IOException {
+    addSeconds(second -> true, RangeReportTest::countAroundGap);
+    for (int second = 30; second < 38; second++) {
+      notes.add(
+          createTrafficNote(
+              second,
+              new HistoryNote.Traffic(
+                  "m1", 990, Map.of(Refusal.Reason.CAPACITY, 990L), 0, Map.of(), null)));
+    }
+
+    Report report = buildReport();
+
+    assertThat(report.totals().late()).isEqualTo(8 * 990);
+    assertThat(report.listFailedWindows().get(0).cause()).doesNotContain("could not take");
+  }
+
+  @Test
   void countsTheMessagesThatWaitedBehindASlowBatchAsLate() throws IOException {
     addSeconds(second -> true, RangeReportTest::countAroundGap);
     notes.add(
