@@ -37,7 +37,7 @@ public final class RaftLogFiles {
   private final TermFile termFile;
   private final Path replicaDirectory;
   private final GroupId group;
-  private volatile @Nullable Path syncedOpenSegment;
+  private volatile @Nullable SegmentFile syncedOpenSegment;
 
   public RaftLogFiles(Path replicaDirectory, GroupId group) {
     storageDirectory = replicaDirectory.resolve("raft");
@@ -100,21 +100,15 @@ public final class RaftLogFiles {
     termFile.raiseTo(new Vote(minTerm, ""));
   }
 
-  /** After a truncation, Ratis can create a new segment with the name of the deleted one. */
-  void forgetSyncedSegmentName() {
-    syncedOpenSegment = null;
-  }
-
-  /** Ratis syncs a new segment's content but not its directory entry, so this does. */
-  void syncNewSegmentName() throws IOException {
-    Path synced = syncedOpenSegment;
-    if (synced == null || !FileTrees.exists(synced)) {
+  /** Ratis syncs a new segment's content but not its directory entry, so this does. A segment that starts after {@code syncedIndex} is new, even if a truncated one had its name. */
+  void syncNewSegmentName(long syncedIndex) throws IOException {
+    SegmentFile synced = syncedOpenSegment;
+    if (synced == null || synced.startIndex() > syncedIndex || !FileTrees.exists(synced.path())) {
       List<SegmentFile> segments = SegmentFile.listSegments(logDirectory);
       DurableFiles.syncDirectory(logDirectory);
       syncedOpenSegment =
           segments.stream()
               .filter(SegmentFile::isOpen)
-              .map(SegmentFile::path)
               .findFirst()
               .orElse(null);
     }
@@ -128,7 +122,7 @@ public final class RaftLogFiles {
     getStagedLog().installLog();
     createDirectory();
     checkUnlocked();
-    forgetSyncedSegmentName();
+    syncedOpenSegment = null;
     FileContent manifest = snapshots.readProof();
     EntryPosition last = truncateAtDamage(snapshots.getPosition(), manifest);
     Vote vote = termFile.raiseTo(new Vote(last.term(), ""));

@@ -1,5 +1,6 @@
 package dev.headstart.replication.ratis;
 
+import org.apache.ratis.server.raftlog.RaftLog;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupMembers;
 import dev.headstart.replication.ReplicatedStateMachine;
@@ -174,7 +175,6 @@ final class StateMachineAdapter extends BaseStateMachine {
   @Override
   public CompletableFuture<Void> truncate(long index) {
     truncationIndex = Math.min(truncationIndex, index);
-    context.logFiles().forgetSyncedSegmentName();
     return CompletableFuture.allOf();
   }
 
@@ -187,8 +187,10 @@ final class StateMachineAdapter extends BaseStateMachine {
   @Override
   public CompletableFuture<Void> flush(long index) {
     truncationIndex = Long.MAX_VALUE;
+    RaftServer.Division attached = division;
+    long syncedIndex = attached == null ? RaftLog.INVALID_LOG_INDEX : attached.getRaftLog().getFlushIndex();
     try {
-      context.logFiles().syncNewSegmentName();
+      context.logFiles().syncNewSegmentName(syncedIndex);
       return CompletableFuture.allOf();
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);

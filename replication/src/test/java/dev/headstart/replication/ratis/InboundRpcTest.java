@@ -20,6 +20,24 @@ import org.junit.jupiter.api.Test;
 /** Broker 1 is a real follower, and its peers are scripted. */
 class InboundRpcTest extends RaftTestBase {
   @Test
+  void syncsTheNameOfASegmentThatIsReplacedDuringItsFirstFlush() throws Exception {
+    startScriptedFollower();
+    var beforeSync = group.points.addBreakpointBeforeSync(1);
+    var unused = group.sendAppend(1, createAppend(0, 2, -1, createEntry(2, 2)));
+    beforeSync.awaitHit();
+    var replacement = group.sendAppend(1, createAppend(2, 3, -1, createEntry(3, 2)));
+    RaftTestGroup.waitUntil(
+        "the truncation is queued", () -> group.getLog(1).getLastEntryTermIndex().getTerm() == 3);
+
+    try (FileFaults faults = new FileFaults(group.getLogDirectory(1).resolve("..").normalize())) {
+      beforeSync.resumeThread();
+      assertThat(isAcknowledged(replacement)).isTrue();
+      assertThat(faults.getOperations())
+          .containsSubsequence("delete current/log_inprogress_2", "force current");
+    }
+  }
+
+  @Test
   void voteCountsAnAppendThatHasPassedItsTermCheck() throws Exception {
     startScriptedFollower();
     var beforeLogAppend = group.points.addBreakpoint(".*-follow.*: write lock");
