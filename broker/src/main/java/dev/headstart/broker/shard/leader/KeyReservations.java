@@ -63,17 +63,10 @@ final class KeyReservations {
   /** Reserves all of {@code keys}, or none and returns a limit with the keys that exceed it. */
   synchronized Optional<StateLimit> reserveKeys(
       String producer, List<MessageKey> keys, long clockMs) {
-    Optional<StateLimit> limit = tryReserveKeys(producer, keys, clockMs);
-    // Obsolete reservations only make the counts too high, so they matter only at a limit.
-    if (limit.isEmpty() || clockMs < nextPruneMs) {
-      return limit;
+    // Obsolete reservations only make the counts too high, which has no effect below the reserve.
+    if (clockMs >= nextPruneMs && mayReachReserve(keys.size())) {
+      pruneReservations(clockMs);
     }
-    pruneReservations(clockMs);
-    return tryReserveKeys(producer, keys, clockMs);
-  }
-
-  private Optional<StateLimit> tryReserveKeys(
-      String producer, List<MessageKey> keys, long clockMs) {
     List<MessageKey> addedKeys = new ArrayList<>();
     Set<MessageKey> excessKeys = new HashSet<>();
     Set<MessageKey> keysOfExcessMatches = new HashSet<>();
@@ -113,6 +106,13 @@ final class KeyReservations {
             ? new StateLimit(
                 StateUsage.MATCH_LIMIT, config.maxMatchesPerShard(), keysOfExcessMatches)
             : new StateLimit(StateUsage.KEY_LIMIT, config.maxKeysPerShard(), excessKeys));
+  }
+
+  private boolean mayReachReserve(int newKeyCount) {
+    int keyCount = table.getKeyCount() + reservations.size() + newKeyCount;
+    int matchCount = table.getMatchCount() + reservedMatches.size() + newKeyCount;
+    return isFull(keyCount, config.maxKeysPerShard(), /* mayUseReserve= */ false)
+        || isFull(matchCount, config.maxMatchesPerShard(), /* mayUseReserve= */ false);
   }
 
   private boolean hasReserveQuota(String producer) {

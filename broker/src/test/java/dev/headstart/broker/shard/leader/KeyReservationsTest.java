@@ -1,5 +1,16 @@
 package dev.headstart.broker.shard.leader;
 
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.CompletableFuture;
+import java.nio.file.Path;
+import java.io.IOException;
+import dev.headstart.broker.shard.state.FileRepairer;
+import dev.headstart.broker.shard.state.LogEntry;
+import dev.headstart.broker.shard.state.ShardCommand;
+import dev.headstart.broker.shard.state.ShardState;
+import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.BatchId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.shard.MessageKey;
@@ -62,6 +73,36 @@ class KeyReservationsTest {
         .isEqualTo(103_125);
     producer = "gateway";
     assertThat(countAccepted(22, index -> reserveKeys(0, "final", "p" + index))).isEqualTo(22);
+  }
+
+  @Test
+  void scoredKeysDoNotCountTwiceAgainstAProducersShareOfTheReserve(@TempDir Path directory) throws IOException {
+    ShardState state =
+        new ShardState(
+            directory, 64 << 20, new FileRepairer(name -> new CompletableFuture<>()), Optional.empty());
+    reservations =
+        new KeyReservations(
+            state.getKeys(), HeadstartConfig.DEFAULTS.with("storage.max_keys_per_shard", "1000").storage());
+    producer = "gateway";
+    for (int index = 0; index < 450; index++) {
+      assertThat(reserveKeys(index, "m" + index / 22, "p" + index)).isEmpty();
+      scoreMessage(state, new ShardFixtures.Message("m" + index / 22, "p" + index, "text"));
+    }
+    producer = "careless";
+    assertThat(countAccepted(500, index -> reserveKeys(1000, "chat", "text " + index)))
+        .isEqualTo(350);
+    producer = "gateway";
+    assertThat(countAccepted(22, index -> reserveKeys(2000, "final", "p" + index))).isEqualTo(22);
+  }
+
+  private static void scoreMessage(ShardState state, ShardFixtures.Message message) throws IOException {
+    long offset = state.getScoredCount();
+    List<ShardCommand> commands =
+        List.of(
+            new ShardCommand.Append(
+                new BatchId("gateway", offset, 0), ShardFixtures.encodeBlock(0, List.of(message)).chunks()),
+            new ShardCommand.Scores(offset, new float[1]));
+    state.apply(new LogEntry(0, 0, 0, LogEntry.Settings.from(StorageConfig.DEFAULTS), commands));
   }
 
   private static long countAccepted(int attemptCount, IntFunction<Optional<StateLimit>> attempt) {
