@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.scoring;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -155,18 +156,8 @@ public final class ShardScorer implements AutoCloseable {
   }
 
   private void runLoop() {
-    Leadership previous = null;
     while (!isClosed) {
       Leadership current = leadership;
-      if (current != previous) {
-        for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
-          StripeFeed feed = feeds.get(stripe);
-          if (feed != null) {
-            feed.repeatScores();
-          }
-        }
-        previous = current;
-      }
       boolean hasProgressed = false;
       try {
         hasProgressed = current != null ? runLeaderCycle(current) : runFollowerCycle();
@@ -197,10 +188,15 @@ public final class ShardScorer implements AutoCloseable {
     }
     for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
       StripeFeed feed = feeds.get(stripe);
+      if (feed != null) {
+        // The merger lacks the scores from before this term, and those that it got after a gap.
+        long missingOffset = current.merger.getMissingOffset(stripe);
+        feed.getScores(missingOffset).forEach(this::mergeLocalScores);
+        // A delayed entry of this replica's previous term can commit scores beyond missingOffset.
+        feed.discardScores(Math.min(missingOffset, state.getScoredCount()));
+      }
       if (current.assigner.isLocal(stripe)) {
         hasProgressed |= offerStripe(stripe, current.merger.getMissingOffset(stripe));
-      } else if (feed != null) {
-        feed.discardCommitted(state.getScoredCount()); // It finishes what it has been offered.
       }
     }
     return hasProgressed;
@@ -217,7 +213,9 @@ public final class ShardScorer implements AutoCloseable {
       if (firstOffset == Stripes.UNASSIGNED) {
         closeFeed(stripe);
       } else {
-        hasProgressed |= offerStripe(stripe, firstOffset);
+        long scoredCount = state.getScoredCount();
+        hasProgressed |= offerStripe(stripe, Math.max(firstOffset, scoredCount));
+        requireNonNull(feeds.get(stripe)).discardScores(scoredCount);
       }
     }
     return hasProgressed;
@@ -232,8 +230,7 @@ public final class ShardScorer implements AutoCloseable {
 
   /** Returns false if nothing more of the stripe from {@code firstOffset} can be offered now. */
   private boolean offerStripe(int stripe, long firstOffset) throws DamagedFileException {
-    long scoredCount = state.getScoredCount();
-    long startOffset = Stripes.findNextOffset(stripe, Math.max(firstOffset, scoredCount));
+    long startOffset = Stripes.findNextOffset(stripe, firstOffset);
     StripeFeed feed = feeds.get(stripe);
     if (feed == null || startOffset < feed.getStartOffset()) {
       closeFeed(stripe);
@@ -241,7 +238,6 @@ public final class ShardScorer implements AutoCloseable {
       feeds.set(stripe, feed);
     }
     feed.skipTo(startOffset);
-    feed.discardCommitted(scoredCount);
     List<SegmentRecord> records = readRecords(feed.getNextOffset());
     for (SegmentRecord record : records) {
       if (!feed.offerRecord(record, state.getClockMs() - record.getClockMs())) {

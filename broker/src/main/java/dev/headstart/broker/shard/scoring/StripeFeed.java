@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.scoring;
 
+import java.util.Iterator;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.Feed;
 import dev.headstart.broker.shard.state.ShardCommand.Scores;
@@ -24,7 +25,7 @@ final class StripeFeed implements AutoCloseable {
   private final Deque<Range> unscored = new ArrayDeque<>();
   private final Deque<Scores> uncommitted = new ArrayDeque<>();
 
-  /** Every offset of the stripe from here up to {@code nextOffset} has been offered. */
+  /** Every offset of the stripe from here up to {@code nextOffset} is being scored, or has its score here. */
   private long startOffset;
 
   private long nextOffset;
@@ -70,17 +71,20 @@ final class StripeFeed implements AutoCloseable {
 
   /** Returns the scores that end after {@code offset}. */
   synchronized List<Scores> getScores(long offset) {
-    return uncommitted.stream().filter(scores -> scores.getEndOffset() > offset).toList();
+    Deque<Scores> suffix = new ArrayDeque<>();
+    for (Iterator<Scores> iterator = uncommitted.descendingIterator(); iterator.hasNext(); ) {
+      Scores scores = iterator.next();
+      if (scores.getEndOffset() <= offset) {
+        break;
+      }
+      suffix.addFirst(scores);
+    }
+    return List.copyOf(suffix);
   }
 
-  /** Passes the uncommitted scores to the listener again. */
-  synchronized void repeatScores() {
-    uncommitted.forEach(listener);
-  }
-
-  synchronized void discardCommitted(long scoredCount) {
-    while (!uncommitted.isEmpty() && uncommitted.element().getEndOffset() <= scoredCount) {
-      uncommitted.remove();
+  synchronized void discardScores(long endOffset) {
+    while (!uncommitted.isEmpty() && uncommitted.element().getEndOffset() <= endOffset) {
+      startOffset = Math.max(startOffset, uncommitted.remove().getEndOffset());
     }
   }
 

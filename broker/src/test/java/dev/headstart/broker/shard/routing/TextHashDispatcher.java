@@ -1,5 +1,8 @@
 package dev.headstart.broker.shard.routing;
 
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.Feed;
@@ -9,15 +12,30 @@ import dev.headstart.core.record.ModelNames;
 
 /** Scores each message by the hash of its text, up to an offset that the test sets. */
 final class TextHashDispatcher implements Dispatcher {
-  private volatile long limitOffset = Long.MAX_VALUE;
+  private final List<Runnable> heldDeliveries = new ArrayList<>();
+  private long limitOffset = Long.MAX_VALUE;
 
   static float computeScore(String text) {
     return (text.hashCode() % 1000) / 1000f;
   }
 
-  /** Messages offered at or beyond {@code limitOffset} get no score from the current feed. */
-  void setLimitOffset(long limitOffset) {
+  /** Holds the scores from {@code limitOffset} until it rises. A feed can outlive a leadership. */
+  synchronized void setLimitOffset(long limitOffset) {
     this.limitOffset = limitOffset;
+    List<Runnable> deliveries = List.copyOf(heldDeliveries);
+    heldDeliveries.clear();
+    deliveries.forEach(Runnable::run);
+  }
+
+  private synchronized void deliverScores(ScoreListener listener, long firstOffset, float[] scores) {
+    int count = (int) Math.max(0, Math.min(scores.length, limitOffset - firstOffset));
+    if (count > 0) {
+      listener.onScores(firstOffset, Arrays.copyOf(scores, count), ModelNames.repeatName("hash:1", count));
+    }
+    if (count < scores.length) {
+      float[] heldScores = Arrays.copyOfRange(scores, count, scores.length);
+      heldDeliveries.add(() -> deliverScores(listener, firstOffset + count, heldScores));
+    }
   }
 
   @Override
@@ -26,14 +44,12 @@ final class TextHashDispatcher implements Dispatcher {
       @Override
       public boolean offer(
           long firstOffset, int count, byte[] bytes, int offset, int length, long ageMs) {
-        float[] scores = new float[(int) Math.max(0, Math.min(count, limitOffset - firstOffset))];
+        float[] scores = new float[count];
         MessageCursor cursor = new MessageCursor(bytes, offset, length);
         for (int i = 0; i < scores.length && cursor.next(); i++) {
           scores[i] = computeScore(cursor.getText().toString());
         }
-        if (scores.length > 0) {
-          listener.onScores(firstOffset, scores, ModelNames.repeatName("hash:1", scores.length));
-        }
+        deliverScores(listener, firstOffset, scores);
         return true;
       }
 

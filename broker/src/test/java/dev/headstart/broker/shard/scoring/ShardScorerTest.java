@@ -52,6 +52,8 @@ class ShardScorerTest {
     volatile boolean isDown;
     volatile boolean hasStripe;
     volatile boolean hasWorkers = true;
+    volatile boolean isFeedFull;
+    volatile int maxTasksPerFetch = Integer.MAX_VALUE;
 
     Replica(int id, double sharingRate) throws IOException {
       FileRepairer repairer = new FileRepairer(name -> new CompletableFuture<>());
@@ -72,6 +74,7 @@ class ShardScorerTest {
       return isDown
           ? CompletableFuture.failedFuture(new IOException("the broker is down"))
           : CompletableFuture.completedFuture(scorer.handleFetch(fetch))
+              .thenApply(scores -> scores.stream().limit(maxTasksPerFetch).toList())
               .thenApply(ScoreFetch.METHOD.responseCodec().encoder())
               .thenApply(ScoreFetch.METHOD.responseCodec().decoder());
     }
@@ -82,6 +85,9 @@ class ShardScorerTest {
         @Override
         public boolean offer(
             long index, int count, byte[] bytes, int offset, int length, long ageMs) {
+          if (isFeedFull) {
+ return false;
+ }
           MessageCursor cursor = new MessageCursor(bytes, offset, length);
           float[] scores = new float[count];
           for (int position = 0; cursor.next(); position++) {
@@ -146,6 +152,32 @@ class ShardScorerTest {
         .containsExactly(2L * Stripes.BLOCK_SIZE, 2L * Stripes.BLOCK_SIZE, 4L * Stripes.BLOCK_SIZE);
   }
 
+  @Test
+  void newLeaderUsesTheScoresOfAStripeThatItTookOverMidway() throws Exception {
+    startSharingReplicas();
+    appendMessages(ROUND_SIZE);
+    awaitAllScores();
+    replicas.get(2).isDown = true;
+    appendMessages(ROUND_SIZE);
+    awaitAllScores();
+
+    replicas.get(2).maxTasksPerFetch = 1;
+    replicas.get(2).isDown = false;
+    replicas.get(0).isDown = true;
+    replicas.get(0).scorer.stopLeading();
+    startLeader(1);
+    awaitAllScores();
+  }
+
+  @Test
+  void leaderContinuesAfterADelayedEntryOfItsPreviousTermCommitsScores() throws Exception {
+    startReplicas(Double.POSITIVE_INFINITY);
+    replicas.get(0).isFeedFull = true;
+    applyEntry(createAppend(100), new ShardCommand.Scores(0, new float[] {0, 1, 2}));
+    replicas.get(0).isFeedFull = false;
+    awaitAllScores();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void leaderTakesOverFromFollowersThatAreDownOrHaveNoWorkers(boolean isDown) throws Exception {
@@ -174,7 +206,7 @@ class ShardScorerTest {
     waitUntil(() -> replicas.stream().skip(1).allMatch(replica -> replica.hasStripe));
   }
 
-  /** No score is ever committed, so each leader starts at offset 0. */
+  /** No merged score is committed, so each leader starts at offset 0. */
   private void startLeader(int id) {
     List<Float> scores = Collections.synchronizedList(new ArrayList<>());
     merged = scores;
@@ -194,21 +226,27 @@ class ShardScorerTest {
   /** Appends batches of random sizes, which do not align with the blocks. */
   private void appendMessages(int count) throws IOException {
     for (int endOffset = messageCount + count; messageCount < endOffset; ) {
-      int batchSize = Math.min(endOffset - messageCount, 1 + random.nextInt(3000));
+      applyEntry(createAppend(Math.min(endOffset - messageCount, 1 + random.nextInt(3000))));
+    }
+  }
+
+  private ShardCommand createAppend(int batchSize) {
       List<ShardFixtures.Message> messages =
           IntStream.range(messageCount, messageCount + batchSize)
               .mapToObj(offset -> new ShardFixtures.Message("m1", "p1", Integer.toString(offset)))
               .toList();
       messageCount += batchSize;
-      ShardCommand append =
+      return
           new ShardCommand.Append(
               new BatchId("producer", messageCount, 0),
               ShardFixtures.encodeBlock(0, messages).chunks());
+  }
+
+  private void applyEntry(ShardCommand... commands) throws IOException {
       for (Replica replica : replicas) {
         replica.state.apply(
-            new LogEntry(0, 0, 0, LogEntry.Settings.from(StorageConfig.DEFAULTS), List.of(append)));
+            new LogEntry(0, 0, 0, LogEntry.Settings.from(StorageConfig.DEFAULTS), List.of(commands)));
         replica.scorer.onEntryApplied();
-      }
     }
   }
 
