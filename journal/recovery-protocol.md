@@ -40,3 +40,19 @@ earlier term than the chosen log while its replica knew a later one: that leader
 
 A crash between the record and the first new entry can need a second `recover`. A lost broker that runs during `recover` can have its term raised before it is
 judged; only the rule about a later term then misses it. No seed has shown that.
+
+## Timeouts and rare cases
+
+- A leader hands over when its disk is 150 ms behind both followers', or it applies entries 600 ms late. Rebalancing then avoids it for 5 minutes.
+  These times, the 225 ms of silence and the 0.9 s of `/readyz` scale with `replication.election_timeout`. A disk has failed if writes fail, or block for 20 s.
+- If a move loses its leader and no election succeeds for 20 election timeouts (3 s), the replicas copy the most recent log, and then elect a leader.
+- A broker that starts on another replica's machine cannot form a majority with it. It reports `on the same machine as broker 1`, and moves to a spare.
+- A new cluster forms only when every broker of `cluster.brokers` answers, and none has belonged to a cluster. Brokers ignore a broker of another
+  cluster, and a new broker joins only through those in its own `cluster.brokers`.
+- An agent or worker serves the cluster at a majority of its brokers' addresses or, if none has that 2 s after its start, the one at the most.
+- `recover` fails after 30 s if a replica cannot store the new term, and names that broker. A disk that continued from a recovery which the others
+  no longer know of, as after restoring the same backup twice, is ignored: start that broker empty.
+- A change of brokers is acknowledged once members on two machines have saved it; a removed broker does not count. Removing a broker that is receiving
+  a replica gets 503. If both sides of a partition change the same broker, only one of the changes remains.
+- An id moves to a new address about 3 s after the old address has stopped polling. Until then the second process runs no replica, and logs
+  `the cluster knows broker 2 at HOST:PORT`. A broker that restarts accepts whichever of the two polls it first, and both stay idle if their peers disagree.

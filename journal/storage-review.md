@@ -40,6 +40,6 @@ has those and the new case, and demands the contract while only one disk is full
 
 - A read error in a shard file starts a repair. If the file then verifies, the replica fetches a snapshot and restarts. That costs time, not data.
 - After a failed restore a replica verifies every file, so a bad sector then blocks it until the process restarts.
-- A flush that was queued before a truncation can clear its two flags early. The effects are a needless rejoin guard, or the unsynced name above.
-- With one broker down, a restarted broker with a wrong clock wins the tie for `received_ms`.
+- A flush that was queued before a truncation can clear its flag early, which causes a needless rejoin guard. The unsynced name was [fixed later](failover-review.md).
+- With one broker down, a restarted broker with a wrong clock wins the tie for `received_ms`. Fixed in ecfb4491.
 - No sweep fails the operations of the real shard state machine.

@@ -100,17 +100,16 @@ public final class RaftLogFiles {
     termFile.raiseTo(new Vote(minTerm, ""));
   }
 
-  /** Ratis syncs a new segment's content but not its directory entry, so this does. A segment that starts after {@code syncedIndex} is new, even if a truncated one had its name. */
+  /**
+   * Ratis syncs a new segment's content but not its directory entry, so this does. A segment that
+   * starts after {@code syncedIndex} is new, even if a truncated one had its name.
+   */
   void syncNewSegmentName(long syncedIndex) throws IOException {
     SegmentFile synced = syncedOpenSegment;
     if (synced == null || synced.startIndex() > syncedIndex || !FileTrees.exists(synced.path())) {
       List<SegmentFile> segments = SegmentFile.listSegments(logDirectory);
       DurableFiles.syncDirectory(logDirectory);
-      syncedOpenSegment =
-          segments.stream()
-              .filter(SegmentFile::isOpen)
-              .findFirst()
-              .orElse(null);
+      syncedOpenSegment = segments.stream().filter(SegmentFile::isOpen).findFirst().orElse(null);
     }
   }
 

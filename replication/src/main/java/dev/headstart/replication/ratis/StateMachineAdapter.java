@@ -1,6 +1,5 @@
 package dev.headstart.replication.ratis;
 
-import org.apache.ratis.server.raftlog.RaftLog;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupMembers;
 import dev.headstart.replication.ReplicatedStateMachine;
@@ -21,6 +20,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -188,7 +188,8 @@ final class StateMachineAdapter extends BaseStateMachine {
   public CompletableFuture<Void> flush(long index) {
     truncationIndex = Long.MAX_VALUE;
     RaftServer.Division attached = division;
-    long syncedIndex = attached == null ? RaftLog.INVALID_LOG_INDEX : attached.getRaftLog().getFlushIndex();
+    long syncedIndex =
+        attached == null ? RaftLog.INVALID_LOG_INDEX : attached.getRaftLog().getFlushIndex();
     try {
       context.logFiles().syncNewSegmentName(syncedIndex);
       return CompletableFuture.allOf();

@@ -1,6 +1,5 @@
 package dev.headstart.broker.shard.scoring;
 
-import java.util.Iterator;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.Feed;
 import dev.headstart.broker.shard.state.ShardCommand.Scores;
@@ -9,6 +8,7 @@ import dev.headstart.core.record.MessageChunks;
 import dev.headstart.core.record.SegmentRecord;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -25,7 +25,10 @@ final class StripeFeed implements AutoCloseable {
   private final Deque<Range> unscored = new ArrayDeque<>();
   private final Deque<Scores> uncommitted = new ArrayDeque<>();
 
-  /** Every offset of the stripe from here up to {@code nextOffset} is being scored, or has its score here. */
+  /**
+   * Every offset of the stripe from here up to {@code nextOffset} is being scored, or has its score
+   * here.
+   */
   private long startOffset;
 
   private long nextOffset;

@@ -1,30 +1,30 @@
 package dev.headstart.broker.shard.leader;
 
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Path;
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.MessageKey;
+import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.state.FileRepairer;
+import dev.headstart.broker.shard.state.KeyTable;
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.ShardState;
-import dev.headstart.broker.shard.ShardFixtures;
-import dev.headstart.broker.shard.BatchId;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.headstart.broker.shard.MessageKey;
-import dev.headstart.broker.shard.StateLimit;
-import dev.headstart.broker.shard.state.KeyTable;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.message.Utf8Slice;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class KeyReservationsTest {
   private String producer = "careless";
@@ -76,13 +76,18 @@ class KeyReservationsTest {
   }
 
   @Test
-  void scoredKeysDoNotCountTwiceAgainstAProducersShareOfTheReserve(@TempDir Path directory) throws IOException {
+  void scoredKeysDoNotCountTwiceAgainstAProducersShareOfTheReserve(@TempDir Path directory)
+      throws IOException {
     ShardState state =
         new ShardState(
-            directory, 64 << 20, new FileRepairer(name -> new CompletableFuture<>()), Optional.empty());
+            directory,
+            64 << 20,
+            new FileRepairer(name -> new CompletableFuture<>()),
+            Optional.empty());
     reservations =
         new KeyReservations(
-            state.getKeys(), HeadstartConfig.DEFAULTS.with("storage.max_keys_per_shard", "1000").storage());
+            state.getKeys(),
+            HeadstartConfig.DEFAULTS.with("storage.max_keys_per_shard", "1000").storage());
     producer = "gateway";
     for (int index = 0; index < 450; index++) {
       assertThat(reserveKeys(index, "m" + index / 22, "p" + index)).isEmpty();
@@ -95,12 +100,14 @@ class KeyReservationsTest {
     assertThat(countAccepted(22, index -> reserveKeys(2000, "final", "p" + index))).isEqualTo(22);
   }
 
-  private static void scoreMessage(ShardState state, ShardFixtures.Message message) throws IOException {
+  private static void scoreMessage(ShardState state, ShardFixtures.Message message)
+      throws IOException {
     long offset = state.getScoredCount();
     List<ShardCommand> commands =
         List.of(
             new ShardCommand.Append(
-                new BatchId("gateway", offset, 0), ShardFixtures.encodeBlock(0, List.of(message)).chunks()),
+                new BatchId("gateway", offset, 0),
+                ShardFixtures.encodeBlock(0, List.of(message)).chunks()),
             new ShardCommand.Scores(offset, new float[1]));
     state.apply(new LogEntry(0, 0, 0, LogEntry.Settings.from(StorageConfig.DEFAULTS), commands));
   }

@@ -1,14 +1,14 @@
 package dev.headstart.broker.shard.routing;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.Feed;
 import dev.headstart.broker.dispatch.ScoreListener;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.record.ModelNames;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /** Scores each message by the hash of its text, up to an offset that the test sets. */
 final class TextHashDispatcher implements Dispatcher {
@@ -27,10 +27,12 @@ final class TextHashDispatcher implements Dispatcher {
     deliveries.forEach(Runnable::run);
   }
 
-  private synchronized void deliverScores(ScoreListener listener, long firstOffset, float[] scores) {
+  private synchronized void deliverScores(
+      ScoreListener listener, long firstOffset, float[] scores) {
     int count = (int) Math.max(0, Math.min(scores.length, limitOffset - firstOffset));
     if (count > 0) {
-      listener.onScores(firstOffset, Arrays.copyOf(scores, count), ModelNames.repeatName("hash:1", count));
+      listener.onScores(
+          firstOffset, Arrays.copyOf(scores, count), ModelNames.repeatName("hash:1", count));
     }
     if (count < scores.length) {
       float[] heldScores = Arrays.copyOfRange(scores, count, scores.length);

@@ -86,8 +86,8 @@ class ShardScorerTest {
         public boolean offer(
             long index, int count, byte[] bytes, int offset, int length, long ageMs) {
           if (isFeedFull) {
- return false;
- }
+            return false;
+          }
           MessageCursor cursor = new MessageCursor(bytes, offset, length);
           float[] scores = new float[count];
           for (int position = 0; cursor.next(); position++) {
@@ -231,22 +231,20 @@ class ShardScorerTest {
   }
 
   private ShardCommand createAppend(int batchSize) {
-      List<ShardFixtures.Message> messages =
-          IntStream.range(messageCount, messageCount + batchSize)
-              .mapToObj(offset -> new ShardFixtures.Message("m1", "p1", Integer.toString(offset)))
-              .toList();
-      messageCount += batchSize;
-      return
-          new ShardCommand.Append(
-              new BatchId("producer", messageCount, 0),
-              ShardFixtures.encodeBlock(0, messages).chunks());
+    List<ShardFixtures.Message> messages =
+        IntStream.range(messageCount, messageCount + batchSize)
+            .mapToObj(offset -> new ShardFixtures.Message("m1", "p1", Integer.toString(offset)))
+            .toList();
+    messageCount += batchSize;
+    return new ShardCommand.Append(
+        new BatchId("producer", messageCount, 0), ShardFixtures.encodeBlock(0, messages).chunks());
   }
 
   private void applyEntry(ShardCommand... commands) throws IOException {
-      for (Replica replica : replicas) {
-        replica.state.apply(
-            new LogEntry(0, 0, 0, LogEntry.Settings.from(StorageConfig.DEFAULTS), List.of(commands)));
-        replica.scorer.onEntryApplied();
+    for (Replica replica : replicas) {
+      replica.state.apply(
+          new LogEntry(0, 0, 0, LogEntry.Settings.from(StorageConfig.DEFAULTS), List.of(commands)));
+      replica.scorer.onEntryApplied();
     }
   }
 
