@@ -169,6 +169,17 @@ class AlertTest {
   }
 
   @Test
+  void hedgesUnmatchedIdsAgainOnTheNextNight() {
+    for (int index = 0; index < 24; index++) {
+      driver.sendEvent("other" + index, "goal");
+      driver.runSeconds(30);
+    }
+    assertThat(driver.runSeconds(3700)).isEqualTo(Phase.QUIET);
+    driver.sendEvent("next", "goal");
+    assertThat(driver.runSeconds(1)).isEqualTo(Phase.ALERT);
+  }
+
+  @Test
   void ignoresSilentMatchesOnceTheFeedHasNamedTheLiveOne() {
     driver.sendEvent(MatchEventType.KICKOFF);
     driver.sendEvent("other", "goal");
@@ -176,9 +187,9 @@ class AlertTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,ALERT", "40,QUIET"})
-  void hedgesUnmatchedIdsUnlessTheyOutnumberTheLiveMatches(int idCount, Phase expectedPhase) {
-    for (int index = 0; index < 8; index++) {
+  @CsvSource({"1,24,ALERT", "40,12,ALERT", "40,24,QUIET"})
+  void hedgesUnmatchedIdsUntilManyOfThemHaveWarnedWithoutABurst(int idCount, int eventCount, Phase expectedPhase) {
+    for (int index = 0; index < eventCount; index++) {
       driver.sendEvent("other" + index % idCount, "goal");
       driver.runSeconds(60);
     }

@@ -15,12 +15,11 @@ import java.util.Optional;
  */
 final class EventHistory {
   private static final int MAX_EVENT_COUNT = 256;
-  private static final long WINDOW_MS = 3_600_000;
 
   private final List<Warning> events = new ArrayList<>();
 
   void addEvent(Warning event) {
-    events.removeIf(other -> event.startMs() - other.startMs() > WINDOW_MS);
+    events.removeIf(other -> event.startMs() - other.startMs() > MatchEvent.MAX_CANCELLATION_DELAY_MS);
     if (events.size() == MAX_EVENT_COUNT) {
       events.remove(0);
     }

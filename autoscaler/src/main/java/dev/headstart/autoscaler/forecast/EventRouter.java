@@ -10,13 +10,19 @@ import java.util.Set;
  *
  * <p>An event of a match without traffic belongs either to another match of a league-wide feed, or
  * to a live match whose messages use another id. So it alerts the live matches that the feed has
- * never named, until the feed has named far more silent matches than those can explain.
+ * never named, until many warnings, for far more ids than those explain, have brought no burst.
  */
 final class EventRouter {
   private static final int MAX_SILENT_IDS_PER_MATCH = 4;
+  // If a fifth of a feed's warnings are for live matches, this many miss them all 1% of the time.
+  private static final int MAX_UNEXPLAINED_WARNING_COUNT = 20;
+  private static final long SAME_INCIDENT_MS = 5000;
+  private static final long FEED_IDLE_TIMEOUT_MS = 3_600_000;
 
   private final Set<String> namedMatches = new HashSet<>();
   private final Set<String> silentMatches = new HashSet<>();
+  private long warningCount;
+  private long lastWarningMs;
 
   /** Records that the feed has named {@code match}. */
   void recordName(String match, Set<String> trackedMatches) {
@@ -27,20 +33,34 @@ final class EventRouter {
   }
 
   /** Returns those of {@code liveMatches} to which an event of {@code silentMatch} may belong. */
-  List<String> selectTargets(String silentMatch, boolean isWarning, List<String> liveMatches) {
+  List<String> selectTargets(String silentMatch, boolean isWarning, List<String> liveMatches, long nowMs) {
     List<String> targets =
         liveMatches.stream().filter(match -> !namedMatches.contains(match)).toList();
     int maxSilentCount = MAX_SILENT_IDS_PER_MATCH * targets.size();
-    if (isWarning && silentMatches.size() <= maxSilentCount) {
-      silentMatches.add(silentMatch);
+    if (isWarning && !targets.isEmpty()) {
+      if (nowMs - lastWarningMs > FEED_IDLE_TIMEOUT_MS) {
+        clearWarnings();
+      }
+      if (silentMatches.size() <= maxSilentCount) {
+        silentMatches.add(silentMatch);
+      }
+      if (warningCount == 0 || nowMs - lastWarningMs > SAME_INCIDENT_MS) {
+        warningCount++;
+        lastWarningMs = nowMs;
+      }
     }
-    return silentMatches.size() > maxSilentCount ? List.of() : targets;
+    return silentMatches.size() > maxSilentCount && warningCount > MAX_UNEXPLAINED_WARNING_COUNT ? List.of() : targets;
   }
 
   /** A burst in a match that the feed never named suggests that the ids differ after all. */
   void recordBurst(String match) {
     if (!namedMatches.contains(match)) {
-      silentMatches.clear();
+      clearWarnings();
     }
+  }
+
+  private void clearWarnings() {
+    silentMatches.clear();
+    warningCount = 0;
   }
 }

@@ -171,7 +171,7 @@ public final class Forecaster {
               .filter(match -> getMatch(match, nowMs).getBurst().getLoad() > minRate)
               .toList();
       boolean isWarning = config.signals().getEventAction(event.event()) == EventAction.WARN;
-      List<String> targets = router.selectTargets(event.match(), isWarning, liveMatches);
+      List<String> targets = router.selectTargets(event.match(), isWarning, liveMatches, nowMs);
       targets.forEach(match -> getMatch(match, nowMs).addEvent(event, nowMs));
       named.getAlert().setMuted(targets.isEmpty() && !liveMatches.isEmpty());
     }

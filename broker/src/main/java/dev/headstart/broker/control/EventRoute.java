@@ -3,6 +3,7 @@ package dev.headstart.broker.control;
 import static dev.headstart.broker.http.ApiRequest.requireField;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.broker.http.AccessRole;
@@ -13,7 +14,6 @@ import dev.headstart.core.Json;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.message.MatchEvent;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 final class EventRoute {
   private static final Logger LOG = LoggerFactory.getLogger(EventRoute.class);
   static final int MAX_IDENTIFIER_LENGTH = 256;
-  // A time_ms up to this value is a trace line's offset, and not a Unix time.
-  private static final long MAX_TRACE_OFFSET_MS = Duration.ofDays(2).toMillis();
+  // A smaller time_ms, before the year 2001, is an offset or is in seconds.
+  private static final long MIN_UNIX_TIME_MS = 1_000_000_000_000L;
 
   /** Event feeds and trace lines carry further fields, which are ignored. */
   @JsonIgnoreProperties(ignoreUnknown = true)
@@ -33,8 +33,8 @@ final class EventRoute {
       @Nullable String match,
       @Nullable String event,
       @Nullable String player,
-      @Nullable String id,
-      @Nullable Long timeMs) {}
+      @Nullable JsonNode id,
+      @Nullable JsonNode timeMs) {}
 
   private EventRoute() {}
 
@@ -52,10 +52,9 @@ final class EventRoute {
           MatchEvent event = createEvent(body);
           config.signals().checkEventName(event.event());
           long nowMs = clusterTimeMs.getAsLong();
-          Long timeMs = body.timeMs();
+          long timeMs = body.timeMs() == null ? 0 : body.timeMs().asLong();
           boolean stale =
-              timeMs != null
-                  && timeMs > MAX_TRACE_OFFSET_MS
+              timeMs >= MIN_UNIX_TIME_MS
                   && nowMs - timeMs > config.maxLead().toMillis();
           return client
               .appendRequest(
@@ -79,8 +78,9 @@ final class EventRoute {
     checkLength("match", match);
     checkLength("player", body.player());
     checkLength("event", event);
-    checkLength("id", body.id());
-    return new MatchEvent(match, event, body.player(), body.id());
+    String id = body.id() == null ? "" : body.id().asText("");
+    checkLength("id", id);
+    return new MatchEvent(match, event, body.player(), id);
   }
 
   private static void checkLength(String field, @Nullable String value) {

@@ -78,6 +78,7 @@ class ControlServiceTest {
         HeadstartConfig.DEFAULTS
             .with("node.data_directory", directory.toString())
             .with("admission.ceiling", "10k/s")
+            .with("autoscaler.signals.warning_events", "[goal, wicket, try]")
             .with("admission.refuse_over_capacity", "false")
             .with("storage.min_free_disk", "0B");
     transport = resources.add(Transport.createForBroker(config.security(), 1));
@@ -122,6 +123,21 @@ class ControlServiceTest {
   }
 
   @Test
+  void feedFieldsInOtherFormatsDoNotSuppressTheAlert() throws Exception {
+    List<String> fields =
+        List.of(
+            "\"time_ms\": " + System.currentTimeMillis() / 1000,
+            "\"time_ms\": \"45+2\"",
+            "\"id\": {\"feed\": 4}");
+    for (int index = 0; index < fields.size(); index++) {
+      String body = "{\"match\": %d, \"event\": \"goal\", %s}".formatted(index, fields.get(index));
+      assertThat(sendRequest("POST", "/v1/events", body).statusCode()).isEqualTo(200);
+    }
+    waitUntil(() -> control.getStatus().matches().size() == fields.size());
+    assertThat(control.getStatus().phase()).isEqualTo("alert");
+  }
+
+  @Test
   void recordsAnEventIdOnceAndRaisesNoAlertForAStaleEvent() throws Exception {
     String stale =
         "{\"match\": \"old\", \"event\": \"goal\", \"time_ms\": %d}"
@@ -148,6 +164,7 @@ class ControlServiceTest {
   void invalidRequestsNameTheirCause() throws Exception {
     assertRejected("POST", "/v1/events", "{\"event\": \"goal\"}", "match");
     assertRejected("POST", "/v1/events", "{\"match\": \"m1\", \"event\": \"corner\"}", "red_card");
+    assertRejected("PUT", "/v1/settings/calibration", "{\"autoscaler\": \"min_ramp: 12s\"}", "lacks [try]");
     assertRejected(
         "POST",
         "/v1/events",

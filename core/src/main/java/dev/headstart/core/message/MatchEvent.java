@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param id the feed's identifier, which is equal in the duplicates of one event
  */
 public record MatchEvent(String match, String event, @Nullable String player, @Nullable String id) {
+  /** How long after an event a feed may still send or repeat its cancellation. */
+  public static final long MAX_CANCELLATION_DELAY_MS = 3_600_000;
+
   public MatchEvent {
     match = Identifiers.normalize(match);
     event = normalizeName(event);

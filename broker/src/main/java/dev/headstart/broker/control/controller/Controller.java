@@ -7,7 +7,6 @@ import dev.headstart.autoscaler.Observation;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.ControllerCheckpoint;
-import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ConfigLoader;
@@ -49,6 +48,7 @@ public final class Controller {
   private final ControllerOutput output;
   private final HeadstartConfig config;
   private final CostMeter cost;
+  private final EventCursor eventCursor;
   private final AgentTable agents = new AgentTable();
   private final FleetTracker fleetTracker = new FleetTracker(agents);
   private final WorkerHealth workerHealth = new WorkerHealth();
@@ -59,7 +59,6 @@ public final class Controller {
   private @Nullable String calibration;
   private ControlState state = ControlState.INITIAL;
   private @Nullable ControllerTerm term;
-  private long handledEventCount;
   private long lastDecisionMs;
 
   /** The start of the period in which this process has continuously received agent reports. */
@@ -78,6 +77,7 @@ public final class Controller {
         config.warmPool().tiers().isEmpty()
             ? List.of()
             : tiers.stream().map(TierSettings::fromTier).toList();
+    eventCursor = new EventCursor(config.autoscaler().signals());
     cost = new CostMeter(config.prices());
     status = new StatusCalculator(config);
     lastDecisionMs = nowMs;
@@ -110,7 +110,7 @@ public final class Controller {
         new ControllerTerm(
             epoch, new AgentCommander(epoch, state, commandedTiers, agents, output, nowMs));
     autoscaler.adoptState(state.checkpoint().autoscaler(), nowMs);
-    handledEventCount = state.checkpoint().handledEventCount();
+    eventCursor.resumeAfter(state.checkpoint().handledEventCount());
     listeningSinceMs = nowMs;
   }
 
@@ -147,7 +147,7 @@ public final class Controller {
 
   /** Returns whether a match event awaits a decision, which should then be made at once. */
   public boolean hasUnhandledEvents() {
-    return term != null && state.events().totalCount() > handledEventCount;
+    return term != null && state.events().totalCount() > eventCursor.getHandledCount();
   }
 
   /** Makes one decision. Call it at least every {@link TrafficDigest#INTERVAL_MS}. */
@@ -223,6 +223,7 @@ public final class Controller {
           e.getMessage());
     }
     autoscaler = new Autoscaler(calibrated, autoscaler.getState(nowMs));
+    eventCursor.resumeAfter(eventCursor.getHandledCount());
     status = new StatusCalculator(calibrated);
   }
 
@@ -245,15 +246,7 @@ public final class Controller {
 
   private Observation createObservation(
       FleetView fleet, List<ShardStatistics> shards, long wallClockMs, long nowMs) {
-    List<MatchEvent> events = List.of();
-    if (hasUnhandledEvents()) {
-      events =
-          state.events().getLastItems(state.events().totalCount() - handledEventCount).stream()
-              .filter(recorded -> !recorded.stale())
-              .map(RecordedEvent::event)
-              .toList();
-      handledEventCount = state.events().totalCount();
-    }
+    List<MatchEvent> events = hasUnhandledEvents() ? eventCursor.pollEvents(state.events()) : List.of();
     int allowedLaunchCount = Math.max(0, maxWorkers - fleet.existingCount());
     maxWaitMs =
         newReports.stream()
@@ -298,13 +291,13 @@ public final class Controller {
     proposal.addRebalancingLaunches(fleet, maxWorkers);
     if (proposal.changesFleet()
         || acting.isCheckpointDue(nowMs)
-        || handledEventCount > state.checkpoint().handledEventCount()) {
+        || eventCursor.getHandledCount() > state.checkpoint().handledEventCount()) {
       acting.recordProposal(nowMs);
       output.appendProposal(
           proposal.buildProposal(
               state.version(),
               new ControllerCheckpoint(
-                  autoscaler.getState(nowMs), cost.getTotal(), handledEventCount)));
+                  autoscaler.getState(nowMs), cost.getTotal(), eventCursor.getHandledCount())));
     }
   }
 }

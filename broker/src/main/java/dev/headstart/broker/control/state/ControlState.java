@@ -109,8 +109,7 @@ public record ControlState(
   }
 
   private boolean hasDuplicate(RecordedEvent added) {
-    return events.items().stream()
-        .anyMatch(recorded -> !recorded.stale() && recorded.event().hasSameId(added.event()));
+    return events.items().stream().anyMatch(added::isDuplicateOf);
   }
 
   private SettingVersion getSettingVersion(String name) {

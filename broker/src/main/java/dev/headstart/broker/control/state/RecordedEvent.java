@@ -9,6 +9,13 @@ import dev.headstart.core.message.MatchEvent;
  * @param stale whether it was too old on arrival to affect an alert
  */
 public record RecordedEvent(long timeMs, MatchEvent event, boolean stale) {
+  // Longer than a match. A feed may reuse its match and event ids on another night.
+  private static final long DUPLICATE_WINDOW_MS = 12 * 3_600_000L;
+
+  boolean isDuplicateOf(RecordedEvent earlier) {
+    return !earlier.stale && event.hasSameId(earlier.event) && timeMs - earlier.timeMs < DUPLICATE_WINDOW_MS;
+  }
+
   public ClusterStatus.Event toStatus() {
     return new ClusterStatus.Event(timeMs, event.match(), event.event(), event.player());
   }

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerTest {
@@ -124,6 +125,35 @@ class ControllerTest {
     harness.advanceTime(500);
 
     assertThat(harness.update.phase()).isEqualTo(Phase.ALERT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none,QUIET", "stale,ALERT", "failover,ALERT", "calibration,ALERT"})
+  void cancelsAGoalOnlyIfNoEarlierGoalFits(String earlierGoal, Phase expectedPhase) {
+    buildReserve();
+    if (!earlierGoal.equals("none")) {
+      commitEvent(MatchEventType.GOAL, earlierGoal.equals("stale"));
+    }
+    harness.advanceTime(120_000);
+    if (earlierGoal.equals("failover")) {
+      harness.replaceWithStandby();
+      harness.electController();
+    } else if (earlierGoal.equals("calibration")) {
+      harness.commitEntry(new ControlEntry.SetCalibration(-1, "min_ramp: 12s"));
+    }
+    harness.advanceTime(30_000);
+    commitEvent(MatchEventType.GOAL, false);
+    commitEvent(MatchEventType.GOAL_DISALLOWED, false);
+
+    assertThat(harness.update.phase()).isEqualTo(expectedPhase);
+  }
+
+  private void commitEvent(MatchEventType type, boolean stale) {
+    harness.commitEntry(
+        new ControlEntry.AddEvent(
+            harness.state.events().totalCount(),
+            new RecordedEvent(0, new MatchEvent("m1", type, null), stale)));
+    harness.advanceTime(1000);
   }
 
   @Test

@@ -122,6 +122,19 @@ class ControlStateTest {
   }
 
   @Test
+  void eventIdMayBeReusedOnAnotherDay() {
+    MatchEvent goal = new MatchEvent("m1", "goal", null, "1");
+    List<ControlEntry> entries = new ArrayList<>();
+    for (long timeMs : new long[] {0, 3_600_000, 86_400_000}) {
+      entries.add(new ControlEntry.AddEvent(timeMs, new RecordedEvent(timeMs, goal)));
+    }
+
+    assertThat(applyEntries(entries).events().items())
+        .extracting(RecordedEvent::timeMs)
+        .containsExactly(0L, 86_400_000L);
+  }
+
+  @Test
   void snapshotAndEntryInFormatVersion1AreRead() {
     // Both were written by release 0.1.
     String snapshot =
