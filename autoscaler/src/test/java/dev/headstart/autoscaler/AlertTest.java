@@ -188,7 +188,8 @@ class AlertTest {
 
   @ParameterizedTest
   @CsvSource({"1,24,ALERT", "40,12,ALERT", "40,24,QUIET"})
-  void hedgesUnmatchedIdsUntilManyOfThemHaveWarnedWithoutABurst(int idCount, int eventCount, Phase expectedPhase) {
+  void hedgesUnmatchedIdsUntilManyOfThemHaveWarnedWithoutABurst(
+      int idCount, int eventCount, Phase expectedPhase) {
     for (int index = 0; index < eventCount; index++) {
       driver.sendEvent("other" + index % idCount, "goal");
       driver.runSeconds(60);

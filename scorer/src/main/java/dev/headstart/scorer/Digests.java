@@ -1,11 +1,10 @@
 package dev.headstart.scorer;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -16,14 +15,16 @@ public final class Digests {
 
   private Digests() {}
 
-  /** Returns the first 12 hexadecimal digits of the SHA-256 digest of {@code file}. */
-  public static String computeVersion(Path file) {
-    try (InputStream input = Files.newInputStream(file)) {
+  /** Returns the first 12 hexadecimal digits of the SHA-256 of the concatenated {@code files}. */
+  public static String computeVersion(Path... files) {
+    try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      new DigestInputStream(input, digest).transferTo(OutputStream.nullOutputStream());
+      for (Path file : files) {
+        Files.copy(file, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+      }
       return HexFormat.of().formatHex(digest.digest(), 0, VERSION_BYTES);
     } catch (IOException | NoSuchAlgorithmException e) {
-      throw new IllegalArgumentException("cannot read " + file + ": " + e, e);
+      throw new IllegalArgumentException("cannot read " + files[0] + ": " + e, e);
     }
   }
 }

@@ -19,7 +19,8 @@ final class EventHistory {
   private final List<Warning> events = new ArrayList<>();
 
   void addEvent(Warning event) {
-    events.removeIf(other -> event.startMs() - other.startMs() > MatchEvent.MAX_CANCELLATION_DELAY_MS);
+    events.removeIf(
+        other -> event.startMs() - other.startMs() > MatchEvent.MAX_CANCELLATION_DELAY_MS);
     if (events.size() == MAX_EVENT_COUNT) {
       events.remove(0);
     }

@@ -33,7 +33,8 @@ final class EventRouter {
   }
 
   /** Returns those of {@code liveMatches} to which an event of {@code silentMatch} may belong. */
-  List<String> selectTargets(String silentMatch, boolean isWarning, List<String> liveMatches, long nowMs) {
+  List<String> selectTargets(
+      String silentMatch, boolean isWarning, List<String> liveMatches, long nowMs) {
     List<String> targets =
         liveMatches.stream().filter(match -> !namedMatches.contains(match)).toList();
     int maxSilentCount = MAX_SILENT_IDS_PER_MATCH * targets.size();
@@ -49,7 +50,9 @@ final class EventRouter {
         lastWarningMs = nowMs;
       }
     }
-    return silentMatches.size() > maxSilentCount && warningCount > MAX_UNEXPLAINED_WARNING_COUNT ? List.of() : targets;
+    return silentMatches.size() > maxSilentCount && warningCount > MAX_UNEXPLAINED_WARNING_COUNT
+        ? List.of()
+        : targets;
   }
 
   /** A burst in a match that the feed never named suggests that the ids differ after all. */

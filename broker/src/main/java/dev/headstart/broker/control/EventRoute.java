@@ -54,8 +54,7 @@ final class EventRoute {
           long nowMs = clusterTimeMs.getAsLong();
           long timeMs = body.timeMs() == null ? 0 : body.timeMs().asLong();
           boolean stale =
-              timeMs >= MIN_UNIX_TIME_MS
-                  && nowMs - timeMs > config.maxLead().toMillis();
+              timeMs >= MIN_UNIX_TIME_MS && nowMs - timeMs > config.maxLead().toMillis();
           return client
               .appendRequest(
                   new ControlEntry.AddEvent(

@@ -12,13 +12,13 @@ import dev.headstart.core.config.Rate;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.config.Units;
 import dev.headstart.core.control.FixtureSchedule;
+import dev.headstart.core.message.MatchEventType;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import dev.headstart.core.message.MatchEventType;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and validates the bodies of {@code PUT /v1/settings/...}. */
@@ -95,9 +95,15 @@ final class SettingsParser {
     // Calibration never disables an operator's own event name.
     List<String> droppedNames = new ArrayList<>(configured.signals().warningEvents());
     droppedNames.removeAll(calibrated.signals().warningEvents());
-    Stream.of(MatchEventType.values()).map(MatchEventType::getWireName).forEach(droppedNames::remove);
+    Stream.of(MatchEventType.values())
+        .map(MatchEventType::getWireName)
+        .forEach(droppedNames::remove);
     if (!droppedNames.isEmpty()) {
-      throw new ApiException(400, "the calibration's warning_events lacks " + droppedNames + "; run calibrate with the cluster's --config");
+      throw new ApiException(
+          400,
+          "the calibration's warning_events lacks "
+              + droppedNames
+              + "; run calibrate with the cluster's --config");
     }
     return ConfigWriter.formatChanges(calibrated, configured);
   }

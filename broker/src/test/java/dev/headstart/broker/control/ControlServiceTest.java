@@ -164,7 +164,8 @@ class ControlServiceTest {
   void invalidRequestsNameTheirCause() throws Exception {
     assertRejected("POST", "/v1/events", "{\"event\": \"goal\"}", "match");
     assertRejected("POST", "/v1/events", "{\"match\": \"m1\", \"event\": \"corner\"}", "red_card");
-    assertRejected("PUT", "/v1/settings/calibration", "{\"autoscaler\": \"min_ramp: 12s\"}", "lacks [try]");
+    assertRejected(
+        "PUT", "/v1/settings/calibration", "{\"autoscaler\": \"min_ramp: 12s\"}", "lacks [try]");
     assertRejected(
         "POST",
         "/v1/events",

@@ -66,6 +66,10 @@ public final class StatusCommand implements Callable<Integer> {
                 workers.warm(),
                 status.fleet().slots(),
                 status.fleet().agents()));
+    status
+        .load()
+        .models()
+        .forEach((model, count) -> printRow("Model", model + " on " + count + " hot workers"));
     for (TierStatus tier : status.fleet().tiers()) {
       printRow(
           "Warm tier",

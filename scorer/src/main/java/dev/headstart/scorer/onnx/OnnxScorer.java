@@ -1,5 +1,6 @@
 package dev.headstart.scorer.onnx;
 
+import ai.onnxruntime.NodeInfo;
 import ai.onnxruntime.OnnxJavaType;
 import ai.onnxruntime.OnnxTensor;
 import ai.onnxruntime.OnnxValue;
@@ -35,6 +36,8 @@ final class OnnxScorer implements Scorer {
   private final OrtEnvironment environment;
   private final OrtSession session;
   private final Set<String> int32InputNames = new HashSet<>();
+  // Negative if the model accepts any length.
+  private int fixedLength = -1;
 
   OnnxScorer(Path modelFile, TextTokenizer tokenizer, LabelMapping labels, String modelId) {
     this.tokenizer = tokenizer;
@@ -52,8 +55,9 @@ final class OnnxScorer implements Scorer {
     }
     try {
       inspectInputs();
+      checkVocabulary();
       // The longest input reveals a wrong label count, and a token limit above the model's.
-      scoreText("a goal ".repeat(512));
+      scoreTokens(tokenizer.encodeText("a goal ".repeat(512)));
     } catch (OrtException | IllegalArgumentException e) {
       close();
       throw new IllegalArgumentException("cannot run " + modelFile + ": " + e.getMessage(), e);
@@ -67,14 +71,34 @@ final class OnnxScorer implements Scorer {
           "its inputs are %s, expected %s, of which only the first is required"
               .formatted(names, INPUT_NAMES));
     }
-    session
-        .getInputInfo()
-        .forEach(
-            (name, node) -> {
-              if (node.getInfo() instanceof TensorInfo info && info.type == OnnxJavaType.INT32) {
-                int32InputNames.add(name);
-              }
-            });
+    for (NodeInfo node : session.getInputInfo().values()) {
+      if (node.getInfo() instanceof TensorInfo info && info.getShape().length == 2) {
+        fixedLength = Math.max(fixedLength, (int) info.getShape()[1]);
+        if (info.type == OnnxJavaType.INT32) {
+          int32InputNames.add(node.getName());
+        }
+      }
+    }
+    if (fixedLength > 0 && !names.contains(ATTENTION_MASK)) {
+      throw new IllegalArgumentException("inputs of a fixed length need " + ATTENTION_MASK);
+    }
+  }
+
+  /** Another model's tokenizer would otherwise fail only on rare words, and misscore the rest. */
+  private void checkVocabulary() {
+    int[] ids = tokenizer.encodeText("what a late goal");
+    Arrays.fill(
+        ids, ids.length / 2, Math.min(ids.length, ids.length / 2 + 1), tokenizer.getLargestId());
+    try {
+      scoreTokens(ids);
+    } catch (OrtException e) {
+      throw new IllegalArgumentException(
+          "it fails on the tokenizer's largest id, "
+              + tokenizer.getLargestId()
+              + ": "
+              + e.getMessage(),
+          e);
+    }
   }
 
   @Override
@@ -82,7 +106,7 @@ final class OnnxScorer implements Scorer {
     float[] scores = new float[texts.size()];
     try {
       for (int index = 0; index < scores.length; index++) {
-        scores[index] = scoreText(texts.get(index));
+        scores[index] = scoreTokens(tokenizer.encodeText(texts.get(index)));
       }
     } catch (OrtException e) {
       throw new IllegalStateException("inference failed: " + e.getMessage(), e);
@@ -90,8 +114,7 @@ final class OnnxScorer implements Scorer {
     return scores;
   }
 
-  private float scoreText(String text) throws OrtException {
-    int[] ids = tokenizer.encodeText(text);
+  private float scoreTokens(int... ids) throws OrtException {
     if (ids.length == 0) {
       return 0;
     }
@@ -115,9 +138,11 @@ final class OnnxScorer implements Scorer {
   }
 
   private OnnxTensor createInput(String name, int[] ids) throws OrtException {
-    int[] row = name.equals(INPUT_IDS) ? ids : new int[ids.length];
-    if (name.equals(ATTENTION_MASK)) {
-      Arrays.fill(row, 1);
+    int[] row = new int[Math.max(fixedLength, ids.length)];
+    if (name.equals(INPUT_IDS)) {
+      System.arraycopy(ids, 0, row, 0, ids.length);
+    } else if (name.equals(ATTENTION_MASK)) {
+      Arrays.fill(row, 0, ids.length, 1);
     }
     return OnnxTensor.createTensor(
         environment,

@@ -6,9 +6,11 @@ import dev.headstart.scorer.Scorer;
 import dev.headstart.scorer.ScorerOptions;
 import dev.headstart.scorer.ScorerProvider;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Provides {@code onnx}: an operator's text classifier, from local files. */
 public final class OnnxScorerProvider implements ScorerProvider {
@@ -39,9 +41,19 @@ public final class OnnxScorerProvider implements ScorerProvider {
                 .map(Path::of)
                 .orElse(modelFile.resolveSibling("tokenizer.json")));
     String modelId =
-        options.findString(NAME).orElse(getName()) + ":" + Digests.computeVersion(modelFile);
+        options.findString(NAME).orElse(getName())
+            + ":"
+            + Digests.computeVersion(listModelFiles(modelFile));
     return new OnnxScorer(
         modelFile, TextTokenizer.readFile(tokenizerFile, maxTokens), labels, modelId);
+  }
+
+  /** Exporters may store the weights beside the graph, which retraining then leaves unchanged. */
+  private static Path[] listModelFiles(Path modelFile) {
+    return Stream.of("", ".data", "_data")
+        .map(suffix -> Path.of(modelFile + suffix))
+        .filter(Files::exists)
+        .toArray(Path[]::new);
   }
 
   /** Resolves once, so that switching a link cannot pair one model with another's version. */

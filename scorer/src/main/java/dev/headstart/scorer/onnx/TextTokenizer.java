@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Runs the pipeline of a Hugging Face tokenizer.json. A component that is not implemented is an
@@ -24,6 +25,7 @@ final class TextTokenizer {
   private static final int MAX_CHARS_PER_TOKEN = 16;
 
   private final int maxTokens;
+  private final int largestId;
   private final List<Integer> prefixIds = new ArrayList<>();
   private final List<Integer> suffixIds = new ArrayList<>();
   private final Function<String, List<Integer>> encoder;
@@ -47,6 +49,10 @@ final class TextTokenizer {
         rawTokens.put(content, token);
       }
     }
+    largestId =
+        Stream.concat(rawTokens.values().stream(), normalizedTokens.values().stream())
+            .mapToInt(token -> token.path("id").asInt())
+            .reduce(root.at("/model/vocab").size() - 1, Math::max);
     Function<String, List<Integer>> wordEncoder =
         text -> splitter.apply(text).stream().map(model).flatMap(List::stream).toList();
     encoder =
@@ -62,6 +68,10 @@ final class TextTokenizer {
     } catch (IOException | RuntimeException e) {
       throw new IllegalArgumentException("cannot use tokenizer " + file + ": " + e.getMessage(), e);
     }
+  }
+
+  int getLargestId() {
+    return largestId;
   }
 
   int[] encodeText(String text) {

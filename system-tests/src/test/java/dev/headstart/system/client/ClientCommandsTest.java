@@ -98,7 +98,8 @@ class ClientCommandsTest {
 
   @Test
   void reportsStatusAndInputErrors() throws Exception {
-    assertThat(runCommand(0, "status")).contains("Controller", cluster.getUrl(2).toString());
+    assertThat(runCommand(0, "status"))
+        .contains("Controller", "Model       paced", cluster.getUrl(2).toString());
     assertThat(runCommand(2, "consume", "--from", "0:0")).contains("no offset");
     assertThat(runCommand(2, "produce", directory.resolve("missing"))).contains("no such file");
   }

@@ -246,7 +246,8 @@ public final class Controller {
 
   private Observation createObservation(
       FleetView fleet, List<ShardStatistics> shards, long wallClockMs, long nowMs) {
-    List<MatchEvent> events = hasUnhandledEvents() ? eventCursor.pollEvents(state.events()) : List.of();
+    List<MatchEvent> events =
+        hasUnhandledEvents() ? eventCursor.pollEvents(state.events()) : List.of();
     int allowedLaunchCount = Math.max(0, maxWorkers - fleet.existingCount());
     maxWaitMs =
         newReports.stream()

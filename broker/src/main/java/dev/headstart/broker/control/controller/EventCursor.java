@@ -49,7 +49,9 @@ final class EventCursor {
         && IntStream.range(0, items.size())
             .filter(index -> index < firstKnownIndex || items.get(index).stale())
             .mapToObj(items::get)
-            .filter(unknown -> recorded.timeMs() - unknown.timeMs() <= MatchEvent.MAX_CANCELLATION_DELAY_MS)
+            .filter(
+                unknown ->
+                    recorded.timeMs() - unknown.timeMs() <= MatchEvent.MAX_CANCELLATION_DELAY_MS)
             .map(RecordedEvent::event)
             .filter(unknown -> unknown.match().equals(recorded.event().match()))
             .map(MatchEvent::event)

@@ -13,7 +13,9 @@ public record RecordedEvent(long timeMs, MatchEvent event, boolean stale) {
   private static final long DUPLICATE_WINDOW_MS = 12 * 3_600_000L;
 
   boolean isDuplicateOf(RecordedEvent earlier) {
-    return !earlier.stale && event.hasSameId(earlier.event) && timeMs - earlier.timeMs < DUPLICATE_WINDOW_MS;
+    return !earlier.stale
+        && event.hasSameId(earlier.event)
+        && timeMs - earlier.timeMs < DUPLICATE_WINDOW_MS;
   }
 
   public ClusterStatus.Event toStatus() {
