@@ -71,7 +71,11 @@ record History(
   }
 
   /** An interval in which the first consumer received no record of {@code shard}. */
-  record OutputGap(int shard, long startMs, long endMs) {}
+  record OutputGap(int shard, long startMs, long endMs) {
+    boolean containsTime(long timeMs) {
+      return startMs <= timeMs && timeMs < endMs;
+    }
+  }
 
   /** One broker's status. Without a controller, {@code controller} and {@code epoch} are -1. */
   record StatusSample(

@@ -1,12 +1,15 @@
 package dev.headstart.system.fault;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** Checks a {@link History} against the promises that do not depend on timing. */
 final class HistoryChecker {
   private static final Set<String> REFUSAL_REASONS = Set.of("ceiling", "capacity", "disk");
+
+  private static final int MAX_STALLED_SECONDS = 5;
 
   private HistoryChecker() {}
 
@@ -23,6 +26,7 @@ final class HistoryChecker {
       }
       checkAttempts(batch, violations);
     }
+    checkGaps(history, violations);
     Map<Long, Integer> controllersByEpoch = new HashMap<>();
     for (History.StatusSample sample : history.samples()) {
       Integer previous = controllersByEpoch.putIfAbsent(sample.epoch(), sample.controller());
@@ -32,6 +36,32 @@ final class HistoryChecker {
       }
     }
     return violations.getSummaries();
+  }
+
+  /**
+   * Finds a shard that scores nothing while batches are acknowledged and the other shards score.
+   */
+  private static void checkGaps(History history, Violations violations) {
+    List<History.OutputGap> gaps =
+        history.gaps().stream().filter(gap -> gap.endMs() - gap.startMs() >= 1000).toList();
+    for (History.OutputGap gap : gaps) {
+      long stalledSeconds =
+          history.batches().stream()
+              .flatMap(batch -> batch.attempts().stream())
+              .filter(attempt -> attempt.acceptedCount() > 0 && gap.containsTime(attempt.startMs()))
+              .mapToLong(History.Attempt::endMs)
+              .filter(
+                  timeMs ->
+                      gaps.stream()
+                          .allMatch(other -> other.containsTime(timeMs) == other.equals(gap)))
+              .map(timeMs -> timeMs / 1000)
+              .distinct()
+              .count();
+      if (stalledSeconds > MAX_STALLED_SECONDS) {
+        violations.addViolation(
+            Promise.PROGRESS, "only one shard scored nothing for " + stalledSeconds + " s: " + gap);
+      }
+    }
   }
 
   private static void checkAttempts(History.BatchOutcome batch, Violations violations) {

@@ -43,6 +43,9 @@ enum Promise {
   ASSIGNMENT_DEADLINE,
   /** No worker process outlives its release or its agent. */
   NO_PROCESS_LEAK,
-  /** After the faults end, every broker serves the output and every batch gets a final answer. */
+  /**
+   * No shard stops scoring alone. After the faults end, every broker serves the output and every
+   * batch gets a final answer.
+   */
   PROGRESS
 }

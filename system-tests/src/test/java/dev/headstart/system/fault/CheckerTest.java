@@ -107,6 +107,7 @@ class CheckerTest {
   void detectsAWrongAnswerForASavedBatch(
       History.Body body, int status, int acceptedCount, Promise expected) {
     appendRecord(laterBatch, 0, Map.of());
+    laterBatch.addAttempt(createAttempt(503, 0, ""));
     laterBatch.addAttempt(
         new History.Attempt(body, 0, 40, 50, status, acceptedCount, "ceiling", true));
     assertViolations(expected);
@@ -145,6 +146,28 @@ class CheckerTest {
       samples.add(new History.StatusSample(0, broker, true, broker, 7, 1, 0, List.of(), List.of()));
     }
     assertViolations(Promise.ONE_CONTROLLER_PER_EPOCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void detectsAShardThatStallsAlone(int stalledShardCount) {
+    List<History.OutputGap> gaps =
+        List.of(new History.OutputGap(0, 0, 9000), new History.OutputGap(1, 0, 9000));
+    laterBatch.addDelivery(0, true, 9000);
+    for (long timeMs = 0; timeMs < 9000; timeMs += 1000) {
+      laterBatch.addAttempt(
+          new History.Attempt(History.Body.MESSAGES, 0, timeMs, timeMs, 200, 1, "", false));
+    }
+    History history =
+        new History(
+            List.of(laterBatch.getOutcome()),
+            gaps.subList(0, stalledShardCount),
+            List.of(),
+            List.of(),
+            Map.of(),
+            0);
+    assertThat(HistoryChecker.checkHistory(history).containsKey(Promise.PROGRESS))
+        .isEqualTo(stalledShardCount == 1);
   }
 
   @Test
