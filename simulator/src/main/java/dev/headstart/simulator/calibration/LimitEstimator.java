@@ -53,11 +53,31 @@ final class LimitEstimator {
     List<WarnedBurst> warned = bursts.stream().filter(WarnedBurst::hasWarning).toList();
     List<String> events =
         signals.stream().filter(signal -> !RecordedWarning.isTextSignal(signal)).toList();
-    return applySilence(applyShares(applyTimes(config, warned), warned), warned)
+    return applySilence(
+            applyShares(applyTimes(config, scaleToCeiling(config, warned)), warned), warned)
         .with("autoscaler.policy", "signal")
         .with("autoscaler.signals.sentiment", "" + signals.contains(RecordedWarning.SENTIMENT))
         .with("autoscaler.signals.keyword_velocity", "" + signals.contains(RecordedWarning.KEYWORD))
         .with("autoscaler.signals.warning_events", events.toString());
+  }
+
+  /**
+   * A larger audience reacts in the same time, and so more steeply. Unless {@code max_peak} rules
+   * one out, the bursts are scaled until the highest reaches the ceiling.
+   */
+  private static List<WarnedBurst> scaleToCeiling(
+      HeadstartConfig config, List<WarnedBurst> bursts) {
+    double ceiling = config.admission().ceiling().perSecond();
+    double peakRate =
+        bursts.stream().mapToDouble(warned -> warned.burst().peakRate()).max().orElse(ceiling);
+    if (config.autoscaler().maxPeak().isPresent() || peakRate >= ceiling) {
+      return bursts;
+    }
+    return bursts.stream()
+        .map(
+            warned ->
+                new WarnedBurst(warned.burst().scaleRates(ceiling / peakRate), warned.warnings()))
+        .toList();
   }
 
   /** Returns the {@code min_ramp} that is as steep as {@code burst}. */

@@ -8,4 +8,9 @@ package dev.headstart.simulator.calibration;
  * @param steepestRise the largest rise of the match's rate within {@link RiseFinder#RISE_S}
  */
 record RecordedBurst(
-    String match, int previousPeakS, int onsetS, int peakS, double peakRate, double steepestRise) {}
+    String match, int previousPeakS, int onsetS, int peakS, double peakRate, double steepestRise) {
+  RecordedBurst scaleRates(double factor) {
+    return new RecordedBurst(
+        match, previousPeakS, onsetS, peakS, factor * peakRate, factor * steepestRise);
+  }
+}

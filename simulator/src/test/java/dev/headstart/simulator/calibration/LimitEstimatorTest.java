@@ -78,6 +78,26 @@ class LimitEstimatorTest {
   }
 
   @Test
+  void keepsTheRiseTimeOfSmallBurstsForABurstAtTheCeiling() {
+    for (int index = 0; index < 8; index++) {
+      addWarning("goal", 0, 0);
+      addBurst(25, 150_000);
+    }
+    Set<String> signals = Set.of("goal");
+    List<WarnedBurst> warned =
+        new SignalEvidence(
+                List.of(new RecordedNight(bursts, warnings, 0)), AutoscalerConfig.DEFAULTS)
+            .listBursts(signals);
+
+    assertThat(
+            LimitEstimator.applySignals(HeadstartConfig.DEFAULTS, signals, warned)
+                .autoscaler()
+                .minLead()
+                .toSeconds())
+        .isLessThanOrEqualTo(25 + 15);
+  }
+
+  @Test
   void disablesNoSignalWithoutBursts() {
     for (int index = 0; index < 20; index++) {
       addWarning("goal", 0, 0);
