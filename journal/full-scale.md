@@ -78,7 +78,7 @@ tunnelled network and a round trip of 2 ms or more. Their speeds differ by up to
 **Text length decides the machine count.** Fans write less in a burst: the median real tweet shrinks from 68 to 34 bytes,
 and the large run matches that. A worker then scored 1,000 to 1,130 messages/s. At that scorer's 663/s for full-length
 tweets, 740 workers would score about 490,000/s, and 600,000/s with its reserve would need about 950. That was not run.
-The current scorer is [2.4 times as fast](../docs/scorers.md#throughput).
+The current scorer is [2.4 times as fast](../docs/scorers.md#minilm).
 
 **The controller.** Its largest decision during the trace reached 292 agents in 77 ms. Its successor had reconciled all 740 agents within 0.9 s of
 the power loss. Resuming 660 workers within 12 s changed no leader.

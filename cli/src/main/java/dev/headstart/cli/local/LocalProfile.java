@@ -36,9 +36,10 @@ public enum LocalProfile {
         int workerCount = Math.max(8, Math.min(32, 4 * coreCount));
         // Brokers and the replayer need more than a core even at a low rate.
         double workerCores = Math.max(0.5, Math.min(coreCount, workerCount) - 1.25);
-        yield addReferenceDelays(
-            createCappedFleetConfig(
-                workerCount, (int) (DEMO_RATE_PER_CORE * workerCores / workerCount)));
+        int workerRate = (int) (DEMO_RATE_PER_CORE * workerCores / workerCount);
+        // On a busy machine, a worker's measured rate is up to a tenth below its cap.
+        yield addReferenceDelays(createFleetConfig(workerCount, workerRate))
+            .with("worker.max_rate", Math.ceil(1.1 * workerRate) + "/s");
       }
       case REFERENCE ->
           addReferenceDelays(HeadstartConfig.DEFAULTS)
