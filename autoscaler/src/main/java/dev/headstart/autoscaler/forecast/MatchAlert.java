@@ -107,8 +107,8 @@ final class MatchAlert {
         warnings.stream().filter(open -> !isReaction(open, onsetMs)).toList();
     boolean hedged = earlier.stream().anyMatch(open -> open.isActive(config, onsetMs));
     boolean isFinal = riseOfCeiling >= FINAL_BURST_OF_CEILING;
-    // Texts that began with a small, unwarned rise may be a warning that raised the rate.
-    if (hedged || isFinal) {
+    // Texts that began with a small rise may be a warning that raised the rate.
+    if (isFinal) {
       warnings.retainAll(earlier);
     }
     List<OpenWarning> causes =

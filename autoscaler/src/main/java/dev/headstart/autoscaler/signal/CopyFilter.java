@@ -11,7 +11,8 @@ import java.util.Map;
  *
  * <p>The copies of a weighted trace line are one observation, also when they span intervals. A text
  * that keeps arriving among others counts by its weight, because many fans do type the same words.
- * Copies of a text with a link or an {@code RT} come from bots and reposts, and count once.
+ * Copies of a text with a link or an {@code RT} come from bots and reposts, and count once unless
+ * they have a configured keyword, and no link or at most two words beside it.
  */
 final class CopyFilter {
   private static final int REPOST_SPACING = 300;
@@ -22,7 +23,7 @@ final class CopyFilter {
   private long sampleIndex;
 
   /** Returns one element for each observation of an interval. */
-  List<TextSample> listObservations(List<TextSample> samples) {
+  List<TextSample> listObservations(List<TextSample> samples, TextFeatures features) {
     if (samples.isEmpty()) {
       return samples;
     }
@@ -50,7 +51,9 @@ final class CopyFilter {
               : Math.max(1, Math.round(observationsPerWeight * sample.weight()));
       // One of the repeated texts may be the line that spans both intervals.
       count -= continued != null && sample.hash() == continued.hash() ? 1 : 0;
-      if (!isRepost(sample.tokens())) {
+      List<String> tokens = sample.tokens();
+      boolean advertisement = tokens.size() > 3 && tokens.contains(Tokenizer.LINK_TOKEN);
+      if (!isRepost(tokens) || (!advertisement && features.hasKeyword(tokens))) {
         observations.addAll(Collections.nCopies((int) count, sample));
       }
     }

@@ -37,9 +37,19 @@ final class FiringTracker {
     this.minDurationMs = minDurationMs;
   }
 
-  /** Adds one interval. With a {@code strongShare} of 0, duration alone confirms a firing. */
+  /**
+   * Adds one interval.
+   *
+   * @param strongShare a share that makes the rest of the firing strong
+   * @param sufficientShare a share that suffices in this interval; if 0, duration alone confirms
+   */
   void addInterval(
-      double strength, double share, double strongShare, int addedTextCount, long nowMs) {
+      double strength,
+      double share,
+      double strongShare,
+      double sufficientShare,
+      int addedTextCount,
+      long nowMs) {
     shareIndex = (shareIndex + 1) % SHARE_INTERVALS;
     shares[shareIndex] = share;
     textCount.addValue(addedTextCount);
@@ -47,14 +57,18 @@ final class FiringTracker {
     // fires.
     if (strength < (firing == null ? FIRST_EVIDENCE_STRENGTH : RELEASE_STRENGTH)
         || (firing != null && firing.confirmed() && nowMs - firing.startMs() > maxDurationMs)) {
+      // Brief firings in quick succession add up.
+      nearPeakMs =
+          firing != null && firing.confirmed()
+              ? 0
+              : Math.max(0, Math.min(nearPeakMs, minDurationMs) - TrafficDigest.INTERVAL_MS / 4);
       firing = null;
-      nearPeakMs = 0;
       peakShare = 0;
       strong = false;
       return;
     }
     peakShare = Math.max(peakShare, share);
-    boolean nearPeak = strongShare == 0 || share >= NEAR_PEAK_FRACTION * peakShare;
+    boolean nearPeak = sufficientShare == 0 || share >= NEAR_PEAK_FRACTION * peakShare;
     nearPeakMs += nearPeak ? TrafficDigest.INTERVAL_MS : 0;
     double meanShare = 0;
     for (double recentShare : shares) {
@@ -66,6 +80,7 @@ final class FiringTracker {
     double tolerance = young ? Math.max(SHARE_TOLERANCE * strongShare, 1.5 * standardError) : 0;
     strong |= meanShare + tolerance >= strongShare;
     if (firing != null || strength >= 1) {
+      strong |= nearPeakMs >= minDurationMs && meanShare + tolerance >= sufficientShare;
       long startMs = firing == null ? nowMs : firing.startMs();
       firing = new TextFiring(signal, startMs, strong && nearPeakMs >= minDurationMs);
     }

@@ -1,6 +1,6 @@
 package dev.headstart.autoscaler.signal;
 
-import dev.headstart.autoscaler.signal.FeatureExtractor.Group;
+import dev.headstart.autoscaler.signal.TextFeatures.Group;
 import dev.headstart.autoscaler.signal.TopicDetector.Thresholds;
 import dev.headstart.core.config.SignalsConfig;
 import java.time.Duration;
@@ -36,11 +36,13 @@ public final class TextSignals {
   private final SignalsConfig config;
   private final long maxFiringIntervals;
   private final CopyFilter copies = new CopyFilter();
-  private final FeatureExtractor extractor;
+  private final TextFeatures extractor;
   private final TextHistory history = new TextHistory();
   private final Map<SignalKind, Detectors> detectors = new EnumMap<>(SignalKind.class);
   private final Detectors pooled;
   private final Detectors polarity;
+  // Drifting topics do not affect the configured keywords, so their test has no noise floor.
+  private final TopicDetector configuredKeywords;
   private final EarlierTopic earlierTopic = new EarlierTopic();
   private final NoiseFloorEstimator noiseFloor = new NoiseFloorEstimator();
   private final MovingAverage sentiment = new MovingAverage(500);
@@ -54,9 +56,14 @@ public final class TextSignals {
   public TextSignals(SignalsConfig config, Duration maxLead) {
     this.config = config;
     maxFiringIntervals = maxLead.toMillis() / TrafficDigest.INTERVAL_MS;
-    extractor = new FeatureExtractor(config);
-    pooled = addDetectors(SignalKind.KEYWORD, FeatureExtractor.FEATURE_COUNT);
+    extractor = new TextFeatures(config);
+    pooled = addDetectors(SignalKind.KEYWORD, TextFeatures.FEATURE_COUNT);
     polarity = addDetectors(SignalKind.SENTIMENT, Group.CONFIGURED_KEYWORD.feature);
+    configuredKeywords =
+        new TopicDetector(
+            new TopicModel(history, Group.CONFIGURED_KEYWORD.feature, Group.UNSEEN_TOKEN.feature),
+            new FiringTracker(
+                SignalKind.KEYWORD, config.minWarningDuration().toMillis(), Long.MAX_VALUE));
   }
 
   /**
@@ -67,7 +74,7 @@ public final class TextSignals {
   public void addSamples(
       List<TextSample> samples, RateDetector rates, boolean burstRising, long nowMs) {
     List<char[]> texts = new ArrayList<>();
-    for (TextSample sample : copies.listObservations(samples)) {
+    for (TextSample sample : copies.listObservations(samples, extractor)) {
       texts.add(extractor.extractFeatures(sample, history.baseline));
       sentiment.addValue(sample.sentiment());
     }
@@ -98,6 +105,9 @@ public final class TextSignals {
             pair.againstContext.getFiring().ifPresent(firings::add);
           }
         });
+    if (config.keywordVelocity()) {
+      configuredKeywords.getFiring().ifPresent(firings::add);
+    }
     return new SignalReading(
         rates.getRate(1),
         rates.getSlope(),
@@ -115,11 +125,11 @@ public final class TextSignals {
     Detectors pair =
         new Detectors(
             new TopicDetector(
-                new TopicModel(history, featureCount),
+                new TopicModel(history, 0, featureCount),
                 new FiringTracker(signal, minDurationMs, Long.MAX_VALUE)),
             // A signal enters the context soon, and so seems shorter than it is.
             new TopicDetector(
-                new TopicModel(history, featureCount),
+                new TopicModel(history, 0, featureCount),
                 new FiringTracker(signal, 2 * minDurationMs / 3, MAX_CONTEXT_FIRING_MS)));
     detectors.put(signal, pair);
     return pair;
@@ -141,11 +151,17 @@ public final class TextSignals {
     for (Detectors pair : detectors.values()) {
       pair.againstBaseline.addTexts(texts, 0, thresholds, !explained || burstRising, nowMs);
     }
+    configuredKeywords.addTexts(
+        texts,
+        0,
+        new Thresholds(config.warningShare(), config.warningShare(), 0, 1),
+        noise > 0 && 1 - ordinaryShare < config.warningShare(),
+        nowMs);
     topicShare.addValue(pooled.againstBaseline.getShare());
     int topicCount = 0;
     for (int index = 0; index < texts.size(); index++) {
       if (pooled.againstBaseline.model.computeScore(texts.get(index)) > MIN_NEW_TOPIC_SCORE) {
-        texts.set(index, FeatureExtractor.addGroup(texts.get(index), Group.NEW_TOPIC));
+        texts.set(index, TextFeatures.addGroup(texts.get(index), Group.NEW_TOPIC));
         topicCount++;
       }
     }
@@ -195,11 +211,11 @@ public final class TextSignals {
     }
     return Stream.concat(
             keywords.stream(), samples.stream().flatMap(sample -> sample.tokens().stream()))
-        .filter(token -> detector.model.getExcessCount(FeatureExtractor.hashFeature(token)) > 1)
+        .filter(token -> detector.model.getExcessCount(TextFeatures.hashFeature(token)) > 1)
         .distinct()
         .sorted(
             Comparator.comparingDouble(
-                token -> -detector.model.getExcessCount(FeatureExtractor.hashFeature(token))))
+                token -> -detector.model.getExcessCount(TextFeatures.hashFeature(token))))
         .limit(REPORTED_KEYWORD_COUNT)
         .toList();
   }

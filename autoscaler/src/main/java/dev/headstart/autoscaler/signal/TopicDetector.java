@@ -74,6 +74,7 @@ final class TopicDetector {
         mayFire ? getStrength() : 0,
         getShare(),
         thresholds.strong() + thresholds.noise(),
+        (model.isDiffuse() ? 0 : thresholds.strong()) + thresholds.noise(),
         texts.size(),
         nowMs);
   }
@@ -82,7 +83,7 @@ final class TopicDetector {
     smallTopicEvidence = 0;
     largeTopicEvidence = 0;
     excessShare.addValue(0, Double.MAX_VALUE);
-    tracker.addInterval(0, 0, 1, 0, nowMs);
+    tracker.addInterval(0, 0, 1, 1, 0, nowMs);
   }
 
   /** Returns the evidence, normalized so that the test fires at 1. */

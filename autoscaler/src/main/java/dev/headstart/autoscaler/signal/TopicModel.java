@@ -1,6 +1,6 @@
 package dev.headstart.autoscaler.signal;
 
-import dev.headstart.autoscaler.signal.FeatureExtractor.Group;
+import dev.headstart.autoscaler.signal.TextFeatures.Group;
 import java.util.Arrays;
 import java.util.List;
 
@@ -16,6 +16,7 @@ final class TopicModel {
   // The standard scores at which a common token, and a rare one or a group, get half their weight.
   private static final double COMMON_HALF_SCORE = 3.2;
   private static final double RARE_HALF_SCORE = 2.2;
+  private static final double RARE_TOKEN_SHARE = 0.005;
   private static final double MAX_WEIGHT = 20;
   // More of an earlier topic is a small ratio, which tokens selected by chance would outweigh.
   private static final double NEW_TOPIC_GAIN = 20;
@@ -25,15 +26,18 @@ final class TopicModel {
   private static final int REFERENCE_SAMPLE_COUNT = 64;
 
   private final TextHistory history;
+  private final int firstFeature;
   private final float[] weights;
   // Leave-one-out weights, for texts that are themselves counted in the reference.
   private final float[] referenceWeights;
   private double contextWeight;
   private double referenceScore = 1;
+  private double coverage = 1;
   private long sampleIndex;
 
-  /** Uses only the features below {@code featureCount}. */
-  TopicModel(TextHistory history, int featureCount) {
+  /** Uses only the features from {@code firstFeature} and below {@code featureCount}. */
+  TopicModel(TextHistory history, int firstFeature, int featureCount) {
+    this.firstFeature = firstFeature;
     this.history = history;
     weights = new float[featureCount];
     referenceWeights = new float[featureCount];
@@ -58,7 +62,9 @@ final class TopicModel {
     double textShare = Math.max(baselineTextShare, contextTextShare);
     double score = 0;
     double variance = 0;
-    for (int feature = history.longWindow.findRepeatedFeature(0);
+    double topicScore = 1;
+    double frequentScore = 1;
+    for (int feature = history.longWindow.findRepeatedFeature(firstFeature);
         feature >= 0 && feature < weights.length;
         feature = history.longWindow.findRepeatedFeature(feature + 1)) {
       double baselineShare = baseline.getShare(feature) / ordinaryShare;
@@ -73,13 +79,26 @@ final class TopicModel {
       if (referenceWeight > 0 && (contextWeight > 0 || feature != Group.NEW_TOPIC.feature)) {
         weights[feature] = (float) computeWeight(feature, share, textShare);
         referenceWeights[feature] = (float) referenceWeight;
+        int count = history.longWindow.getCount(feature);
+        topicScore += weights[feature] * count;
+        frequentScore +=
+            count > Math.max(4, RARE_TOKEN_SHARE * history.longWindow.getTextCount())
+                    && feature != Group.UNSEEN_TOKEN.feature
+                ? weights[feature] * count
+                : 0;
         score += referenceWeight * share;
         variance +=
             referenceWeight * referenceWeight * share * Math.max(0.25, 1 - share) * textShare;
       }
     }
+    coverage = frequentScore / topicScore;
     // An upper bound of the reference's mean score, even if none of its texts has a weight.
     referenceScore = score + Math.sqrt(variance) + MIN_TOTAL_SCORE * baselineTextShare;
+  }
+
+  /** Returns whether the topic consists mostly of rare tokens, of which many have no weight yet. */
+  boolean isDiffuse() {
+    return coverage < 0.4;
   }
 
   double computeScore(char[] features) {
@@ -151,7 +170,7 @@ final class TopicModel {
             / (1 + textShare * window.getTextCount())
             / Math.max(0.25, 1 - share);
     double halfScore =
-        expected < 1 || feature < FeatureExtractor.FIRST_HASHED_FEATURE
+        expected < 1 || feature < TextFeatures.FIRST_HASHED_FEATURE
             ? RARE_HALF_SCORE
             : COMMON_HALF_SCORE;
     double ratio = squaredScore / (halfScore * halfScore);

@@ -66,7 +66,7 @@ class TextSignalsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "RT @fan%d: what a wonderful goal",
+        "RT @fan%d: what a wonderful day",
         "best free stream https://example.com/%d",
         "@club @fan%d"
       })
@@ -87,6 +87,9 @@ class TextSignalsTest {
     "GOAL, 0.2",
     "GOAL, 0.6",
     "GOAL, 1",
+    "!!!, 0.4",
+    "RT @club: GOAL, 0.4",
+    "GOAL https://example.com/1, 0.4",
     "we all follow this team over land and sea and on to glory, 0.3"
   })
   void confirmsOneRepeatedText(String text, double share) {
@@ -142,6 +145,28 @@ class TextSignalsTest {
     }
     assertThat(firings).isNotEmpty().allMatch(firing -> firing.startMs() < 120_000);
     assertThat(sendTopic("goal", 0.7, 4)).isNotEmpty();
+  }
+
+  @Test
+  void confirmsConfiguredKeywordsBelowTheNoiseFloor() {
+    for (int topic = 0; topic < 60; topic++) {
+      sendTopic("t" + topic + "x", 0.2, 10);
+    }
+    assertThat(
+            sendTexts(
+                () -> drawWords("w", 3000, 5) + (random.nextDouble() < 0.2 ? "goal" : ""), 12))
+        .anyMatch(TextFiring::confirmed);
+  }
+
+  @Test
+  void confirmsBriefFiringsInQuickSuccession() {
+    sendTopic("", 0, 90);
+    List<TextFiring> firings = new ArrayList<>();
+    for (int pulse = 0; pulse < 4; pulse++) {
+      firings.addAll(sendTopic("goal", 0.4, 4));
+      sendTopic("", 0, 8);
+    }
+    assertThat(firings).anyMatch(TextFiring::confirmed);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.headstart.autoscaler.signal;
 
 import dev.headstart.core.config.SignalsConfig;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +11,7 @@ import java.util.Set;
  * Maps a text to its features: its hashed tokens, the whole of a short text, and the groups that it
  * belongs to. Hashing bounds the memory for any vocabulary. Immutable.
  */
-final class FeatureExtractor {
+final class TextFeatures {
   static final int FEATURE_COUNT = 1 << 15;
 
   /** The features below {@link Group#CONFIGURED_KEYWORD} are the sentiment's. */
@@ -34,7 +35,7 @@ final class FeatureExtractor {
   private final boolean usesSentiment;
   private final Set<String> keywords = new HashSet<>();
 
-  FeatureExtractor(SignalsConfig config) {
+  TextFeatures(SignalsConfig config) {
     usesSentiment = config.sentiment();
     config.keywords().forEach(keyword -> keywords.addAll(Tokenizer.splitTokens(keyword)));
   }
@@ -50,24 +51,28 @@ final class FeatureExtractor {
     return extended;
   }
 
+  boolean hasKeyword(List<String> tokens) {
+    return !Collections.disjoint(keywords, tokens);
+  }
+
   char[] extractFeatures(TextSample sample, TextWindow baseline) {
     List<String> tokens = sample.tokens();
     char[] features = new char[tokens.size() + FIRST_HASHED_FEATURE];
     int count = 0;
-    boolean hasKeyword = false;
     boolean hasUnseenToken = false;
     for (String token : tokens) {
       if (!token.equals(Tokenizer.LINK_TOKEN)) {
         char feature = hashFeature(token);
         features[count++] = feature;
-        hasKeyword |= keywords.contains(token);
         hasUnseenToken |= baseline.getCount(feature) == 0;
       }
     }
-    if (count > 0 && count <= MAX_SHORT_TEXT_TOKEN_COUNT) {
+    if (count == 0) {
+      features[count++] = hashFeature(sample.hash());
+    } else if (count <= MAX_SHORT_TEXT_TOKEN_COUNT) {
       features[count++] = hashFeature(tokens);
     }
-    if (hasKeyword) {
+    if (hasKeyword(tokens)) {
       features[count++] = Group.CONFIGURED_KEYWORD.feature;
     }
     if (hasUnseenToken) {
