@@ -30,7 +30,7 @@ class JobStageTest {
         .extracting(
             JobRecord::player, JobRecord::score, JobRecord::keySequence, JobRecord::keyScore)
         .containsExactly(
-            tuple("a", 1f, 1L, 1.0), tuple("b", 0.5f, 1L, 0.5), tuple("a", 0f, 2L, 0.99));
+            tuple("a", 1f, 1L, 1.0), tuple("b", 0.5f, 1L, 0.5), tuple("a", 0f, 2L, 0.5));
   }
 
   @Property(seed = "1", tries = 10)

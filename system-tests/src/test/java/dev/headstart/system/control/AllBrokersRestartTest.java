@@ -65,8 +65,12 @@ class AllBrokersRestartTest {
           "the new controller decides",
           () -> fetchLastDecision(cluster).epoch() > expected.epoch());
 
-      assertThat(fetchLastDecision(cluster).inputs().get("cold_start_ms"))
-          .isLessThanOrEqualTo(expected.inputs().get("cold_start_ms"))
+      // A learned delay decays to cold_start with a half-life of 1 h, and is rounded to 1 ms.
+      ScalingDecision actual = fetchLastDecision(cluster);
+      double weight = Math.pow(0.5, (actual.timeMs() - expected.timeMs()) / 3_600_000.0);
+      double decayedMs = weight * expected.inputs().get("cold_start_ms") + (1 - weight) * 115_000;
+      assertThat(actual.inputs().get("cold_start_ms"))
+          .isLessThanOrEqualTo(decayedMs + 1)
           .isLessThan(115_000);
     }
   }

@@ -61,6 +61,9 @@ class OnAirGraphicTest {
                       .map(URI::toString)
                       .collect(Collectors.joining(",")));
       browser.waitForText("#detail", "messages");
+      // The graphic may use another broker, and a 401 would close a plain EventSource permanently.
+      String seriesUrl = cluster.getUrl(0) + "/v1/matches/m1/series?access_token=" + token;
+      waitForScript(browser, "fetch('" + seriesUrl + "&follow=false').then(reply => reply.ok)");
       browser
           .driver()
           .executeScript(
@@ -68,7 +71,7 @@ class OnAirGraphicTest {
           window.plainStarts = [];
           window.plainSource = new EventSource(arguments[0]);
           plainSource.onmessage = event => plainStarts.push(JSON.parse(event.data).start_ms);""",
-              cluster.getUrl(0) + "/v1/matches/m1/series?access_token=" + token);
+              seriesUrl);
 
       BigInteger serialNumber = fetchSerialNumber(cluster, generator);
       generator.generateCredentials(List.of("127.0.0.1"));

@@ -130,6 +130,13 @@ class HelmChartTest {
   }
 
   @BeforeEach
+  void waitForReadyAgents() throws Exception {
+    waitUntil(
+        "two agent pods are ready",
+        () -> listPods("agent").stream().filter(HelmChartTest::isReady).count() == 2);
+  }
+
+  @BeforeEach
   void waitForReadyBrokers() throws Exception {
     waitUntil(
         "three broker pods are ready",
@@ -186,6 +193,7 @@ class HelmChartTest {
 
   @Test
   void replacesCrashedWorkersAndDeletesTheirPods() throws Exception {
+    waitForStatus("the reserve is complete", status -> status.fleet().reserveComplete());
     List<JsonNode> crashedPods =
         listPods("worker").stream().filter(HelmChartTest::isReady).toList();
     assertThat(crashedPods).isNotEmpty();

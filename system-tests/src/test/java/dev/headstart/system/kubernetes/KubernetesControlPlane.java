@@ -88,8 +88,13 @@ final class KubernetesControlPlane {
         "--secure-port=0",
         "--leader-elect=false",
         "--controllers=statefulset,serviceaccount,persistentvolume-binder,disruption");
+    // The scheduler can miss the binding of a pod's claim, and by default retries after 5 minutes.
     startServer(
-        "kube-scheduler", "--kubeconfig=kubeconfig", "--secure-port=0", "--leader-elect=false");
+        "kube-scheduler",
+        "--kubeconfig=kubeconfig",
+        "--secure-port=0",
+        "--leader-elect=false",
+        "--pod-max-in-unschedulable-pods-duration=1s");
   }
 
   /** Runs kubectl or helm as the administrator. */
