@@ -1,7 +1,7 @@
 package dev.headstart.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.headstart.cli.Main;
 import dev.headstart.core.io.JdkExecutables;
@@ -31,10 +31,10 @@ public final class ExternalPrograms implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
-  /** Skips the test unless every one of {@code programs} is on PATH. */
-  public static void assumeInstalled(String... programs) {
+  /** Fails the test unless every one of {@code programs} is on PATH. */
+  public static void requireInstalled(String... programs) {
     for (String program : programs) {
-      assumeTrue(
+      assertTrue(
           Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
               .anyMatch(entry -> Files.isExecutable(Path.of(entry, program))),
           program + " is not on PATH; .ci/run installs it");

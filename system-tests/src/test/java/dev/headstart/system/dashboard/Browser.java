@@ -1,5 +1,6 @@
 package dev.headstart.system.dashboard;
 
+import dev.headstart.system.ExternalPrograms;
 import dev.headstart.system.TestCluster;
 import java.io.File;
 import java.nio.file.Files;
@@ -18,11 +19,8 @@ import org.openqa.selenium.logging.LogType;
 
 /** Headless Chromium from PATH. Both executables are named, so Selenium downloads nothing. */
 record Browser(ChromeDriver driver) implements AutoCloseable {
-  static boolean isInstalled() {
-    return findExecutable("chromium").isPresent() && findExecutable("chromedriver").isPresent();
-  }
-
   static Browser start() {
+    ExternalPrograms.requireInstalled("chromium", "chromedriver");
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(findExecutable("chromium").orElseThrow())

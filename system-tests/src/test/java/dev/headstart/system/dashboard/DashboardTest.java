@@ -26,15 +26,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 
 /** The dashboard of a secured cluster, in a real browser. */
-@EnabledIf(
-    value = "dev.headstart.system.dashboard.Browser#isInstalled",
-    disabledReason = "chromium or chromedriver is not on PATH (Debian: chromium, chromium-driver)")
 @Tag("long")
 class DashboardTest {
   @TempDir static Path directory;

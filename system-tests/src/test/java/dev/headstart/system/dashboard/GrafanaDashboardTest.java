@@ -52,7 +52,7 @@ class GrafanaDashboardTest {
 
   @Test
   void everyQueryIsValidPromQl(@TempDir Path directory) throws IOException {
-    ExternalPrograms.assumeInstalled("promtool");
+    ExternalPrograms.requireInstalled("promtool");
     List<Map<String, String>> rules =
         readQueries().stream()
             .map(query -> Map.of("record", "panel", "expr", query.replaceAll("\\$__\\w+", "1m")))

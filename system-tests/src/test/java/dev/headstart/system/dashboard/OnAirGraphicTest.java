@@ -1,7 +1,6 @@
 package dev.headstart.system.dashboard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.headstart.cli.credentials.CredentialsGenerator;
@@ -33,7 +32,6 @@ class OnAirGraphicTest {
 
   @Test
   void continuesThroughBrokerFailuresAndNewCertificatesUntilItsTokenIsRevoked() throws Exception {
-    assumeTrue(Browser.isInstalled(), "chromium and chromedriver are not on PATH");
     CredentialsGenerator generator = new CredentialsGenerator(directory);
     generator.generateCredentials(List.of("127.0.0.1"));
     HttpServer pages = serveExample();

@@ -54,7 +54,7 @@ class HelmChartTest {
 
   @BeforeAll
   void installChart() throws Exception {
-    ExternalPrograms.assumeInstalled("etcd", "kube-apiserver", "kubectl", "helm");
+    ExternalPrograms.requireInstalled("etcd", "kube-apiserver", "kubectl", "helm");
     directory = TestCluster.createDirectory("kubernetes").toAbsolutePath();
     programs = new ExternalPrograms(directory);
     controlPlane = new KubernetesControlPlane(programs, directory);

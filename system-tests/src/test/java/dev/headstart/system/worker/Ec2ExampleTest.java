@@ -2,7 +2,6 @@ package dev.headstart.system.worker;
 
 import static dev.headstart.system.worker.WorkerTestbed.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.headstart.core.Json;
 import dev.headstart.core.config.ConfigLoader;
@@ -40,11 +39,9 @@ class Ec2ExampleTest {
 
   @BeforeEach
   void requireBoto3() throws IOException {
-    ExternalPrograms.assumeInstalled("python3");
+    ExternalPrograms.requireInstalled("python3");
     programs = new ExternalPrograms(directory);
-    assumeTrue(
-        programs.runCommand(Map.of(), List.of("python3", "-c", "import boto3")).exitCode() == 0,
-        "python3 lacks boto3; .ci/run installs it");
+    programs.runCommand(Map.of(), List.of("python3", "-c", "import boto3")).requireOutput();
   }
 
   @AfterEach
