@@ -40,7 +40,8 @@ final class GapFilter {
     double earlierFloor = Arrays.stream(rates, 1, rates.length).min().orElseThrow();
     intervalsSinceFall++;
     // lastingRate includes filled rates, so noise at a lower level would renew a pause forever.
-    boolean lastingRateOccurred = Arrays.stream(rates).max().orElseThrow() >= FALL_RATIO * lastingRate;
+    boolean lastingRateOccurred =
+        Arrays.stream(rates).max().orElseThrow() >= FALL_RATIO * lastingRate;
     // The end of a flush may span two intervals.
     if (rate < FALL_RATIO * rates[1] && intervalsSinceFall > 1 && lastingRateOccurred) {
       boolean flushedBefore = flushed && intervalsSinceFall < MAX_GAP_INTERVALS;

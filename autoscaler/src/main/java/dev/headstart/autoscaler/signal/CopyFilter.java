@@ -23,7 +23,7 @@ final class CopyFilter {
   private long sampleIndex;
 
   /** Returns one element for each observation of an interval. */
-  List<TextSample> listObservations(List<TextSample> samples, TextFeatures features) {
+  List<TextSample> listObservations(List<TextSample> samples, TopicFeatures features) {
     if (samples.isEmpty()) {
       return samples;
     }

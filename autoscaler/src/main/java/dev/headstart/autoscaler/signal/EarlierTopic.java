@@ -46,7 +46,7 @@ final class EarlierTopic {
 
   /** Returns the part of the context in a mixture with the baseline that has the expected share. */
   double computeContextWeight(TextHistory history) {
-    char feature = TextFeatures.Group.NEW_TOPIC.feature;
+    char feature = TopicFeatures.Group.NEW_TOPIC.feature;
     double baselineShare = history.baseline.getShare(feature);
     double contextExcess = Math.max(0, history.context.getShare(feature) - baselineShare);
     return Math.min(

@@ -1,7 +1,7 @@
 package dev.headstart.autoscaler.signal;
 
-import dev.headstart.autoscaler.signal.TextFeatures.Group;
 import dev.headstart.autoscaler.signal.TopicDetector.Thresholds;
+import dev.headstart.autoscaler.signal.TopicFeatures.Group;
 import dev.headstart.core.config.SignalsConfig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ public final class TextSignals {
   private final SignalsConfig config;
   private final long maxFiringIntervals;
   private final CopyFilter copies = new CopyFilter();
-  private final TextFeatures extractor;
+  private final TopicFeatures extractor;
   private final TextHistory history = new TextHistory();
   private final Map<SignalKind, Detectors> detectors = new EnumMap<>(SignalKind.class);
   private final Detectors pooled;
@@ -56,8 +56,8 @@ public final class TextSignals {
   public TextSignals(SignalsConfig config, Duration maxLead) {
     this.config = config;
     maxFiringIntervals = maxLead.toMillis() / TrafficDigest.INTERVAL_MS;
-    extractor = new TextFeatures(config);
-    pooled = addDetectors(SignalKind.KEYWORD, TextFeatures.FEATURE_COUNT);
+    extractor = new TopicFeatures(config);
+    pooled = addDetectors(SignalKind.KEYWORD, TopicFeatures.FEATURE_COUNT);
     polarity = addDetectors(SignalKind.SENTIMENT, Group.CONFIGURED_KEYWORD.feature);
     configuredKeywords =
         new TopicDetector(
@@ -161,7 +161,7 @@ public final class TextSignals {
     int topicCount = 0;
     for (int index = 0; index < texts.size(); index++) {
       if (pooled.againstBaseline.model.computeScore(texts.get(index)) > MIN_NEW_TOPIC_SCORE) {
-        texts.set(index, TextFeatures.addGroup(texts.get(index), Group.NEW_TOPIC));
+        texts.set(index, TopicFeatures.addGroup(texts.get(index), Group.NEW_TOPIC));
         topicCount++;
       }
     }
@@ -211,11 +211,11 @@ public final class TextSignals {
     }
     return Stream.concat(
             keywords.stream(), samples.stream().flatMap(sample -> sample.tokens().stream()))
-        .filter(token -> detector.model.getExcessCount(TextFeatures.hashFeature(token)) > 1)
+        .filter(token -> detector.model.getExcessCount(TopicFeatures.hashFeature(token)) > 1)
         .distinct()
         .sorted(
             Comparator.comparingDouble(
-                token -> -detector.model.getExcessCount(TextFeatures.hashFeature(token))))
+                token -> -detector.model.getExcessCount(TopicFeatures.hashFeature(token))))
         .limit(REPORTED_KEYWORD_COUNT)
         .toList();
   }

@@ -11,7 +11,7 @@ final class TextWindow {
   private final int minTextCount;
   private final Deque<Integer> intervalSizes = new ArrayDeque<>();
   private final List<char[]> texts = new ArrayList<>();
-  private final char[] counts = new char[TextFeatures.FEATURE_COUNT];
+  private final char[] counts = new char[TopicFeatures.FEATURE_COUNT];
   private final BitSet repeatedFeatures = new BitSet();
 
   TextWindow(int minTextCount) {

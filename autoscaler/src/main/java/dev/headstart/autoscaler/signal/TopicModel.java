@@ -1,6 +1,6 @@
 package dev.headstart.autoscaler.signal;
 
-import dev.headstart.autoscaler.signal.TextFeatures.Group;
+import dev.headstart.autoscaler.signal.TopicFeatures.Group;
 import java.util.Arrays;
 import java.util.List;
 
@@ -170,7 +170,7 @@ final class TopicModel {
             / (1 + textShare * window.getTextCount())
             / Math.max(0.25, 1 - share);
     double halfScore =
-        expected < 1 || feature < TextFeatures.FIRST_HASHED_FEATURE
+        expected < 1 || feature < TopicFeatures.FIRST_HASHED_FEATURE
             ? RARE_HALF_SCORE
             : COMMON_HALF_SCORE;
     double ratio = squaredScore / (halfScore * halfScore);

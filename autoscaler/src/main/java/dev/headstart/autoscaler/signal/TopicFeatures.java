@@ -11,7 +11,7 @@ import java.util.Set;
  * Maps a text to its features: its hashed tokens, the whole of a short text, and the groups that it
  * belongs to. Hashing bounds the memory for any vocabulary. Immutable.
  */
-final class TextFeatures {
+final class TopicFeatures {
   static final int FEATURE_COUNT = 1 << 15;
 
   /** The features below {@link Group#CONFIGURED_KEYWORD} are the sentiment's. */
@@ -35,7 +35,7 @@ final class TextFeatures {
   private final boolean usesSentiment;
   private final Set<String> keywords = new HashSet<>();
 
-  TextFeatures(SignalsConfig config) {
+  TopicFeatures(SignalsConfig config) {
     usesSentiment = config.sentiment();
     config.keywords().forEach(keyword -> keywords.addAll(Tokenizer.splitTokens(keyword)));
   }
