@@ -39,6 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ShardRouterTest {
@@ -186,8 +188,9 @@ class ShardRouterTest {
     assertOutputFollowsModel(cluster.leader);
   }
 
-  @Test
-  void newLeaderResumesScoringInsideABlock() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newLeaderResumesScoringInsideABlock(boolean waitsForClosedFeed) throws Exception {
     cluster.dispatcher.setLimitOffset(30);
     saveMessages(1, 100);
     waitUntil(
@@ -195,6 +198,9 @@ class ShardRouterTest {
             cluster.remote.getStatistics().stream()
                 .anyMatch(shard -> shard.getBacklog() == 70 && shard.oldestUnscoredAgeMs() > 0));
     cluster.getGroup(0).loseLeadership();
+    if (waitsForClosedFeed) {
+ waitUntil(() -> !cluster.dispatcher.hasHeldScores());
+ }
     cluster.dispatcher.setLimitOffset(Long.MAX_VALUE);
     cluster.getGroup(0).gainLeadership();
     assertOutputFollowsModel(cluster.remote);

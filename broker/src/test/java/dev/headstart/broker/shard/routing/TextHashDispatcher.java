@@ -12,7 +12,9 @@ import java.util.List;
 
 /** Scores each message by the hash of its text, up to an offset that the test sets. */
 final class TextHashDispatcher implements Dispatcher {
-  private final List<Runnable> heldDeliveries = new ArrayList<>();
+  private record Delivery(ScoreListener listener, Runnable action) {}
+
+  private final List<Delivery> heldDeliveries = new ArrayList<>();
   private long limitOffset = Long.MAX_VALUE;
 
   static float computeScore(String text) {
@@ -22,10 +24,18 @@ final class TextHashDispatcher implements Dispatcher {
   /** Holds the scores from {@code limitOffset} until it rises. A feed can outlive a leadership. */
   synchronized void setLimitOffset(long limitOffset) {
     this.limitOffset = limitOffset;
-    List<Runnable> deliveries = List.copyOf(heldDeliveries);
+    List<Delivery> deliveries = List.copyOf(heldDeliveries);
     heldDeliveries.clear();
-    deliveries.forEach(Runnable::run);
+    deliveries.forEach(delivery -> delivery.action().run());
   }
+
+  synchronized boolean hasHeldScores() {
+ return !heldDeliveries.isEmpty();
+ }
+
+ private synchronized void discardHeldScores(ScoreListener listener) {
+ heldDeliveries.removeIf(delivery -> delivery.listener().equals(listener));
+ }
 
   private synchronized void deliverScores(
       ScoreListener listener, long firstOffset, float[] scores) {
@@ -36,7 +46,7 @@ final class TextHashDispatcher implements Dispatcher {
     }
     if (count < scores.length) {
       float[] heldScores = Arrays.copyOfRange(scores, count, scores.length);
-      heldDeliveries.add(() -> deliverScores(listener, firstOffset + count, heldScores));
+      heldDeliveries.add(new Delivery(listener, () -> deliverScores(listener, firstOffset + count, heldScores)));
     }
   }
 
@@ -56,7 +66,7 @@ final class TextHashDispatcher implements Dispatcher {
       }
 
       @Override
-      public void close() {}
+      public void close() { discardHeldScores(listener); }
     };
   }
 
