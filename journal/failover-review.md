@@ -37,7 +37,6 @@ new leader opening a new feed. Feeds now outlive a short loss of leadership, so 
 - **A retry across the upgrade from 0.1 can still duplicate or lose keys that are not in NFC.** Marking such batches in their hash would detect the retry, but
   0.1 and 0.2 stored the same hash, so it would refuse 0.2's correct retries. It remains an upgrade step.
 - **Rewinding the Kafka sink into its last batch still repeats that batch's rest.** Only an operator sets such an offset. Detecting it costs up to 52 requests per partition at every start.
-- If traffic stops while only a stalled follower's stripe is unscored, no other stripe shows its lag. Those messages wait for the sharing to end, after 5 s.
 - `CatchUpThrottle` has no minimum rate. On a slow link, a replica may stay behind for as long as live entries queue.
 
-The last two come from reading, and were not reproduced.
+The last one comes from reading, and was not reproduced.

@@ -62,6 +62,9 @@ final class StripeAssigner {
    */
   private final Set<Integer> confirmedIds = new HashSet<>();
 
+  /** When the merger last had a score for every admitted message. */
+  private long caughtUpAtNs;
+
   private long sharingUntilNs;
   private long reassignedAtNs;
   private long nextFetchNs;
@@ -82,6 +85,7 @@ final class StripeAssigner {
     this.sharingRate = sharingRate;
     this.merger = merger;
     Arrays.fill(ownerIds, peers.selfId());
+    caughtUpAtNs = nowNs;
     sharingUntilNs = nowNs;
     nextFetchNs = nowNs;
     windowStartNs = nowNs;
@@ -114,7 +118,7 @@ final class StripeAssigner {
       return;
     }
     nextFetchNs = nowNs + FETCH_INTERVAL_NS;
-    assessFollowers(nowNs);
+    assessFollowers(admittedCount, nowNs);
     List<Integer> replicaIds =
         nowNs - sharingUntilNs < 0 ? peers.replicaIds().apply(shard) : List.of();
     List<Integer> followerIds =
@@ -157,7 +161,7 @@ final class StripeAssigner {
     windowStartCount = admittedCount;
   }
 
-  private void assessFollowers(long nowNs) {
+  private void assessFollowers(long admittedCount, long nowNs) {
     excludedUntilNs.values().removeIf(untilNs -> nowNs - untilNs >= 0);
     fetches.forEach(
         (followerId, fetch) -> {
@@ -166,11 +170,17 @@ final class StripeAssigner {
           }
         });
     int blockingStripe = merger.getBlockingStripe();
+    if (merger.getMissingOffset(blockingStripe) >= admittedCount) {
+      caughtUpAtNs = nowNs;
+    }
+    // lagNs is 0 if only blockingStripe has unscored messages, as after the traffic has stopped.
     long lagNs = merger.getLongestWaitNs(nowNs);
+    long stallNs = merger.getStallNs(nowNs);
     if (!isLocal(blockingStripe)
         && nowNs - reassignedAtNs > LAG_GRACE_NS
         && (lagNs > MAX_STRIPE_LAG_NS
-            || Math.min(lagNs, merger.getStallNs(nowNs)) > MAX_STALL_NS)) {
+            || Math.min(lagNs, stallNs) > MAX_STALL_NS
+            || Math.min(nowNs - caughtUpAtNs, stallNs) > MAX_STRIPE_LAG_NS)) {
       excludeFollower(ownerIds[blockingStripe], "its scores lag", nowNs);
     }
   }

@@ -199,8 +199,8 @@ class ShardRouterTest {
                 .anyMatch(shard -> shard.getBacklog() == 70 && shard.oldestUnscoredAgeMs() > 0));
     cluster.getGroup(0).loseLeadership();
     if (waitsForClosedFeed) {
- waitUntil(() -> !cluster.dispatcher.hasHeldScores());
- }
+      waitUntil(() -> !cluster.dispatcher.hasHeldScores());
+    }
     cluster.dispatcher.setLimitOffset(Long.MAX_VALUE);
     cluster.getGroup(0).gainLeadership();
     assertOutputFollowsModel(cluster.remote);

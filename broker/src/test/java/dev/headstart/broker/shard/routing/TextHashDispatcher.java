@@ -30,12 +30,12 @@ final class TextHashDispatcher implements Dispatcher {
   }
 
   synchronized boolean hasHeldScores() {
- return !heldDeliveries.isEmpty();
- }
+    return !heldDeliveries.isEmpty();
+  }
 
- private synchronized void discardHeldScores(ScoreListener listener) {
- heldDeliveries.removeIf(delivery -> delivery.listener().equals(listener));
- }
+  private synchronized void discardHeldScores(ScoreListener listener) {
+    heldDeliveries.removeIf(delivery -> delivery.listener().equals(listener));
+  }
 
   private synchronized void deliverScores(
       ScoreListener listener, long firstOffset, float[] scores) {
@@ -46,7 +46,8 @@ final class TextHashDispatcher implements Dispatcher {
     }
     if (count < scores.length) {
       float[] heldScores = Arrays.copyOfRange(scores, count, scores.length);
-      heldDeliveries.add(new Delivery(listener, () -> deliverScores(listener, firstOffset + count, heldScores)));
+      heldDeliveries.add(
+          new Delivery(listener, () -> deliverScores(listener, firstOffset + count, heldScores)));
     }
   }
 
@@ -66,7 +67,9 @@ final class TextHashDispatcher implements Dispatcher {
       }
 
       @Override
-      public void close() { discardHeldScores(listener); }
+      public void close() {
+        discardHeldScores(listener);
+      }
     };
   }
 
