@@ -100,13 +100,12 @@ final class RecoveryCommand implements ClusterCommand {
       Recovery recovery = step.recovery();
       List<ReplicaReport> raised = new ArrayList<>();
       for (int brokerId : step.runIds().keySet()) {
-        ReplicaReport replica =
-            view.findReplica(brokerId, step.group())
-                .orElseThrow(RecoveryCommand::createChangeError);
+        // A peer whose report is late has no replica in this view.
+        ReplicaReport replica = view.findReplica(brokerId, step.group()).orElse(null);
         Long expectedRunId =
             step.missingIds().isEmpty() ? step.runIds().get(brokerId) : Long.valueOf(recovery.id());
 
-        if (!Objects.equals(expectedRunId, replica.runId())) {
+        if (replica == null || !Objects.equals(expectedRunId, replica.runId())) {
           checkTimeout(view);
         } else if (replica.getTerm() >= recovery.term()) {
           raised.add(replica);
