@@ -2,7 +2,7 @@
 
 Targets against ddbfdb6: half the burst's peak cores and p99; 1 core and 60 ms at 40,000 messages/s; the contract and a 500 ms stall
 through a leader's death at 600,000/s on 4-core machines; three times the rate on 12 brokers. **None is fully met.**
-[docs/benchmarks.md](../docs/benchmarks.md) has the final figures.
+The last section has the final figures, and [thread-handoffs.md](thread-handoffs.md) the later work.
 
 ## The redesign's cost
 
@@ -63,3 +63,71 @@ probably because code stays in the slow profiling tier. With the leader killed t
 - **Scoring while the entry replicates.** Offsets are known only after deduplication, at apply time. It would save one commit.
 - **One event loop per shard.** Ratis owns most of the threads. The profile suggests that 1 core needs far fewer handoffs per entry, or far fewer entries.
 - **A hand-over for lack of CPU**, beyond the existing one for slow applying, and **dispatch from followers**.
+
+## Figures of releases 0.1 and 0.2
+
+The method is that of [docs/benchmarks.md](../docs/benchmarks.md). "Current" and "plain" are 0.2.
+
+### The burst
+
+```sh
+bin/benchmark burst --texts tweets.jsonl.gz
+```
+
+This starts the processes of `local --profile reference` with 630 `paced` workers. It replays `hot-key` through HTTP: 25
+million messages, a 20 s ramp to 600,000/s, and 80% of the burst on one key. It takes 3 minutes and needs about 32 cores
+and 64 GiB. `paced` workers wait instead of computing, so it says nothing about scoring speed.
+
+| | Runs | Contract | Burst p99, ms | Cores of all brokers, busiest 5 s | Largest broker, peak resident GiB |
+|---|---|---|---|---|---|
+| Target | | held | under 500 | under 12 | under 4 |
+| Plain | 2 | held, 0 late in each | 220, 204 | 6.70, 6.43 | 2.95, 2.97 |
+| `--tls`, on every connection | 3 | held, 0 late in each | 379, 331, 269 | 7.05, 7.14, 6.64 | 2.61, 2.23, 2.36 |
+| `--scale 2`, twice the ceiling, on 30 cores of a shared machine | 1 | held | 1,751 | 9.51 | 2.65 |
+
+Every audit was clean. The plain runs had `--set agent.cold_start_delay=0s`. Release 0.1 takes 247 to 295 ms and 6.3 to 7.0 cores,
+so the aim of halving both is missed. The other two rows are from 0.1 and were not measured again.
+
+**The contract can fail when the host withholds CPU.** The plain runs waited 2 core-seconds for the host. Of four runs of 0.1 that waited
+660 to 1,420, two held with a p99 of 0.6 and 1.3 s, and two had **33% and 56% late**.
+
+With `--scale 2`, 12.7 million of 49.8 million messages got 429, and 269 of those admitted were late. Its target is the
+2 s deadline, because admission fills the queue on purpose.
+
+### The brokers' limit
+
+```sh
+bin/benchmark limit --texts tweets.jsonl.gz --rates 600k/s,1200k/s,1600k/s
+```
+
+Twelve workers score with the lexicon and never wait. Each rate is reached in 5 s and held for 20 s, with 80% on one key.
+A rate is sustained if the audit is clean and 99% of the messages are on time. These figures are from 0.1, whose consumers read JSON. All four runs sustained
+**1,600,000 messages/s**. A busy host can lower that to 1,200,000.
+
+| Messages/s | p99 of each run, ms | Cores of all brokers, busiest 5 s | Largest broker, GiB |
+|---|---|---|---|
+| 600,000, on brokers that have just started | 144, 137, 149, 149 | 9.0 to 10.6, with the JIT compiler | 1.9 |
+| 1,200,000 | 337, 323, 265, 419 | 8.0 to 9.2 | 2.9 |
+| 1,600,000 | 355, 357, 387, 401 | 9.6 to 10.1 | 3.0 |
+
+### Separate machines
+
+Brokers ran on 4-core virtual machines. Their tunnelled network uses the same cores, their speeds differ, and the hosts withheld 0% to 32% of their CPU time.
+Each version ran once on each of three clusters, in rotation. "Current" predates the delayed commit index of
+[journal/write-path.md](../journal/write-path.md).
+
+| Three brokers | Target | 0.1 | Current |
+|---|---|---|---|
+| 40,000/s on 44 workers, after a minute: cores of all brokers | 1 | 2.53, 2.03, 2.32 | **3.00, 2.45, 2.68** |
+| The same: median 5 s p99, ms | 60 | 196, 181, 235 | **146, 119, 101** |
+| The busiest leader killed at 600,000/s: late, of 26.7 million | under 1% | 11.9 million, 245,980, over 10 million | 0, 4,773, 0 |
+| The same: longest stall, ms | 500 | 844, 492, unknown | 424, unknown, **1,011** |
+| The same: cores before the kill | | 6.48, 6.68, 7.49 | 5.12, 5.92, 5.52 |
+
+The killed broker restarts after 5 s; there are 132 workers of 5,000/s, and `replay --compress` offers the load. The two "unknown" runs, and four at 40,000/s,
+were stopped before their audit. The other audits were clean, and both complete current runs with a kill held the contract.
+
+With free scoring, 1,000 Zipf keys and one shard per broker, three brokers were on time at 1,300,000/s and failed at 1,500,000. Twelve were on time at 2,400,000/s and failed at 3,000,000:
+**1.8 times the rate, against a target of 3**. That is one unaudited run each, in 30 s steps, with the delayed commit index and raised compiler thresholds.
+Only the busiest quarter of the shards fell behind, at 1,100,000/s; the others held to a total of 3,600,000/s.
+A key's messages all pass through one leader, which receives, replicates and dispatches them, so more brokers do not raise one key's limit.
