@@ -3,10 +3,13 @@ package dev.headstart.autoscaler.forecast;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.autoscaler.feedback.SignalStatistics;
+import dev.headstart.autoscaler.signal.SignalKind;
+import dev.headstart.autoscaler.signal.TextFiring;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +26,21 @@ class BurstResolutionTest {
 
     assertThat(peakCount).isOne();
     assertThat(tracker.isBeforePeak()).isFalse();
+  }
+
+  @Test
+  void keepsATextWarningThatBeginsWithASmallRiseDuringAnOlderAlert() {
+    MatchAlert alert = new MatchAlert(AutoscalerConfig.DEFAULTS, new SignalStatistics());
+    alert.addEvent(new MatchEvent("m1", MatchEventType.GOAL, "p9"), 0);
+    alert.addFirings(List.of(new TextFiring(SignalKind.KEYWORD, 61_000, true)), 70_000);
+
+    alert.resolveBurst(60_000, 0.15, 75_000);
+    alert.expireWarnings(110_000);
+    alert.updateActiveWarnings(110_000);
+
+    assertThat(alert.getActiveWarnings())
+        .extracting(Warning::signal)
+        .containsExactly(SignalKind.KEYWORD);
   }
 
   @ParameterizedTest
