@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What an acknowledged add, drain or removal guarantees. */
+@Tag("long")
 class MemberChangeTest extends ClusterTestBase {
   @Test
   void brokerWithoutPeersAcknowledgesAndChangesNothing() throws Exception {

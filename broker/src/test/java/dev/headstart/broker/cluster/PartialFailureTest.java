@@ -15,9 +15,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Brokers that run and reach each other, but cannot do all of their work. */
+@Tag("long")
 class PartialFailureTest extends ClusterTestBase {
   @Test
   void twoReplicasOnOneMachineCommitNothingAndOneMovesToASpare() throws Exception {

@@ -17,9 +17,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Real processes. The durations are printed, not asserted: bin/benchmark controller times them. */
+@Tag("long")
 class ControllerFailoverTest {
   @Test
   void alertSurvivesAFrozenAndThenAKilledController() throws Exception {

@@ -14,10 +14,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Builds examples/custom-scorer into a jar, and scores messages with it on real workers. */
+@Tag("long")
 class CustomScorerTest {
   private static final String EXAMPLE_DIRECTORY = "../examples/custom-scorer/";
 
