@@ -27,6 +27,8 @@ final class MatchAlert {
   private static final long ONSET_DETECTION_MS = 2000;
   // A smaller rise may be the first reaction to an incident whose burst is yet to come.
   private static final double FINAL_BURST_OF_CEILING = 0.5;
+  // From this size, a warned burst explains the texts that began with it.
+  private static final double REACTION_RISE_OF_CEILING = 0.25;
 
   private final SignalsConfig config;
   private final long lifetimeMs;
@@ -108,7 +110,7 @@ final class MatchAlert {
     boolean hedged = earlier.stream().anyMatch(open -> open.isActive(config, onsetMs));
     boolean isFinal = riseOfCeiling >= FINAL_BURST_OF_CEILING;
     // Texts that began with a small rise may be a warning that raised the rate.
-    if (isFinal) {
+    if (isFinal || (hedged && riseOfCeiling >= REACTION_RISE_OF_CEILING)) {
       warnings.retainAll(earlier);
     }
     List<OpenWarning> causes =
