@@ -56,7 +56,8 @@ All fixes were kept, because holding comes before cost.
 |---|---|
 | At most 1 failed burst in 500 on new seeds | **Missed**: 15 of 1,000 (seeds 2001 to 2250, other tweets). That is no better than 7 of 500 before the fixes, though the two were not run on the same seeds. |
 | The reference night at 40% of `static` | **Missed** on the two seeds above, also before the fixes. |
-| No false alert in a tail of real tweets | Nearly: of 11 tails of 420 s (three sets of tweets, two backgrounds, 96 and 480 texts a second), eight had none, and the others 6, 6 and 35 s. |
+| No false alert in a tail of real tweets | Nearly: of 12 tails of 420 s (three sets of tweets, two backgrounds, 96 and 480 texts a second), nine had none, and the others 6, 6 and 35 s. |
+| The controller keeps up with 64 matches | A decision, due every 250 ms, takes 17 ms of CPU at the median and 28 ms at most, with 1,150 real tweets from three digests. One run, without bursts, on a busy machine. |
 | Fewer lines and constants than in 0.2 | The `signal` package went from 1,930 lines and 89 constants to 1,800 and 71. The module went from 6,871 and 233 to 7,331 and 231: **missed** for lines. |
 
 On the eight real traces, the pooled detector raised the cost from 33.2% to 43.8% of `static`, measured together with the
@@ -66,6 +67,7 @@ other changes since 0.2. Those with text spend 11% to 56% of the time in a keywo
 
 Of the 15 failures, 13 began in an earlier burst's tail, and 12 had at most 100 texts a second. In a tail only the test
 against the context may fire. Its reference is small and lags by only 6 to 30 s, which is the probable cause.
+Confirming nearly every firing (`min_warning_duration: 0s`, `warning_share: 1%`) repairs only 4 of the first 11.
 
 These constructed cases still fail, with 93% to 96% on time:
 
