@@ -112,7 +112,7 @@ about 40, and the stream and consumer code changed too, so the gain cannot be at
 
 Release 0.1 on one shared machine (32 cores, load average 33 to 47), 600,000 messages/s of real tweets with 80% on one key, `paced`
 scorer with no wait, one run. The fault hits that key's leader. The stall is the longest gap in any shard's output; the
-p99 covers the fault and the broker's restart. Every audit was clean. [guarantees.md](../docs/guarantees.md) has current figures, with partitions,
+p99 covers the fault and the broker's restart. Every audit was clean. [fault-results-0.2.md](fault-results-0.2.md) has later figures, with partitions,
 slow disks and power loss on separate machines.
 
 ```sh
