@@ -34,3 +34,6 @@ A 2 s pause at a burst's plateau suspended 531 of 551 workers, and its end looke
 The end of a bot spike is also a sudden fall. Filling it would turn 5 s into a confirmed burst, so an unwarned rise under 7 s
 is not held. A flush of 3 s of traffic must be scored at once, so 40,000/s then need about 140 hot workers. That is the
 producers' cost, and no thrash.
+
+A pause whose edges took 2 s passed that filter, and suspended 300 of 567 workers. A fall of 15% below the 2 s mean now holds the load
+for up to 10 s. It does not fill the rate, because noise would then delay onsets.
