@@ -37,3 +37,13 @@ producers' cost, and no thrash.
 
 A pause whose edges took 2 s passed that filter, and suspended 300 of 567 workers. A fall of 15% below the 2 s mean now holds the load
 for up to 10 s. It does not fill the rate, because noise would then delay onsets.
+
+## Open: a hang raises its tier's timeout
+
+The second burst was later only 63% to 66% on time. One hung resume raises the tier's learned delay, so the other hung workers count as
+capacity for 90 s or more, and their replacements start too late. Neither attempt is in the code.
+
+| Attempt | Result |
+|---|---|
+| Time out by the delay of the tier that overtook the resume | The live case held, but two unit tests failed. |
+| In `PendingCapacity`, a resume is also overdue 2 s after the longer of a cold start and twice its configured delay | The live case held once, and the autoscaler's existing tests passed. It lacks a regression test. |
