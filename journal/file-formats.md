@@ -78,7 +78,7 @@ log entries. Of the segment files, it reads only the archived producers.
 | Path | Holds |
 |---|---|
 | `disk-probe` | One byte, synced every second to detect a failed disk. |
-| `replicas/topology` | The [topology](../docs/architecture.md#topology). |
+| `replicas/topology` | The [topology](cluster-core.md#topology). |
 | `replicas/GROUP/raft/` | The log, back to the fourth-latest snapshot and to another replica's latest, and at least 10 s while another replica catches up. |
 | `replicas/GROUP/raft.download/`, `raft.tmp/`, `raft.staged/` | Another replica's log while it is copied, or hard links to this one while it is loaded. `raft.staged/` replaces `raft/` at the next start. |
 | `replicas/GROUP/snapshot` | The checkpoint, and each state file's length and CRC-32C. Written every `replication.snapshot_interval` (10 s) or `snapshot_log_size` (128 MiB). |
