@@ -5,6 +5,7 @@ info:
   description: >-
     Every broker serves every operation. http-api.md has the retry rules and the limits. Tokens are
     required only when the cluster has credentials, and the admin token is valid everywhere.
+    Rates are messages per second, and an unknown value is omitted.
 servers:
   - url: http://127.0.0.1:7400
 security: [{admin: []}]
@@ -21,7 +22,12 @@ paths:
         - {name: reported, in: query, description: /v1/demand has already counted these messages., schema: {type: boolean, default: false}}
         - {name: Content-Encoding, in: header, schema: {enum: [identity, gzip]}}
       requestBody:
-        description: One message per line. The Content-Type header is ignored.
+        description: >-
+          One message per line. The Content-Type header is ignored. CRLF, byte order marks, blank lines
+          and a missing last line end are accepted. null means absent, and unknown fields are ignored.
+          These get 400: invalid UTF-8, an unpaired surrogate escape, a repeated field, a known field in
+          the wrong letter case, a field name over 256 bytes, an array, and an object that spans lines
+          or shares one.
         content:
           application/x-ndjson:
             schema: {$ref: "#/components/schemas/Message"}
@@ -41,6 +47,7 @@ paths:
   /v1/demand:
     post:
       operationId: postDemand
+      description: Send those messages later with reported=true.
       summary: Show the detectors a sample of messages that wait in the producer's queue
       security: [{produce: []}]
       parameters:
@@ -81,14 +88,17 @@ paths:
       parameters:
         - name: from
           in: query
-          description: "earliest, latest, a time in ISO 8601 or Unix milliseconds, or the next offset of each requested shard, such as 0:18,1:43."
+          description: >-
+            earliest, latest, the next offset of each requested shard, such as 0:18,1:43, or a time in
+            ISO 8601 or Unix milliseconds. A time starts at the first retained record with that or a
+            later received_ms, or else like latest.
           schema: {type: string, default: earliest}
         - {name: match, in: query, schema: {type: string}, example: m1}
         - {name: player, in: query, schema: {type: string}, example: p9}
         - {name: shard, in: query, description: Comma-separated shard numbers., schema: {type: string}, example: "0,1,2"}
         - name: stripe
           in: query
-          description: I/N selects the records with (offset / 1024) mod N = I, for N up to 16.
+          description: I/N selects the records with (offset / 1024) mod N = I, for N up to 16, so that N connections can share a hot shard.
           schema: {type: string, default: 0/1}
           example: 0/2
         - {name: follow, in: query, schema: {type: boolean, default: true}, example: false}
@@ -100,7 +110,10 @@ paths:
         - {name: Last-Event-ID, in: header, description: Replaces from., schema: {type: string}}
       responses:
         "200":
-          description: One record per line or per event. Empty lines are keep-alives.
+          description: >-
+            One record per line or per event. Empty lines are keep-alives, and events without data
+            advance the id past filtered records. BlockFrameEncoder describes the blocks; a request for
+            them with a filter, or for another version, gets JSON Lines.
           headers:
             Headstart-Offsets: {required: true, description: The starting offset of each shard., schema: {type: string}}
             Headstart-End-Offsets: {description: "With follow=false, the offsets at which the response ends.", schema: {type: string}}
@@ -108,7 +121,7 @@ paths:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/ScoredMessage"}}
             text/event-stream: {schema: {type: string}}
             application/vnd.headstart.blocks.v2: {schema: {type: string, format: binary}}
-        "400": {$ref: "#/components/responses/Problem", description: "A parameter is invalid, or from omits a requested shard."}
+        "400": {$ref: "#/components/responses/Problem", description: "A parameter is invalid, or from omits a requested shard or is beyond its end."}
         "410": {$ref: "#/components/responses/Problem", description: Retention has removed a requested offset.}
         "503": {$ref: "#/components/responses/RetryLater"}
         default: {$ref: "#/components/responses/Problem"}
@@ -116,7 +129,7 @@ paths:
   /v1/matches:
     get:
       operationId: getMatches
-      summary: List the matches
+      summary: List the matches that have a series or key state
       security: [{consume: []}]
       parameters:
         - {name: after, in: query, description: The previous page's next., schema: {type: string}}
@@ -134,16 +147,16 @@ paths:
       security: [{series: []}, {consume: []}, {url: []}]
       parameters:
         - {name: match, in: path, required: true, schema: {type: string}, example: m1}
-        - {name: interval, in: query, schema: {type: string, default: 1s}, example: 1s}
+        - {name: interval, in: query, description: Whole seconds. Intervals start at multiples of it in Unix time., schema: {type: string, default: 1s}, example: 1s}
         - {name: player, in: query, schema: {type: string}, example: p9}
-        - {name: by, in: query, schema: {enum: [player]}, example: player}
-        - {name: from_ms, in: query, schema: {type: integer, minimum: 0}, example: 0}
-        - {name: to_ms, in: query, schema: {type: integer, minimum: 0}}
-        - {name: follow, in: query, schema: {type: boolean, default: true}, example: false}
+        - {name: by, in: query, description: "Separate rows for each player. Messages without a player come first, and lack the field.", schema: {enum: [player]}, example: player}
+        - {name: from_ms, in: query, description: The least start_ms. By default the first row that retention has not cut into., schema: {type: integer, minimum: 0}, example: 0}
+        - {name: to_ms, in: query, description: Only rows with a lower start_ms., schema: {type: integer, minimum: 0}}
+        - {name: follow, in: query, description: "false ends after the current second, or earlier if scoring has stopped.", schema: {type: boolean, default: true}, example: false}
         - {name: Last-Event-ID, in: header, description: Replaces from_ms., schema: {type: string}}
       responses:
         "200":
-          description: One final row per line or per event. Empty lines are keep-alives.
+          description: One final row per line or per event. Empty lines and comments are keep-alives.
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/SeriesRow"}}
             text/event-stream: {schema: {type: string}}
@@ -163,7 +176,7 @@ paths:
         "200":
           description: The keys of the match, sorted by player.
           content: {application/json: {schema: {$ref: "#/components/schemas/MatchSummary"}}}
-        "404": {$ref: "#/components/responses/Problem", description: The match has no scored message.}
+        "404": {$ref: "#/components/responses/Problem", description: The match has no key state.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/status:
@@ -173,7 +186,7 @@ paths:
       security: [{consume: []}]
       responses:
         "200":
-          description: monitoring.md describes each field.
+          description: From memory, also without a controller. runbook.md lists the readiness codes.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -191,7 +204,7 @@ paths:
   /v1/history:
     get:
       operationId: getHistory
-      summary: Get the status samples of the last 15 minutes
+      summary: Get one status sample per second for the last 15 minutes
       security: [{consume: []}]
       parameters:
         - {name: after_ms, in: query, schema: {type: integer, minimum: 0}, example: 0}
@@ -248,6 +261,7 @@ paths:
     get:
       operationId: getDecisions
       summary: Get the most recent scaling decisions
+      description: The last 2,000 are replicated. Without a controller the answer is 503.
       security: [{consume: []}]
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 0}, example: 10}
@@ -260,7 +274,7 @@ paths:
   /v1/settings:
     get:
       operationId: getSettings
-      summary: Get the run-time settings in force
+      summary: Get the run-time settings, with every acknowledged change
       security: [{consume: []}]
       responses:
         "200": {$ref: "#/components/responses/Settings"}
@@ -290,6 +304,7 @@ paths:
     put:
       operationId: putRetention
       summary: Override the retention
+      description: Every shard has the new value before the 200.
       requestBody:
         required: true
         content:
@@ -514,17 +529,21 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:
-    Identifier: {type: [string, number]}
+    Identifier:
+      type: [string, number]
+      description: >-
+        A string in the output, so 9, 9.0 and "9" are equal. match and player are converted to Unicode
+        NFC on every route. match must not be empty, and an empty player differs from an absent one.
     Message:
       type: object
       required: [match, text]
       properties:
         match: {$ref: "#/components/schemas/Identifier"}
-        text: {type: string}
+        text: {type: string, description: May be empty.}
         player: {$ref: "#/components/schemas/Identifier"}
         id: {$ref: "#/components/schemas/Identifier"}
-        lang: {$ref: "#/components/schemas/Identifier"}
-        time_ms: {type: integer}
+        lang: {$ref: "#/components/schemas/Identifier", description: "Such as pt-BR. It is passed to the scorer."}
+        time_ms: {type: integer, format: int64}
     Event:
       type: object
       required: [match, event]
@@ -551,13 +570,13 @@ components:
         id: {type: string}
         time_ms: {type: integer}
         text: {type: string}
-        score: {type: number, minimum: -1, maximum: 1}
+        score: {type: number, format: float, minimum: -1, maximum: 1}
         error: {type: string}
         received_ms: {type: integer}
-        model: {type: string}
+        model: {type: string, description: The scorer's name and version.}
         lang: {type: string}
         key_sequence: {type: integer}
-        key_score: {type: number, minimum: -1, maximum: 1}
+        key_score: {type: number, minimum: -1, maximum: 1, description: Absent until the key has a score.}
       oneOf: [{required: [score]}, {required: [error]}]
     SeriesRow:
       type: object
@@ -600,7 +619,7 @@ components:
         reason: {enum: [ceiling, capacity, disk]}
         retry_after_ms: {type: integer}
         latest_sequence: {type: integer}
-        lines: {type: array, items: {type: integer}, description: "The lines that caused a 400 or 413, from 1."}
+        lines: {type: array, items: {type: integer}, description: "The first invalid line, or all lines whose keys exceed limit, from 1."}
         limit: {type: string, description: The storage setting that caused a 413.}
         shard: {type: integer}
         earliest_offset: {type: integer}

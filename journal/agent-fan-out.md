@@ -48,7 +48,7 @@ each with its own sockets and synced fence file. Their workers are threads that 
 | The same from SIGSTOP | 486 to 753 ms |
 | Elections in any Raft group while 600 workers resume together | 0 |
 
-A running cluster reports its own [fan-out and reconciliation times](../docs/monitoring.md).
+A running cluster reports its own [fan-out and reconciliation times](../docs/openapi.yaml).
 
 ## The controller's responses in 0.3
 

@@ -88,3 +88,20 @@ log entries. Of the segment files, it reads only the archived producers.
 
 Each replica verifies its segment files in rotation, at up to 2 MiB/s per log. Key reservations last 30 s and are not stored.
 A retry within 1/64 of the state retention does not postpone the expiry of its producer's record.
+
+Only snapshots sync the segment files. After a crash they are cut back to the last snapshot, and the Raft log, which was synced before each
+acknowledgement, rebuilds the rest byte for byte. A replica deletes data only after two equal reads of bytes that fail a checksum, or of a manifest
+that supersedes them.
+
+## The agent's history
+
+The agent appends to `history.jsonl` in its data directory, unsynced and rotated at 32 MiB. Every line has `time_ms`, `uptime_ms` and `event`:
+
+| `event` | Fields |
+|---|---|
+| `start` | `agent_id`, `pid`, and the stored `epoch`, `term` and `index` |
+| `command` | `epoch`, `term`, `index`, `accepted`, `reason` if rejected, and the required `hot` and `warm` counts |
+| `transition` | `worker_id`, `from` (absent at launch), `to`, `reason`, `pid` once known |
+| `reset` | `cluster_id` of the other cluster whose epochs the agent now accepts |
+| `spawn` | `worker_id`, `pid` |
+| `exit` | `worker_id`, `from`, `reason`, `pid`. Exit code 1 is a scorer that fails on every text or another error, and 3 a hang. |

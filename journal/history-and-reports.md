@@ -53,7 +53,13 @@ resolution of 1 s, where it was 250 ms.
 ## Against the replayer
 
 `full-scale` (seed 77) at a scale of 0.01, on one busy machine, with `paced` workers of 100/s, a ceiling of 75% of the peak, and the controller's
-broker killed at 200 s. [reports.md](../docs/reports.md#accuracy) has the result.
+broker killed at 200 s. It had 569,434 messages in six minutes.
+
+| Source | Refused | On time | Core-seconds |
+|---|---|---|---|
+| `replay`, without its opening fleet | 23,609 | 545,825 | 12,610 |
+| `report` | 23,609 | 545,825 | 12,622 |
+| A shadow cluster, without the fault | 23,754 | 545,680 | 12,850 |
 
 A first run had a 10 s resume, while `autoscaler.resume` was still `local`'s 1 s. Its first burst missed the contract, which exposed two things.
 

@@ -73,3 +73,9 @@ therefore read the admin token and delete brokers. Agents and workers have their
 Restarting all three broker pods at new addresses needed no change in the brokers: they know each other by name. From the deletion until all were ready took
 6 to 22 s, also when each took another's previous address (four restarts on a busy machine; JVM start included). The chart lowers the JVM's address cache from 30 s to 1 s; its
 gain alone was not measured. A real cluster adds its own DNS cache.
+
+## What was tested
+
+`HelmChartTest` installs the chart on a real etcd, API server, scheduler and controller manager (1.34), under the `restricted` Pod Security
+Standard. A test kubelet runs each pod as a process. It covers TLS, RBAC, eviction, resize requests, crashed workers, and two restarts of all
+brokers at new addresses.

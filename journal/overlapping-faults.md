@@ -60,3 +60,19 @@ The slow worker took 267 ms for each message, against 11 ms in [0.2's runs](faul
 A separate script, which is not committed, checked a secured cluster at 7da78933. All 507 combinations of 35 operations, tokens, matches and token
 positions were allowed or refused as documented, and a revoked token's stream closed after 1.0 s. A report counted exactly the 5,000 acknowledged
 messages, and was identical on each broker after all three were killed and one was wiped.
+
+## Running a scenario
+
+`Promise` in `dev.headstart.system.fault` lists the rules. `FaultCheckCommand generate SEED` prints a scenario with random overlapping faults.
+
+To run a scenario in private namespaces, as root on Linux, with `curl`, `jq`, iproute2, e2fsprogs, xfsprogs and faketime:
+
+```sh
+bin/headstart --version
+mvn -q -Dquick -pl system-tests -am package -DskipTests
+BROKER_COUNT=4 bin/fault-cluster system-tests/scenarios/limits.txt results
+```
+
+It takes eight minutes, and exits with 1 after a violation or a miss. Only `limits.txt` and `partial-failures.txt` need four brokers;
+`controller-and-workers.txt` needs `WORKER_RATE=75 AGENT_SLOTS=14`. `bin/fault-node` runs one node on its own machine, whose disk it
+fills and whose clock it steps, so use disposable, isolated machines and apply the `external` lines yourself.

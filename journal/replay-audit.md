@@ -38,3 +38,15 @@ While about 420,000 records/s arrived, the hot shard's two decoding threads used
 ## `record`
 
 The recorder counts the scored output, which is exact but lacks refused messages. The status has each match's offered rate, but smoothed and only for the busiest matches, and mixing the two would count a drained backlog twice. The recorder keeps the exact counts and warns when the cluster refused or delayed messages.
+
+## The audit's fields
+
+| Report field | Counts |
+|---|---|
+| `lost` | Acknowledged messages that never appeared. |
+| `duplicated` | Second appearances of a message. |
+| `reordered` | Per key: a producer's messages out of order, or a message after one that was sent after its acknowledgement. Also each block of output that a second consumer read differently. |
+| `key_state_errors` | A gap in `key_sequence`, a `key_score` that does not recompute, or a key in the wrong shard. |
+| `unexpected` | A refused message that appeared, a changed message, a score outside [-1, 1], or a gap in `offset`. |
+
+A second consumer reads up to 70,000 records per shard again from each broker. With `--part`, clock skew only shifts a part's load.
