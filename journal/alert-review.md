@@ -1,6 +1,6 @@
 # Independent review of alerts, scaling and scorers
 
-The detectors, alerts, learned values, controller, events and calibration were read against the contract. Then 110 hand-written
+A model read the detectors, alerts, learned values, controller, events and calibration against the contract. Then 110 model-written
 traces ran through `simulate` at the defaults, with one seed each: event orders, producer pauses and flushes, and forms of text
 warning. 24 missed 99% at 86a2b13b, and 13 at 2aa3eb5e. The fixes were made with these traces in view. A missed warning leaves about
 93% of its burst on time.

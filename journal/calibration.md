@@ -4,7 +4,7 @@ All figures are simulated, in % of `static`, on tuning seeds. Three training nig
 
 ## Problem
 
-The defaults cover the brief's worst burst. Most traffic needs less, and some needs something else: on real traces
+The defaults cover the worst specified burst. Most traffic needs less, and some needs something else: on real traces
 nearly no burst has a warning. A rival tuned on earlier nights has that information.
 
 ## Measure, then search one setting

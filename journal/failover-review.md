@@ -1,6 +1,6 @@
 # Review of the failover and write-path changes since 0.2
 
-An independent reading of failure detection, dispatch by all replicas, client failover, thread handoffs, key reservations, parsing and readers, beside
+A model's independent reading of failure detection, dispatch by all replicas, client failover, thread handoffs, key reservations, parsing and readers, beside
 Ratis 3.3.1's source. It also covers the fixes of the [storage review](storage-review.md) and the [retry review](retry-review.md).
 
 ## Found and fixed

@@ -1,6 +1,6 @@
 # Review of retries, admission, Kafka, series and reports
 
-A reader who had written none of it read these changes since 0.2, assuming that any request arrives twice, late and at any broker.
+A model that had written none of it read these changes since 0.2, assuming that any request arrives twice, late and at any broker.
 
 ## Found and fixed
 

@@ -1,6 +1,6 @@
 # Review of the storage changes since 0.2
 
-An independent reading of replica storage, the new shard formats and the append path, beside Ratis 3.3.1's source.
+A model's independent reading of replica storage, the new shard formats and the append path, beside Ratis 3.3.1's source.
 
 ## Found and fixed
 
