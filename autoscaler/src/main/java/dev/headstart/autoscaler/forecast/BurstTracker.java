@@ -26,6 +26,7 @@ final class BurstTracker {
   private static final double DECAY_HORIZON_S = 30;
   private static final long MAX_DECAY_MS = 180_000;
 
+  private final NoiseMargin noise = new NoiseMargin();
   private final GapFilter gaps = new GapFilter();
   private final DipHold dip = new DipHold();
   private final RateDetector rates = new RateDetector();
@@ -56,8 +57,9 @@ final class BurstTracker {
     boolean maySpike =
         phase != Phase.QUIET && lastRiseMs - onsetMs < MIN_BURST_DURATION_MS && !warned;
     double maxLastingRate = maySpike ? onsetRate : Double.MAX_VALUE;
-    double filteredRate = gaps.filterRate(rate, Math.min(rates.getRate(1), maxLastingRate));
-    dip.addRate(filteredRate, Math.min(rates.getRate(2), maxLastingRate), nowMs);
+    double margin = noise.updateMargin(rate);
+    double filteredRate = gaps.filterRate(rate, Math.min(rates.getRate(1), maxLastingRate), margin);
+    dip.addRate(filteredRate, Math.min(rates.getRate(2), maxLastingRate), margin, nowMs);
     rates.addRate(
         filteredRate,
         phase == Phase.QUIET || (phase == Phase.DECAY && !isLarge(peakRate, ceiling)));

@@ -19,9 +19,11 @@ final class DipHold {
    * Adds one interval's {@code rate}.
    *
    * @param meanRate the mean of the last 2 s, without a rise that may be a brief spike
+   * @param noiseMargin the largest fall that noise explains
    */
-  void addRate(double rate, double meanRate, long nowMs) {
-    boolean falling = rate < DIP_RATIO * meanRate;
+  void addRate(double rate, double meanRate, double noiseMargin, long nowMs) {
+    // A needless hold costs little, so half of the margin is enough.
+    boolean falling = rate < Math.min(DIP_RATIO * meanRate, meanRate - noiseMargin / 2);
     if (heldRate == 0 && falling && !wasFalling) {
       heldRate = meanRate;
       startMs = nowMs;

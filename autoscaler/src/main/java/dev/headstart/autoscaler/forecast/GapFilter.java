@@ -32,8 +32,9 @@ final class GapFilter {
    * Returns the demand of an interval with {@code rate}.
    *
    * @param lastingRate the recent demand, without a rise that may be a brief spike
+   * @param noiseMargin the largest fall that noise explains
    */
-  double filterRate(double rate, double lastingRate) {
+  double filterRate(double rate, double lastingRate, double noiseMargin) {
     System.arraycopy(rates, 0, rates, 1, rates.length - 1);
     rates[0] = rate;
     double floor = Arrays.stream(rates).min().orElseThrow();
@@ -43,7 +44,8 @@ final class GapFilter {
     boolean lastingRateOccurred =
         Arrays.stream(rates).max().orElseThrow() >= FALL_RATIO * lastingRate;
     // The end of a flush may span two intervals.
-    if (rate < FALL_RATIO * rates[1] && intervalsSinceFall > 1 && lastingRateOccurred) {
+    boolean fell = rate < Math.min(FALL_RATIO * rates[1], rates[1] - noiseMargin);
+    if (fell && intervalsSinceFall > 1 && lastingRateOccurred) {
       boolean flushedBefore = flushed && intervalsSinceFall < MAX_GAP_INTERVALS;
       flushed = 2 * earlierFloor < rates[1];
       int count = Math.min(intervalsSinceFall, INTERVALS_PER_SECOND);
