@@ -128,13 +128,16 @@ class MemoryLimitsTest {
             + "\n".repeat(MAX_BODY_BYTES - 1);
     String unfinishedSmall =
         "PUT /v1/producers/slow/batches/1 HTTP/1.1\r\nContent-Length: 30000\r\n\r\n";
-    try (ResourceStack unused = openConnections(300, unfinished);
-        ResourceStack unusedSmall = openConnections(80, unfinishedSmall)) {
+    try (ResourceStack uploads = openConnections(300, unfinished)) {
+      // A batch that is in flight while the small uploads arrive leaves its share free for the
+      // next.
       TestCluster.waitUntil(
           "a batch is refused",
-          () ->
-              putLines("p", 1000, index -> formatLine("m", 0, ""))
-                  .contains("limits.max_in_flight_size"));
+          () -> {
+            uploads.add(openConnections(10, unfinishedSmall));
+            return putLines("p", 1000, index -> formatLine("m", 0, ""))
+                .contains("limits.max_in_flight_size");
+          });
     }
   }
 
