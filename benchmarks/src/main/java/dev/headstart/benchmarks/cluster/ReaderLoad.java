@@ -1,5 +1,6 @@
 package dev.headstart.benchmarks.cluster;
 
+import dev.headstart.broker.http.ByteSearch;
 import dev.headstart.client.HeadstartClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -87,13 +88,15 @@ final class ReaderLoad implements AutoCloseable {
     try (InputStream body = url.toURL().openStream()) {
       byte previous = 0;
       for (int length = body.read(buffer);
-          length >= 0 && !executor.isShutdown();
+          length > 0 && !executor.isShutdown();
           length = body.read(buffer)) {
         int lineCount = 0;
-        for (int index = 0; index < length; index++) {
-          lineCount += buffer[index] == '\n' && previous == '}' ? 1 : 0;
-          previous = buffer[index];
+        for (int index = ByteSearch.findNewline(buffer, 0, length);
+            index < length;
+            index = ByteSearch.findNewline(buffer, index + 1, length)) {
+          lineCount += (index == 0 ? previous : buffer[index - 1]) == '}' ? 1 : 0;
         }
+        previous = buffer[length - 1];
         recordCount.addAndGet(lineCount);
       }
     }

@@ -10,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,7 +41,7 @@ public final class ReadersCommand implements Callable<Integer> {
       paramLabel = "LIST",
       arity = "4",
       description =
-          "Pins the three brokers and this process with taskset, such as 0-3 4-7 8-11 12-13.")
+          "Pins each of the three brokers, and then all other processes, such as 0-3 4-7 8-11 12-19.")
   List<String> cpuLists = new ArrayList<>();
 
   @Mixin ClusterOptions options = new ClusterOptions();
@@ -62,20 +63,27 @@ public final class ReadersCommand implements Callable<Integer> {
   }
 
   private void pinProcesses(List<NodeProcess> brokers) throws IOException, InterruptedException {
-    for (int index = 0; index < cpuLists.size(); index++) {
-      long pid =
-          index < brokers.size()
-              ? brokers.get(index).getProcess().pid()
-              : ProcessHandle.current().pid();
-      ProcessBuilder taskset =
-          new ProcessBuilder("taskset", "-apc", cpuLists.get(index), Long.toString(pid))
-              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-              .redirectError(ProcessBuilder.Redirect.INHERIT);
-      // One call fails if a thread exits while it runs.
-      for (int attempt = 1; taskset.start().waitFor() != 0; attempt++) {
-        if (attempt == 3) {
-          throw new IOException(String.join(" ", taskset.command()) + " failed");
-        }
+    if (cpuLists.isEmpty()) {
+      return;
+    }
+    List<Long> brokerPids = brokers.stream().map(broker -> broker.getProcess().pid()).toList();
+    ProcessHandle self = ProcessHandle.current();
+    for (ProcessHandle process : Stream.concat(Stream.of(self), self.descendants()).toList()) {
+      int index = brokerPids.indexOf(process.pid());
+      pinProcess(process.pid(), cpuLists.get(index < 0 ? brokers.size() : index));
+    }
+  }
+
+  private static void pinProcess(long pid, String cpuList)
+      throws IOException, InterruptedException {
+    ProcessBuilder taskset =
+        new ProcessBuilder("taskset", "-apc", cpuList, Long.toString(pid))
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    // One call fails if a thread exits while it runs.
+    for (int attempt = 1; taskset.start().waitFor() != 0; attempt++) {
+      if (attempt == 3) {
+        throw new IOException(String.join(" ", taskset.command()) + " failed");
       }
     }
   }
