@@ -8,24 +8,12 @@ import java.io.OutputStream;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 
-/**
- * Runs one {@link BodyStream}, on a thread of its own if it needs one. Encoding can take most of a
- * core, so on an event loop it would delay that loop's requests, and two streams on one loop would
- * both fall behind (journal/output-encoding.md).
- *
- * <p>{@code limits.max_consumers} bounds the threads. The task queue is bounded because each task
- * answers one of the stream's own reads or writes.
- */
+/** Runs one {@link BodyStream} on its own executor, or else on its connection's event loop. */
 final class StreamedBody implements BodySink {
-  /** The other half of the cores is left to writes. */
-  private static final TimeSliceScheduler SCHEDULER =
-      new TimeSliceScheduler(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
-
-  /** There can be thousands of streams without a thread, so each may buffer only a little. */
+  /** There can be thousands of streams without an executor, so each may buffer only a little. */
   private static final WriteBufferWaterMark SMALL_WATER_MARK =
       new WriteBufferWaterMark(8 << 10, 16 << 10);
 
-  private final Optional<StreamExecutor> thread;
   private final Executor executor;
   private final Channel channel;
   private final BodyStream stream;
@@ -35,11 +23,12 @@ final class StreamedBody implements BodySink {
   StreamedBody(Channel channel, BodyStream stream, Runnable lastChunkWriter) {
     this.channel = channel;
     this.stream = stream;
-    thread = stream.needsThread() ? Optional.of(new StreamExecutor(SCHEDULER)) : Optional.empty();
-    executor = thread.isPresent() ? thread.get() : channel.eventLoop();
+    Optional<Executor> ownExecutor = stream.findExecutor();
+    executor = ownExecutor.orElse(channel.eventLoop());
     channel
         .config()
-        .setWriteBufferWaterMark(thread.isPresent() ? HttpServer.WATER_MARK : SMALL_WATER_MARK);
+        .setWriteBufferWaterMark(
+            ownExecutor.isPresent() ? HttpServer.WATER_MARK : SMALL_WATER_MARK);
     this.lastChunkWriter = lastChunkWriter;
   }
 
@@ -58,11 +47,6 @@ final class StreamedBody implements BodySink {
   @Override
   public Executor getExecutor() {
     return executor;
-  }
-
-  @Override
-  public void awaitTimeSlice(Backlog backlog) {
-    thread.orElseThrow().awaitTimeSlice(backlog);
   }
 
   @Override
@@ -86,7 +70,6 @@ final class StreamedBody implements BodySink {
                   new DefaultHttpContent(
                       channel.alloc().ioBuffer(length).writeBytes(bytes, offset, length)))
               .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-          thread.ifPresent(StreamExecutor::renewTimeSlice);
         }
       }
     };
@@ -107,7 +90,6 @@ final class StreamedBody implements BodySink {
   private void closeStream() {
     if (!closed) {
       closed = true;
-      thread.ifPresent(StreamExecutor::shutdown);
       stream.onClose();
     }
   }

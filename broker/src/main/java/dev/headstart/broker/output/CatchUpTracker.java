@@ -1,12 +1,13 @@
 package dev.headstart.broker.output;
 
-import dev.headstart.broker.http.BodySink.Backlog;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Decides in which shards one stream is catching up. That state lasts until the stream reaches the
- * tail, or else a crowd that is nearly there would starve the current streams. Not thread-safe.
+ * Decides whether one stream is catching up. That state lasts until the stream reaches the tail of
+ * every shard, or else a crowd that is nearly there would starve the current streams. Not
+ * thread-safe.
  */
 final class CatchUpTracker {
   /** A consumer that has only failed over or paused briefly is less far behind. */
@@ -14,14 +15,14 @@ final class CatchUpTracker {
 
   private static final long TAIL_AGE_MS = 250;
 
-  private final Map<Integer, Backlog> backlogsByShard = new HashMap<>();
+  private final Map<Integer, Long> agesMsByShard = new HashMap<>();
+  private boolean isCatchingUp;
 
-  void recordRead(int shard, long ageMs) {
-    long thresholdMs = getBacklog(shard).isCatchingUp() ? TAIL_AGE_MS : CATCH_UP_AGE_MS;
-    backlogsByShard.put(shard, new Backlog(ageMs, ageMs > thresholdMs));
-  }
-
-  Backlog getBacklog(int shard) {
-    return backlogsByShard.getOrDefault(shard, Backlog.NONE);
+  /** Returns the backlog of the shard in which the stream is furthest behind. */
+  Backlog recordRead(int shard, long ageMs) {
+    agesMsByShard.put(shard, ageMs);
+    long maxAgeMs = Collections.max(agesMsByShard.values());
+    isCatchingUp = maxAgeMs > (isCatchingUp ? TAIL_AGE_MS : CATCH_UP_AGE_MS);
+    return new Backlog(maxAgeMs, isCatchingUp);
   }
 }

@@ -23,17 +23,13 @@ final class JsonBuffer {
           .mapToObj(code -> JsonStringEncoder.getInstance().quoteAsUTF8(Character.toString(code)))
           .toArray(byte[][]::new);
 
-  private byte[] bytes;
+  private byte[] bytes = new byte[1024];
   private int size;
   private String repeatedText = "";
   private Utf8Slice repeatedSlice = Utf8Slice.of(repeatedText);
 
-  JsonBuffer() {
-    this(1024);
-  }
-
-  JsonBuffer(int initialCapacity) {
-    bytes = new byte[initialCapacity];
+  void clear() {
+    size = 0;
   }
 
   int getSize() {

@@ -27,24 +27,12 @@ final class ReadResult {
     this.limitsStream = limitsStream;
   }
 
-  /** Returns a cursor before {@code nextOffset}, which no earlier turn's cursor has passed. */
+  /** Returns a cursor before {@code nextOffset}. */
   ScoredCursor resumeCursor(long nextOffset) {
     ScoredCursor cursor = pausedCursor.get();
-    if (cursor == null) {
-      cursor = records.openCursor();
+    if (cursor == null || cursor.getOffset() + 1 != nextOffset) {
+      cursor = records.openCursor(nextOffset);
       pausedCursor = new WeakReference<>(cursor);
-    }
-    for (long offset = cursor.getOffset() + 1; offset < nextOffset; offset++) {
-      cursor.next();
-    }
-    if (cursor.getOffset() + 1 != nextOffset) {
-      throw new IllegalStateException(
-          "shard "
-              + shard
-              + " returned offset "
-              + (cursor.getOffset() + 1)
-              + ", expected "
-              + nextOffset);
     }
     return cursor;
   }

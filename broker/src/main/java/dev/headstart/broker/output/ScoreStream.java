@@ -10,15 +10,17 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The body of one {@code GET /v1/scores}. Confined to the executor of its sink.
+ * The body of one {@code GET /v1/scores}. Confined to its {@link StreamExecutor}.
  *
  * <p>Besides the result that is being written, each shard has at most one read outstanding or one
  * result queued, and a result is written only while the connection is writable, so a consumer that
@@ -49,6 +51,7 @@ final class ScoreStream implements BodyStream {
   private final StreamFormat format;
   private final ReadBudget budget;
   private final GapSkipper gaps;
+  private final StreamExecutor executor;
   private final CatchUpTracker catchUp = new CatchUpTracker();
   private final Runnable closeListener;
   private final Queue<ReadResult> results = new ArrayDeque<>();
@@ -56,8 +59,12 @@ final class ScoreStream implements BodyStream {
   private final Map<Integer, ChunkIndex.Scan> scansByShard = new HashMap<>();
   private @Nullable Output output;
   private @Nullable ReadResult resultInProgress;
+  private boolean hasUnflushedRecords;
   private long lastFlushNs;
   private boolean isStallCheckScheduled;
+
+  /** Whether writing waits for the next time slice, or for lines that another thread encodes. */
+  private boolean isSuspended;
 
   /** Whether the filter has dropped a record since the last position was written. */
   private boolean isPositionDue;
@@ -77,7 +84,14 @@ final class ScoreStream implements BodyStream {
     this.format = format;
     this.budget = new ReadBudget(resources.largeReadPermits());
     this.gaps = new GapSkipper(resources.shards(), filter);
+    this.executor = new StreamExecutor(resources.pool());
     this.closeListener = closeListener;
+  }
+
+  /** Encoding on an event loop would delay that loop's requests (journal/output-encoding.md). */
+  @Override
+  public Optional<Executor> findExecutor() {
+    return Optional.of(executor);
   }
 
   @Override
@@ -142,13 +156,13 @@ final class ScoreStream implements BodyStream {
                     abortStream(sink, failure);
                   }
                 },
-                sink.getExecutor());
+                executor);
   }
 
   private void scheduleStallCheck(BodySink sink) {
     if (budget.holdsPermit() && !isStallCheckScheduled) {
       isStallCheckScheduled = true;
-      CompletableFuture.delayedExecutor(STALL_TIMEOUT_NS, TimeUnit.NANOSECONDS, sink.getExecutor())
+      CompletableFuture.delayedExecutor(STALL_TIMEOUT_NS, TimeUnit.NANOSECONDS, executor)
           .execute(() -> releasePermitsIfStalled(sink));
     }
   }
@@ -170,14 +184,19 @@ final class ScoreStream implements BodyStream {
 
   private void writeResults() {
     Output current = output;
-    if (current == null || isAnyReadOverdue()) {
+    if (current == null || isSuspended || isAnyReadOverdue()) {
       return;
     }
     try {
-      while (output != null && current.sink().isWritable() && hasUnwrittenResult()) {
+      while (output != null && hasUnwrittenResult() && mayWrite(current.sink())) {
         ReadResult result =
             resultInProgress != null ? resultInProgress : takeResult(current.sink());
-        if (writeRecords(result, current)) {
+        hasUnflushedRecords |= writeRecords(result, current);
+        if (isSuspended && !isWritten(result)) {
+          resultInProgress = result;
+          return;
+        }
+        if (hasUnflushedRecords) {
           flushWriter(current.writer());
         } else if (System.nanoTime() - lastFlushNs >= MIN_KEEP_ALIVE_INTERVAL_NS) {
           current.writer().writeKeepAlive();
@@ -198,6 +217,24 @@ final class ScoreStream implements BodyStream {
     }
   }
 
+  /** Suspends writing if the time slice has ended. */
+  private boolean mayWrite(BodySink sink) {
+    if (!isSuspended && executor.hasTimeSliceEnded()) {
+      isSuspended = true;
+      resumeWriting();
+    }
+    return !isSuspended && sink.isWritable();
+  }
+
+  /** May be called on any thread. */
+  private void resumeWriting() {
+    executor.execute(
+        () -> {
+          isSuspended = false;
+          writeResults();
+        });
+  }
+
   private boolean hasUnwrittenResult() {
     return resultInProgress != null || !results.isEmpty();
   }
@@ -207,7 +244,10 @@ final class ScoreStream implements BodyStream {
    */
   private ReadResult takeResult(BodySink sink) {
     ReadResult result = results.remove();
-    catchUp.recordRead(result.shard, result.records.ageMs());
+    // Stored blocks cost so little that their streams always count as current.
+    if (format.framing() != StreamFormat.Framing.BLOCKS) {
+      executor.setBacklog(catchUp.recordRead(result.shard, result.records.ageMs()));
+    }
     startRead(result.shard, result.records.getNextOffset(), result.limitsStream, sink);
     return result;
   }
@@ -221,7 +261,9 @@ final class ScoreStream implements BodyStream {
         || nextOffsets.getOffset(result.shard) >= getLimitOffset(result);
   }
 
-  /** Writes until the result ends or the connection fills up, and returns whether it wrote any. */
+  /**
+   * Writes until the result ends or {@link #mayWrite} is false, and returns whether it wrote any.
+   */
   private boolean writeRecords(ReadResult result, Output current) throws IOException {
     if (result.records.isEmpty()) {
       return false;
@@ -231,24 +273,34 @@ final class ScoreStream implements BodyStream {
     }
     int shard = result.shard;
     long limitOffset = getLimitOffset(result);
-    while (current.sink().isWritable() && !isWritten(result)) {
+    do {
       long offset = nextOffsets.getOffset(shard);
       if (format.framing() == StreamFormat.Framing.BLOCKS) {
         nextOffsets.setOffset(
             shard, current.writer().writeBlocks(shard, result.records, offset, limitOffset));
       } else {
-        current.sink().awaitTimeSlice(catchUp.getBacklog(shard));
-        LineCache.Lines lines = resources.lineCache().getLines(result, offset);
-        current.writer().writeLines(shard, lines, limitOffset, nextOffsets);
+        EncodedLines lines =
+            resources
+                .lineCache()
+                .getLines(
+                    shard,
+                    result.records,
+                    offset,
+                    executor::executeConcurrently,
+                    this::resumeWriting);
+        if (lines == null) {
+          isSuspended = true;
+        } else {
+          current.writer().writeLines(shard, lines, limitOffset, nextOffsets);
+        }
       }
-    }
+    } while (!isWritten(result) && mayWrite(current.sink()));
     return true;
   }
 
   private int writeFilteredRecords(ReadResult result, Output current) throws IOException {
     int shard = result.shard;
     long endOffset = endOffsets.getOffset(shard);
-    current.sink().awaitTimeSlice(catchUp.getBacklog(shard));
     // The result starts later if its read skipped a gap.
     ScoredCursor cursor =
         result.resumeCursor(
@@ -257,16 +309,16 @@ final class ScoreStream implements BodyStream {
         scansByShard.computeIfAbsent(
             shard, unused -> resources.chunkIndex().startScan(shard, filter.match()));
     int writtenCount = 0;
-    while (current.sink().isWritable() && cursor.next() && cursor.getOffset() < endOffset) {
-      if (cursor.getOffset() % RECORDS_PER_TIME_CHECK == 0) {
-        current.sink().awaitTimeSlice(catchUp.getBacklog(shard));
-      }
+    boolean mayContinue = true;
+    while (mayContinue && cursor.next() && cursor.getOffset() < endOffset) {
       nextOffsets.setOffset(shard, cursor.getOffset() + 1);
       if (!scan.canSkipRecord(result.records, cursor) && filter.acceptsRecord(cursor)) {
         current.writer().writeRecord(shard, cursor, nextOffsets);
         writtenCount++;
+        mayContinue = mayWrite(current.sink());
       } else {
         isPositionDue = writesPositions;
+        mayContinue = cursor.getOffset() % RECORDS_PER_TIME_CHECK != 0 || mayWrite(current.sink());
       }
     }
     return writtenCount;
@@ -288,6 +340,7 @@ final class ScoreStream implements BodyStream {
   private void flushWriter(ScoreWriter writer) throws IOException {
     writePositionIfDue(writer);
     writer.flush();
+    hasUnflushedRecords = false;
     lastFlushNs = System.nanoTime();
   }
 

@@ -59,7 +59,7 @@ public final class ScoreWriter implements Closeable {
   }
 
   /** Writes from the shard's next offset up to {@code limitOffset} at most, and advances it. */
-  void writeLines(int shard, LineCache.Lines lines, long limitOffset, OffsetList nextOffsets)
+  void writeLines(int shard, EncodedLines lines, long limitOffset, OffsetList nextOffsets)
       throws IOException {
     long endOffset = Math.min(limitOffset, lines.getEndOffset());
     if (!serverSentEvents && endOffset - nextOffsets.getOffset(shard) >= MIN_UNBUFFERED_LINES) {

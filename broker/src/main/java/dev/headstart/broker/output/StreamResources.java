@@ -5,12 +5,17 @@ import java.util.concurrent.Semaphore;
 
 /** What all score streams of one broker share. */
 record StreamResources(
-    ShardService shards, Semaphore largeReadPermits, ChunkIndex chunkIndex, LineCache lineCache) {
+    ShardService shards,
+    Semaphore largeReadPermits,
+    ChunkIndex chunkIndex,
+    LineCache lineCache,
+    StreamPool pool) {
   static StreamResources create(ShardService shards) {
     return new StreamResources(
         shards,
         new Semaphore(ReadBudget.LARGE_READS_PER_BROKER),
         new ChunkIndex(),
-        new LineCache());
+        new LineCache(),
+        StreamPool.create());
   }
 }

@@ -44,11 +44,6 @@ final class SeriesStream implements BodyStream {
   }
 
   @Override
-  public boolean needsThread() {
-    return false;
-  }
-
-  @Override
   public void onOpen(BodySink sink) {
     this.sink = sink;
     if (request.isEventStream()) {

@@ -52,9 +52,9 @@ public record SyntheticRecords(long first, long end, String text, String matchSu
   }
 
   @Override
-  public ScoredCursor openCursor() {
+  public ScoredCursor openCursor(long startOffset) {
     MessageBlockWriter block = new MessageBlockWriter();
-    for (long offset = first; offset < end; offset++) {
+    for (long offset = startOffset; offset < end; offset++) {
       if (offset % 2 == 0) {
         block.append("m1" + matchSuffix, "p9", "a" + offset, text, -offset);
       } else {
@@ -63,7 +63,7 @@ public record SyntheticRecords(long first, long end, String text, String matchSu
     }
     MessageCursor messages = new MessageCursor(block.toByteArray());
     return new ScoredCursor() {
-      private long offset = first - 1;
+      private long offset = startOffset - 1;
 
       @Override
       public boolean next() {

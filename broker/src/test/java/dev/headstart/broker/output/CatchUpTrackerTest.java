@@ -6,15 +6,11 @@ import org.junit.jupiter.api.Test;
 
 class CatchUpTrackerTest {
   @Test
-  void aShardCatchesUpUntilItReachesTheTail() {
+  void aStreamCatchesUpUntilItReachesTheTailOfEveryShard() {
     CatchUpTracker tracker = new CatchUpTracker();
-    tracker.recordRead(0, 60_000);
-    tracker.recordRead(0, 2000);
-    tracker.recordRead(1, 2000);
-    assertThat(tracker.getBacklog(0).isCatchingUp()).isTrue();
-    assertThat(tracker.getBacklog(1).isCatchingUp()).isFalse();
-
-    tracker.recordRead(0, 10);
-    assertThat(tracker.getBacklog(0).isCatchingUp()).isFalse();
+    assertThat(tracker.recordRead(1, 2000)).isEqualTo(new Backlog(2000, false));
+    assertThat(tracker.recordRead(0, 60_000)).isEqualTo(new Backlog(60_000, true));
+    assertThat(tracker.recordRead(0, 10)).isEqualTo(new Backlog(2000, true));
+    assertThat(tracker.recordRead(1, 20)).isEqualTo(new Backlog(20, false));
   }
 }

@@ -1,5 +1,6 @@
 package dev.headstart.broker.output;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.http.SyntheticRecords;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class SharedReadsTest {
   private final LineCache cache = new LineCache();
   private final ChunkIndex index = new ChunkIndex();
-  private final Set<LineCache.Lines> encodedLines = new HashSet<>();
+  private final Set<EncodedLines> encodedLines = new HashSet<>();
   private int missCount;
 
   @Test
@@ -73,7 +74,7 @@ class SharedReadsTest {
     for (long offset = startOffset; offset < endOffset; ) {
       SyntheticRecords records =
           new SyntheticRecords(offset, Math.min(endOffset, offset + 500), "goal");
-      LineCache.Lines lines = cache.getLines(new ReadResult(0, records, 0, false), offset);
+      EncodedLines lines = requireNonNull(cache.getLines(0, records, offset, task -> {}, () -> {}));
       missCount += encodedLines.add(lines) ? 1 : 0;
       lines.appendRange(offset, lines.getEndOffset(), json);
       offset = lines.getEndOffset();

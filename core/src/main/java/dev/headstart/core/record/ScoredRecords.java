@@ -30,5 +30,10 @@ public interface ScoredRecords {
   }
 
   /** Returns a cursor before the first record. It decompresses on the thread that advances it. */
-  ScoredCursor openCursor();
+  default ScoredCursor openCursor() {
+    return openCursor(getFirstOffset());
+  }
+
+  /** Returns a cursor before {@code offset}, which is from the first up to the next offset. */
+  ScoredCursor openCursor(long offset);
 }

@@ -64,21 +64,29 @@ public record StoredRecords(
   }
 
   @Override
-  public ScoredCursor openCursor() {
-    return new StoredRecordCursor(firstOffset, nextOffset, messages, scores);
+  public ScoredCursor openCursor(long offset) {
+    if (offset < firstOffset || offset > nextOffset) {
+      throw new IllegalArgumentException(
+          "offset " + offset + " is outside the read from " + firstOffset + " to " + nextOffset);
+    }
+    return new StoredRecordCursor(
+        offset,
+        nextOffset,
+        messages.subList(findIndex(messages, offset), messages.size()),
+        scores.subList(findIndex(scores, offset), scores.size()));
   }
 
   @Override
   public RecordChecksums findChecksums(long offset) {
-    SegmentRecord message = findRecord(messages, offset);
-    SegmentRecord score = findRecord(scores, offset);
+    SegmentRecord message = messages.get(findIndex(messages, offset));
+    SegmentRecord score = scores.get(findIndex(scores, offset));
     return new RecordChecksums(
         Math.min(message.getEndOffset(), score.getEndOffset()),
         message.getChecksum(),
         score.getChecksum());
   }
 
-  private static SegmentRecord findRecord(List<SegmentRecord> records, long offset) {
+  private static int findIndex(List<SegmentRecord> records, long offset) {
     int lowIndex = 0;
     int highIndex = records.size() - 1;
     while (lowIndex < highIndex) {
@@ -89,6 +97,6 @@ public record StoredRecords(
         highIndex = middleIndex;
       }
     }
-    return records.get(lowIndex);
+    return lowIndex;
   }
 }

@@ -1,0 +1,51 @@
+package dev.headstart.broker.output;
+
+import dev.headstart.core.record.ScoredCursor;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+
+/** The JSON lines of consecutive offsets. Immutable. */
+final class EncodedLines {
+  private static final int MAX_BYTES = 256 << 10;
+  private static final ThreadLocal<JsonBuffer> BUFFERS = ThreadLocal.withInitial(JsonBuffer::new);
+
+  private final long firstOffset;
+  private final byte[] bytes;
+
+  /** The index in {@link #bytes} of each line's start, and then of the last line's end. */
+  private final int[] boundaries;
+
+  /** Encodes the cursor's next {@code maxCount} records, or fewer if their lines are long. */
+  EncodedLines(int shard, ScoredCursor cursor, int maxCount) {
+    firstOffset = cursor.getOffset() + 1;
+    JsonBuffer json = BUFFERS.get();
+    json.clear();
+    int[] indexes = new int[maxCount + 1];
+    int count = 0;
+    while (count < maxCount && json.getSize() < MAX_BYTES && cursor.next()) {
+      RecordJson.appendLine(json, shard, cursor);
+      indexes[++count] = json.getSize();
+    }
+    bytes = json.toByteArray();
+    boundaries = Arrays.copyOf(indexes, count + 1);
+  }
+
+  long getEndOffset() {
+    return firstOffset + boundaries.length - 1;
+  }
+
+  int getMemoryBytes() {
+    return bytes.length + Integer.BYTES * boundaries.length;
+  }
+
+  void appendRange(long startOffset, long endOffset, JsonBuffer json) {
+    int start = boundaries[(int) (startOffset - firstOffset)];
+    json.appendRange(bytes, start, boundaries[(int) (endOffset - firstOffset)] - start);
+  }
+
+  void writeRange(long startOffset, long endOffset, OutputStream output) throws IOException {
+    int start = boundaries[(int) (startOffset - firstOffset)];
+    output.write(bytes, start, boundaries[(int) (endOffset - firstOffset)] - start);
+  }
+}
