@@ -108,7 +108,7 @@ public final class Autoscaler {
             observation.workers(),
             observation.coldSlotCount(),
             tiers,
-            learned::getResumeMs,
+            learned::getResumeMs, learned::isHanging,
             workerRates::getRate);
     PendingCapacity pending =
         PendingCapacity.estimate(fleet, learned, delays, workerRates.getShortTextSpeedup(), nowMs);
@@ -116,7 +116,11 @@ public final class Autoscaler {
         policy.chooseTarget(observation, forecast, learned, fleet, nowMs - lastDecisionMs, nowMs);
     PoolPlan plan =
         planner.planActions(target.raiseLevels(pending.overdueCapacity()), fleet, nowMs);
-    delays.streamTiersToProbe().forEach(index -> PoolPlanner.planProbe(index + 1, fleet, plan));
+    for (WarmTier tier : delays.listTiersToProbe()) {
+      // Each worker of a hanging tier must either score or time out and be replaced.
+      int count = learned.isHanging(tier) ? Integer.MAX_VALUE : 1;
+      PoolPlanner.planProbe(tier, count, learned.isAvoided(tier, tiers), target, fleet, plan);
+    }
     lastDecisionMs = nowMs;
 
     List<String> limits = new ArrayList<>(plan.limits());

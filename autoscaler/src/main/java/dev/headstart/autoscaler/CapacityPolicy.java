@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler;
 
+import dev.headstart.core.config.WarmTier;
 import dev.headstart.autoscaler.feedback.BacklogFeedback;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.feedback.ShortageClassifier;
@@ -159,8 +160,11 @@ final class CapacityPolicy {
                 : getStandbyCapacity(observation, learned, ceiling));
     String reason =
         pinnedCount * learned.workerRate() > levels[0] ? "pinned minimum fleet" : demand.reason;
+    // One spare worker probes each avoided tier.
+    List<WarmTier> tiers = headstart.listWarmTiers();
+    long spareCount = tiers.stream().filter(tier -> learned.isAvoided(tier, tiers)).count();
     return new PoolTarget(
-        Arrays.stream(levels).boxed().toList(),
+        Arrays.stream(levels).mapToObj(level -> level + spareCount * learned.workerRate()).toList(),
         Math.min(forecast.load(), levels[0]),
         minHotCount,
         spareShare > 0 || forecast.alertAgeMs().isPresent()

@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler;
 
+import dev.headstart.core.config.WarmTier;
 import dev.headstart.autoscaler.admission.CapacityOutlook;
 import dev.headstart.autoscaler.feedback.DelayEstimator;
 import dev.headstart.autoscaler.feedback.LearnedValues;
@@ -16,11 +17,11 @@ import java.util.TreeMap;
  * When the starting and resuming workers are expected to score.
  *
  * @param overdueCapacity capacity whose resume has taken so long that it is no longer counted
- * @param failedWorkerIds workers that are still resuming long after a later resume has completed
+ * @param failedWorkerIds workers whose resume has timed out, and is not merely as slow as the others
  */
 record PendingCapacity(
     CapacityOutlook outlook, double overdueCapacity, List<String> failedWorkerIds) {
-  private static final long FAILED_AFTER_MS = 10_000;
+  
   private static final long ARRIVAL_RESOLUTION_MS = 50;
   private static final long ARRIVAL_TOLERANCE_MS = 750;
   private static final long OVERDUE_AFTER_MS = 2000;
@@ -34,20 +35,20 @@ record PendingCapacity(
     for (PoolState state : List.of(PoolState.STARTING, PoolState.RESUMING)) {
       boolean resuming = state == PoolState.RESUMING;
       for (PoolWorker worker : fleet.getWorkers(state)) {
-        long resumeMs = fleet.getResumeMs(worker);
-        long delayMs =
-            (resuming
-                    ? delays.getResumeStartMs(worker) + resumeMs
-                    : worker.stateSinceMs() + learned.coldStartMs())
-                - nowMs;
-        if (delayMs >= -ARRIVAL_TOLERANCE_MS) {
+        WarmTier tier = fleet.getTier(worker);
+        boolean hanging = resuming && learned.isHanging(tier);
+        long resumeMs = hanging ? tier.resume().toMillis() : learned.getResumeMs(tier);
+        long ageMs = nowMs - delays.getResumeStartMs(worker);
+        long delayMs = (resuming ? resumeMs : learned.coldStartMs()) - ageMs;
+        if (!hanging && delayMs >= -ARRIVAL_TOLERANCE_MS) {
           capacityByDelay.merge(
               Math.max(0, delayMs) / ARRIVAL_RESOLUTION_MS * ARRIVAL_RESOLUTION_MS,
               fleet.getRate(worker) * (resuming ? 1 - learned.resumeFailureShare() : 1),
               Double::sum);
-        } else if (resuming && -delayMs > OVERDUE_AFTER_MS + resumeMs / 2) {
+        } else if (hanging || (resuming && -delayMs > OVERDUE_AFTER_MS + resumeMs / 2)) {
           overdueCapacity += fleet.getRate(worker);
-          if (-delayMs > FAILED_AFTER_MS + resumeMs && delays.isOvertaken(worker)) {
+          if (ageMs > LearnedValues.computeTimeoutMs(resumeMs)
+              && (hanging || delays.isOvertaken(worker) || ageMs > learned.coldStartMs())) {
             failedWorkerIds.add(worker.id());
           }
         }

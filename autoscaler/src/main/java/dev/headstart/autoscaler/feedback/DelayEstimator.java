@@ -16,14 +16,16 @@ import java.util.stream.IntStream;
  * Learns the cold-start delay, each tier's resume delay and the share of failed resumes from the
  * workers' state changes. Not thread-safe.
  *
- * <p>A tier whose resumes hang is learned as the slowest possible one, so the plan avoids it. A
- * slow tier is hardly used, and could never prove its recovery, so single resumes probe it.
+ * <p>After several hangs, each tier whose latest resume hung is learned as the slowest possible one, so
+ * the plan avoids it. A slow tier is hardly used, and could never prove its recovery, so single
+ * resumes probe it.
  */
 public final class DelayEstimator {
   private static final double MAX_DELAY_MS = 120_000;
   private static final double DELAY_WINDOW_COUNT = 50;
   private static final double FAILURE_WINDOW_COUNT = 1000;
   private static final double MAX_FAILURE_SHARE = 0.25;
+  private static final int MIN_HANG_COUNT = 3;
   private static final long PROBE_INTERVAL_MS = 30_000;
   private static final long PROBE_EXCESS_MS = 1000;
 
@@ -35,6 +37,7 @@ public final class DelayEstimator {
     double sampleCount = 1;
     long latestCompletedStartMs = Long.MIN_VALUE;
     long sampleAgeMs = Integer.MAX_VALUE;
+    int consecutiveHangCount;
 
     Estimate(double configured, double value, double windowCount) {
       this.configured = configured;
@@ -54,6 +57,14 @@ public final class DelayEstimator {
     void addDelay(double delayMs) {
       double weight = delayMs < value ? 1 + 3.0 * sampleAgeMs / PROBE_INTERVAL_MS : 1;
       addSample(Math.min(MAX_DELAY_MS, delayMs), weight);
+      consecutiveHangCount = 0;
+    }
+
+    void markHanging() {
+      value = MAX_DELAY_MS;
+      sampleAgeMs = PROBE_INTERVAL_MS;
+      // Two successful probes end the hang, and about fifteen restore the delay.
+      sampleCount = windowCount / 5;
     }
 
     void advanceTime(long elapsedMs) {
@@ -111,8 +122,12 @@ public final class DelayEstimator {
         continue;
       }
       if (lost.stateSinceMs() > resume.latestCompletedStartMs
-          && nowMs - getResumeStartMs(lost) > 2 * resume.value) {
-        resume.addDelay(MAX_DELAY_MS);
+          && nowMs - getResumeStartMs(lost) > LearnedValues.computeTimeoutMs((long) resume.configured)) {
+        // A hang is no sample, because a higher mean would postpone the other resumes' timeouts.
+        resume.consecutiveHangCount++;
+        if (resumes.stream().mapToInt(tier -> tier.consecutiveHangCount).sum() >= MIN_HANG_COUNT) {
+          resumes.stream().filter(tier -> tier.consecutiveHangCount > 0).forEach(Estimate::markHanging);
+        }
       } else {
         failures.addSample(1, 1);
       }
@@ -127,12 +142,14 @@ public final class DelayEstimator {
     resumes.forEach(resume -> resume.advanceTime(elapsedMs));
   }
 
-  /** Returns the index of each tier that is slower than configured and has no recent sample. */
-  public IntStream streamTiersToProbe() {
+  /** Returns each tier that is slower than configured and has no recent sample. */
+  public List<WarmTier> listTiersToProbe() {
     return IntStream.range(0, resumes.size())
         .filter(index -> resumes.get(index).sampleAgeMs > PROBE_INTERVAL_MS)
         .filter(
-            index -> resumes.get(index).value > resumes.get(index).configured + PROBE_EXCESS_MS);
+            index -> resumes.get(index).value > resumes.get(index).configured + PROBE_EXCESS_MS)
+        .mapToObj(tiers::get)
+        .toList();
   }
 
   /** Returns when a resume really begins, which is after a suspension that was in progress. */

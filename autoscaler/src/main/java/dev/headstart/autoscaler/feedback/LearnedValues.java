@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler.feedback;
 
+import java.util.List;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.WarmTier;
 import java.util.Map;
@@ -44,5 +45,22 @@ public record LearnedValues(
   public long getResumeMs(WarmTier tier) {
     return (resumeMsByTier == null ? Map.of("warm", resumeMs) : resumeMsByTier)
         .getOrDefault(tier.name(), tier.resume().toMillis());
+  }
+
+  /** Returns the duration after which a resume that should take {@code resumeMs} may have hung. */
+  public static long computeTimeoutMs(long resumeMs) {
+    return 2 * resumeMs + 10_000;
+  }
+
+  /** Returns whether resumes from {@code tier} time out, and last longer than a cold start. */
+  public boolean isHanging(WarmTier tier) {
+    return getResumeMs(tier) > Math.max(coldStartMs, computeTimeoutMs(tier.resume().toMillis()));
+  }
+
+  /** Returns whether {@code tier} hangs, or is slower than a later one of {@code tiers}. */
+  public boolean isAvoided(WarmTier tier, List<WarmTier> tiers) {
+    return isHanging(tier)
+        || tiers.subList(tiers.indexOf(tier), tiers.size()).stream()
+            .anyMatch(later -> getResumeMs(later) < getResumeMs(tier));
   }
 }

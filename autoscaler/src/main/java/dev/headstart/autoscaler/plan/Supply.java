@@ -43,15 +43,11 @@ public record Supply(
     for (WarmTier tier : tiers) {
       long delayMs = roundToStep(learned.getResumeMs(tier));
       // The plan assumes that the tiers are in order of speed.
-      boolean overtaken =
-          tiers.subList(sources.size(), tiers.size()).stream()
-              .anyMatch(slower -> learned.getResumeMs(slower) < learned.getResumeMs(tier));
-      sources.add(
+sources.add(
           new Source(
               delayMs,
               tier.price(),
-              overtaken
-                  ? 0
+              learned.isAvoided(tier, tiers) ? 0
                   : Math.min(
                       2 * reserve,
                       Math.min(tier.maxWorkers(), autoscaler.maxWarmWorkers())

@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler.pool;
 
+import java.util.function.Predicate;
 import dev.headstart.core.config.WarmTier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ public final class Fleet {
   private final int coldSlotCount;
   private final List<WarmTier> tiers;
   private final ToLongFunction<WarmTier> resumeMs;
+  private final Predicate<WarmTier> isHanging;
   private final ToDoubleFunction<String> workerRate;
   private final Pool starting = new Pool();
   private final Pool hot = new Pool();
@@ -36,18 +38,19 @@ public final class Fleet {
    *
    * @param coldSlotCount how many more workers can be launched
    * @param resumeMs each tier's measured resume delay
+   * @param isHanging whether a tier must take no workers
    * @param workerRate messages per second by worker id; for an unknown id, those of a new worker
    */
   public Fleet(
       List<PoolWorker> workers,
       int coldSlotCount,
       List<WarmTier> tiers,
-      ToLongFunction<WarmTier> resumeMs,
-      ToDoubleFunction<String> workerRate) {
+      ToLongFunction<WarmTier> resumeMs, Predicate<WarmTier> isHanging, ToDoubleFunction<String> workerRate) {
     this.totalCount = workers.size();
     this.coldSlotCount = coldSlotCount;
     this.tiers = tiers;
     this.resumeMs = resumeMs;
+ this.isHanging = isHanging;
     this.workerRate = workerRate;
     warmCounts = new int[tiers.size() + 1];
     warmCapacities = new double[tiers.size() + 1];
@@ -81,9 +84,13 @@ public final class Fleet {
     return getPool(state).workers;
   }
 
-  /** Returns the resume delay of the tier that {@code worker} is in or resumes from. */
-  public long getResumeMs(PoolWorker worker) {
-    return resumeMs.applyAsLong(getTier(getWarmLevel(worker)));
+  /** Returns the tier that {@code worker} is in or resumes from. */
+  public WarmTier getTier(PoolWorker worker) {
+    return getTier(getWarmLevel(worker));
+  }
+
+  long getResumeMs(PoolWorker worker) {
+    return resumeMs.applyAsLong(getTier(worker));
   }
 
   public double getTotalCapacity() {
@@ -103,7 +110,7 @@ public final class Fleet {
   }
 
   int countFreeSlots(int level) {
-    return getTier(level).maxWorkers() - warmCounts[level];
+    return isHanging.test(getTier(level)) ? 0 : getTier(level).maxWorkers() - warmCounts[level];
   }
 
   /** Returns the capacity of the warm tiers up to {@code level}. */

@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler.pool;
 
+import dev.headstart.core.config.WarmTier;
 import dev.headstart.core.config.HeadstartConfig;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -66,19 +67,30 @@ public final class PoolPlanner {
     return plan;
   }
 
-  /** Resumes one worker from the tier at {@code level}, unless its delay is being measured. */
-  public static void planProbe(int level, Fleet fleet, PoolPlan plan) {
-    Predicate<PoolWorker> inTier = worker -> fleet.getWarmLevel(worker) == level;
-    if (plan.actions().isEmpty()
-        && fleet.getWorkers(PoolState.RESUMING).stream().noneMatch(inTier)) {
+  /**
+   * Resumes up to {@code count} workers from {@code tier}, unless its delay is being measured.
+   *
+   * @param hasSpare whether {@code target} includes a hot worker to suspend into an empty tier
+   */
+  public static void planProbe(
+      WarmTier tier, int count, boolean hasSpare, PoolTarget target, Fleet fleet, PoolPlan plan) {
+    Predicate<PoolWorker> inTier = worker -> fleet.getTier(worker).equals(tier);
+    if (!plan.actions().isEmpty() || fleet.getWorkers(PoolState.RESUMING).stream().anyMatch(inTier)) {
+      return;
+    }
+    String reason = "measuring whether the tier is still slow";
+    List<PoolWorker> warm = fleet.getWorkers(PoolState.WARM).stream().filter(inTier).toList();
+    plan.addAction(
+        PoolAction.Type.RESUME,
+        warm.stream().filter(worker -> worker.state() == PoolState.WARM).limit(count).toList(),
+        reason,
+        tier.name());
+    if (warm.isEmpty()
+        && hasSpare && fleet.getCount(PoolState.STARTING) == 0 && target.shrink() != PoolTarget.Shrink.NONE
+        && fleet.getCount(PoolState.HOT) > target.minHotWorkers()
+        && fleet.getCapacity(PoolState.HOT) >= REFILL_BELOW * target.getHotCapacity()) {
       plan.addAction(
-          PoolAction.Type.RESUME,
-          fleet.getWorkers(PoolState.WARM).stream()
-              .filter(inTier.and(worker -> worker.state() == PoolState.WARM))
-              .limit(1)
-              .toList(),
-          "measuring whether the tier is still slow",
-          fleet.getTier(level).name());
+          PoolAction.Type.SUSPEND, fleet.getWorkers(PoolState.HOT).subList(0, 1), reason, tier.name());
     }
   }
 
@@ -128,7 +140,7 @@ public final class PoolPlanner {
     }
     candidates.sort(Comparator.comparingDouble(fleet::getRate));
     Comparator<PoolWorker> byDescendingPrice =
-        Comparator.comparingDouble(worker -> -fleet.getTier(fleet.getWarmLevel(worker)).price());
+        Comparator.comparingDouble(worker -> -fleet.getTier(worker).price());
     List<PoolWorker> workers = new ArrayList<>();
     for (PoolWorker worker :
         new MachineShares(fleet, PoolState.WARM)

@@ -107,7 +107,7 @@ final class ResumeSelector {
             warm,
             Comparator.comparing(
                 worker ->
-                    fleet.getTier(fleet.getWarmLevel(worker)).kind() != WarmTier.Kind.FROZEN
+                    fleet.getTier(worker).kind() != WarmTier.Kind.FROZEN
                         && nowMs - worker.stateSinceMs() < RECENT_SUSPENSION_MS),
             1));
     candidates.sort(soonestFirst);
@@ -124,7 +124,7 @@ final class ResumeSelector {
           resumeMs
               + 1
               + Math.abs(
-                  fleet.getTier(fleet.getWarmLevel(worker)).suspend().toMillis() - elapsedMs);
+                  fleet.getTier(worker).suspend().toMillis() - elapsedMs);
       default -> resumeMs;
     };
   }

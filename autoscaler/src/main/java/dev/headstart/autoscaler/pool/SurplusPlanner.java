@@ -42,7 +42,7 @@ final class SurplusPlanner {
     }
     for (PoolWorker worker : fleet.getWorkers(PoolState.RESUMING)) {
       long endMs =
-          worker.stateSinceMs() + fleet.getTier(fleet.getWarmLevel(worker)).minBilling().toMillis();
+          worker.stateSinceMs() + fleet.getTier(worker).minBilling().toMillis();
       if (endMs > nowMs) {
         holdEndMsByWorker.put(worker.id(), endMs);
       }
@@ -138,7 +138,7 @@ final class SurplusPlanner {
         List<PoolWorker> workers =
             fleet.getWorkers(PoolState.WARM).stream()
                 .filter(worker -> worker.state() == PoolState.WARM)
-                .filter(worker -> fleet.getTier(fleet.getWarmLevel(worker)).equals(tier))
+                .filter(worker -> fleet.getTier(worker).equals(tier))
                 .filter(worker -> isOldEnough(worker, cheaperTier, nowMs))
                 .limit(
                     Math.max(
@@ -199,7 +199,7 @@ final class SurplusPlanner {
   private static double sumSlowSuspensions(Fleet fleet) {
     return fleet.getWorkers(PoolState.WARM).stream()
         .filter(worker -> worker.state() == PoolState.SUSPENDING)
-        .filter(worker -> isSlowToSuspend(fleet.getTier(fleet.getWarmLevel(worker))))
+        .filter(worker -> isSlowToSuspend(fleet.getTier(worker)))
         .mapToDouble(fleet::getRate)
         .sum();
   }

@@ -51,6 +51,7 @@ class PoolPlannerTest {
         coldSlotCount,
         config.listWarmTiers(),
         tier -> tier.resume().toMillis(),
+        tier -> false,
         id -> rates.getOrDefault(id, 1000.0));
   }
 
