@@ -1,5 +1,7 @@
 package dev.headstart.cli.simulation;
 
+import java.util.EnumSet;
+import java.util.Set;
 import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ConfigWriter;
@@ -52,6 +54,11 @@ public final class CalibrateCommand implements Callable<Integer> {
           "Sizes the reserve for the recorded peaks plus 30%% or more, instead of the ceiling.")
   boolean limitsPeak;
 
+  @Option(
+      names = "--limit-leads",
+      description = "Hedges only the recorded leads plus a margin, instead of all configured ones.")
+  boolean limitsLeads;
+
   @Mixin ConfigOptions configOptions = new ConfigOptions();
 
   @Mixin ThreadOptions threadOptions = new ThreadOptions();
@@ -74,7 +81,14 @@ public final class CalibrateCommand implements Callable<Integer> {
     List<Workload> nights = new ArrayList<>();
     ParallelRuns.runInOrder(files, threadCount, file -> Workload.fromFile(file, 1), nights::add);
     System.err.println("Calibrating; this takes about a minute of CPU time per recorded hour.");
-    Calibration calibration = Calibrator.calibrate(nights, base, limitsPeak, threadCount);
+    Set<Calibrator.Limit> limits = EnumSet.noneOf(Calibrator.Limit.class);
+    if (limitsPeak) {
+      limits.add(Calibrator.Limit.PEAK);
+    }
+    if (limitsLeads) {
+      limits.add(Calibrator.Limit.LEADS);
+    }
+    Calibration calibration = Calibrator.calibrate(nights, base, limits, threadCount);
     Files.writeString(
         outputFile,
         "# Written by headstart calibrate. Settings at their defaults are omitted.\n"

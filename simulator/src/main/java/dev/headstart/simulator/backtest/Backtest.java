@@ -1,5 +1,6 @@
 package dev.headstart.simulator.backtest;
 
+import java.util.Set;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.Outcome;
 import dev.headstart.simulator.ParallelRuns;
@@ -119,7 +120,7 @@ public final class Backtest {
       PolicyKind policy, List<Workload> nights, Information information, int threadsPerFit) {
     if (policy == PolicyKind.SIGNAL) {
       return Trial.ofConfiguredPolicy(
-          Calibrator.calibrate(nights, config, false, threadsPerFit).getConfig());
+          Calibrator.calibrate(nights, config, Set.of(), threadsPerFit).getConfig());
     }
     Trial tuned = Tuner.findCheapestSetting(nights, new Trial(policy, config, true, Map.of()));
     return information == Information.TRAINED ? addMargins(tuned, nights.size()) : tuned;

@@ -1,5 +1,6 @@
 package dev.headstart.simulator.calibration;
 
+import java.time.Duration;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.ParallelRuns;
@@ -23,22 +24,32 @@ import java.util.stream.Stream;
  * configuration only if it is also better on each night when it is fitted without that night.
  */
 public final class Calibrator {
+  /** What a calibration may size for the recorded nights instead of the configured limits. */
+  public enum Limit {
+    /** The reserve. */
+    PEAK,
+    /** The times at which a hedge begins and ends. */
+    LEADS
+  }
+
   private static final double MIN_SAVING = 0.01;
 
+  private record Method(String name, Narrowing narrowing, Optional<Cover> cover) {}
+
   private final HeadstartConfig base;
-  private final boolean limitsPeak;
+  private final Set<Limit> limits;
   private final CoverSearch search;
   private final List<Workload> nights;
   private final Map<Workload, RecordedNight> recordings = new HashMap<>();
-  private final Map<Candidate, Optional<Cover>> covers = new LinkedHashMap<>();
+  private final Map<Candidate, Method> methods = new LinkedHashMap<>();
   private final Candidate unchanged;
   private Candidate best;
 
   private Calibrator(
-      List<Workload> nights, HeadstartConfig base, boolean limitsPeak, int threadCount) {
+      List<Workload> nights, HeadstartConfig base, Set<Limit> limits, int threadCount) {
     this.nights = nights;
     this.base = base;
-    this.limitsPeak = limitsPeak;
+    this.limits = limits;
     search = new CoverSearch(threadCount);
     ParallelRuns.runInOrder(
         nights,
@@ -51,16 +62,14 @@ public final class Calibrator {
 
   /**
    * Returns the cheapest configuration found among those that hold the most {@code workloads}.
-   *
-   * @param limitsPeak whether the reserve may be sized for less than the ceiling
    */
   public static Calibration calibrate(
-      List<Workload> workloads, HeadstartConfig base, boolean limitsPeak, int threadCount) {
+      List<Workload> workloads, HeadstartConfig base, Set<Limit> limits, int threadCount) {
     if (workloads.isEmpty()) {
       throw new InvalidInputException("calibration needs at least one night");
     }
     List<Workload> nights = workloads.stream().map(Workload::asRecording).toList();
-    return new Calibrator(nights, base, limitsPeak, threadCount).selectCandidate();
+    return new Calibrator(nights, base, limits, threadCount).selectCandidate();
   }
 
   private Calibration selectCandidate() {
@@ -82,7 +91,7 @@ public final class Calibrator {
         break;
       }
       selected =
-          covers.keySet().stream()
+          methods.keySet().stream()
               .filter(candidate -> !heldOut.containsKey(candidate))
               .reduce(unchanged, (first, second) -> first.selectBetter(second, MIN_SAVING));
     }
@@ -90,55 +99,70 @@ public final class Calibrator {
         nights,
         bursts,
         evidence.listWorths(),
-        Stream.concat(Stream.of(unchanged), covers.keySet().stream()).toList(),
+        Stream.concat(Stream.of(unchanged), methods.keySet().stream()).toList(),
         heldOut,
         selected);
   }
 
-  /** Tries the measured limits, and each kind of cover if they miss a night. */
+  /** Tries the signals alone, the measured limits too, and each cover if those miss a night. */
   private void findCandidates() {
-    HeadstartConfig config = fitLimits(nights);
-    if (addCandidate(Optional.empty(), config).holdsEveryNight()
+    addCandidate(new Method("signals", Narrowing.NONE, Optional.empty()), fitLimits(nights, Narrowing.NONE));
+    Narrowing narrowing = selectNarrowing();
+    HeadstartConfig config = fitLimits(nights, narrowing);
+    if (addCandidate(new Method("measured", narrowing, Optional.empty()), config).holdsEveryNight()
         || (best.holdsEveryNight() && search.isTooExpensive(nights, config, best.config()))) {
       return;
     }
     for (Cover cover : Cover.values()) {
+      Method method = new Method("measured and " + cover.getKey(), narrowing, Optional.of(cover));
       search
           .findCover(nights, config, cover, best.holdsEveryNight() ? best.config() : null)
-          .ifPresent(covered -> addCandidate(Optional.of(cover), covered));
+          .ifPresent(covered -> addCandidate(method, covered));
     }
   }
 
-  private Candidate addCandidate(Optional<Cover> cover, HeadstartConfig config) {
-    String name = "measured" + cover.map(added -> " and " + added.getKey()).orElse("");
-    Candidate candidate = new Candidate(name, config, search.runNights(nights, config));
-    covers.put(candidate, cover);
-    best = best.selectBetter(candidate, cover.isEmpty() ? MIN_SAVING : CoverSearch.MIN_SAVING);
+  /**
+   * A few nights do not show every lead, so the configured leads stay covered. The exception is a
+   * shortest lead that no resume can meet, which keeps most of the reserve hot all night.
+   */
+  private Narrowing selectNarrowing() {
+    if (limits.contains(Limit.LEADS)) {
+      return Narrowing.ALL_LEADS;
+    }
+    Duration earliestOnset = base.autoscaler().minLead().minus(base.autoscaler().maxRamp());
+    return base.listWarmTiers().get(0).resume().compareTo(earliestOnset) > 0
+        ? Narrowing.SHORTEST_LEAD
+        : Narrowing.RAMPS;
+  }
+
+  private Candidate addCandidate(Method method, HeadstartConfig config) {
+    Candidate candidate = new Candidate(method.name(), config, search.runNights(nights, config));
+    methods.put(candidate, method);
+    best = best.selectBetter(candidate, method.cover().isEmpty() ? MIN_SAVING : CoverSearch.MIN_SAVING);
     return candidate;
   }
 
   /** Returns each night's outcome with {@code candidate} fitted again to the other nights. */
   private Candidate leaveEachNightOut(Candidate candidate) {
+    Method method = Objects.requireNonNull(methods.get(candidate));
     List<HeadstartConfig> configs = new ArrayList<>();
     for (Workload night : nights) {
       List<Workload> others = nights.stream().filter(other -> !other.equals(night)).toList();
-      HeadstartConfig config = fitLimits(others);
+      HeadstartConfig config = fitLimits(others, method.narrowing());
       configs.add(
-          Objects.requireNonNull(covers.get(candidate))
-              .flatMap(cover -> search.findCover(others, config, cover, null))
-              .orElse(config));
+          method.cover().flatMap(cover -> search.findCover(others, config, cover, null)).orElse(config));
     }
     return new Candidate(candidate.name(), candidate.config(), search.runPairs(nights, configs));
   }
 
-  private HeadstartConfig fitLimits(List<Workload> fittedNights) {
+  private HeadstartConfig fitLimits(List<Workload> fittedNights, Narrowing narrowing) {
     HeadstartConfig config =
-        limitsPeak || base.autoscaler().maxPeak().isPresent()
+        limits.contains(Limit.PEAK) || base.autoscaler().maxPeak().isPresent()
             ? LimitEstimator.applyPeak(base, listRecordings(fittedNights))
             : base;
     SignalEvidence evidence = createEvidence(fittedNights);
     Set<String> signals = evidence.selectSignals();
-    return LimitEstimator.applySignals(config, signals, evidence.listBursts(signals));
+    return LimitEstimator.applySignals(config, signals, evidence.listBursts(signals), narrowing);
   }
 
   private SignalEvidence createEvidence(List<Workload> fittedNights) {

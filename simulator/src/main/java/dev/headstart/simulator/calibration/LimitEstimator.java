@@ -49,12 +49,12 @@ final class LimitEstimator {
 
   /** Enables only {@code signals}, and sets the limits of the {@code bursts} that they preceded. */
   static HeadstartConfig applySignals(
-      HeadstartConfig config, Set<String> signals, List<WarnedBurst> bursts) {
+      HeadstartConfig config, Set<String> signals, List<WarnedBurst> bursts, Narrowing narrowing) {
     List<WarnedBurst> warned = bursts.stream().filter(WarnedBurst::hasWarning).toList();
     List<String> events =
         signals.stream().filter(signal -> !RecordedWarning.isTextSignal(signal)).toList();
     return applySilence(
-            applyShares(applyTimes(config, scaleToCeiling(config, warned)), warned), warned)
+            applyShares(applyTimes(config, scaleToCeiling(config, warned), narrowing), warned), warned, narrowing)
         .with("autoscaler.policy", "signal")
         .with("autoscaler.signals.sentiment", "" + signals.contains(RecordedWarning.SENTIMENT))
         .with("autoscaler.signals.keyword_velocity", "" + signals.contains(RecordedWarning.KEYWORD))
@@ -88,46 +88,58 @@ final class LimitEstimator {
     return estimator.getRampMs() / 1000.0;
   }
 
-  private static HeadstartConfig applyTimes(HeadstartConfig config, List<WarnedBurst> bursts) {
+  private static HeadstartConfig applyTimes(HeadstartConfig config, List<WarnedBurst> bursts, Narrowing narrowing) {
     AutoscalerConfig autoscaler = config.autoscaler();
+    // The next ramp of the same duration may have a steeper shape.
+    double shortestRiseS =
+        bursts.stream().mapToDouble(warned -> measureRiseS(warned.burst(), config)).min().orElse(0);
     double minRampS =
-        estimateLowerLimit(
-            bursts.stream().mapToDouble(warned -> measureRampS(warned.burst(), config)),
-            toSeconds(autoscaler.minRamp()),
-            RAMP_MARGIN,
-            NOISE_TOLERANCE);
+        Math.min(
+            Math.max(toSeconds(autoscaler.minRamp()), narrowing.includes(Narrowing.RAMPS) ? shortestRiseS : 0),
+            estimateLowerLimit(
+                bursts.stream().mapToDouble(warned -> measureRampS(warned.burst(), config)),
+                toSeconds(autoscaler.minRamp()),
+                RAMP_MARGIN,
+                NOISE_TOLERANCE));
     double minLeadS = estimateLeadS(config, bursts);
     double earliestOnsetS = estimateEarliestOnsetS(autoscaler, bursts);
+    if (!narrowing.includes(Narrowing.SHORTEST_LEAD)) {
+      minLeadS = Math.min(minLeadS, toSeconds(autoscaler.minLead()));
+      earliestOnsetS = Math.min(earliestOnsetS, toSeconds(autoscaler.minLead().minus(autoscaler.maxRamp())));
+    }
     double maxRampS =
         Math.max(
             Math.min(minRampS, toSeconds(autoscaler.getShortestRise())), minLeadS - earliestOnsetS);
     // An alert need only last from a burst's latest warning to its onset.
-    double maxOnsetLeadS =
-        estimateUpperLimit(
-            bursts.stream().mapToDouble(warned -> warned.streamLeads().min().orElseThrow()),
-            toSeconds(autoscaler.maxLead().minus(autoscaler.getShortestRise())),
-            LEAD_MARGIN,
-            0.03);
-    double maxLeadS = Math.max(minLeadS, maxOnsetLeadS + Math.min(minRampS, maxRampS));
+    double latestOnsetS = toSeconds(autoscaler.maxLead().minus(autoscaler.getShortestRise()));
+    latestOnsetS =
+        Math.max(
+            narrowing.includes(Narrowing.ALL_LEADS) ? 0 : latestOnsetS,
+            estimateUpperLimit(
+                bursts.stream().mapToDouble(warned -> warned.streamLeads().min().orElseThrow()),
+                latestOnsetS,
+                LEAD_MARGIN,
+                0.03));
+    double maxLeadS = Math.max(minLeadS, latestOnsetS + Math.min(minRampS, maxRampS));
     Map<String, String> leadsBySignal = new TreeMap<>();
-    bursts.stream()
-        .flatMap(warned -> warned.warnings().stream().map(RecordedWarning::signal))
-        .distinct()
-        .forEach(
-            signal -> {
-              List<WarnedBurst> own =
-                  bursts.stream()
-                      .map(
-                          warned ->
-                              warned.filterWarnings(warning -> warning.signal().equals(signal)))
-                      .filter(WarnedBurst::hasWarning)
-                      .toList();
-              double leadS = Math.min(maxLeadS, estimateLeadS(config, own));
-              if (own.size() >= SampleBounds.MIN_SAMPLE_COUNT
-                  && leadS > (1 + LEAD_MARGIN) * minLeadS) {
-                leadsBySignal.put(signal, formatSeconds(leadS));
-              }
-            });
+    for (String signal :
+        bursts.stream()
+            .flatMap(warned -> warned.warnings().stream().map(RecordedWarning::signal))
+            .distinct()
+            .toList()) {
+      List<WarnedBurst> own =
+          bursts.stream()
+              .map(warned -> warned.filterWarnings(warning -> warning.signal().equals(signal)))
+              .filter(WarnedBurst::hasWarning)
+              .toList();
+      double leadS = Math.min(maxLeadS, estimateLeadS(config, own));
+      if (!narrowing.includes(Narrowing.ALL_LEADS)) {
+        leadS = Math.min(leadS, toSeconds(autoscaler.minLead().plusMillis(autoscaler.getExtraLeadMs(signal))));
+      }
+      if (own.size() >= SampleBounds.MIN_SAMPLE_COUNT && leadS > (1 + LEAD_MARGIN) * minLeadS) {
+        leadsBySignal.put(signal, formatSeconds(leadS));
+      }
+    }
     // One override, because the keys are validated against each other.
     return config.with(
         "autoscaler",
@@ -203,7 +215,7 @@ final class LimitEstimator {
   }
 
   /** Ends a text alert soon after its signal where every real one lasted until near its onset. */
-  private static HeadstartConfig applySilence(HeadstartConfig config, List<WarnedBurst> bursts) {
+  private static HeadstartConfig applySilence(HeadstartConfig config, List<WarnedBurst> bursts, Narrowing narrowing) {
     DoubleStream silences =
         bursts.stream()
             .flatMapToDouble(
@@ -214,12 +226,12 @@ final class LimitEstimator {
                         .stream());
     AutoscalerConfig autoscaler = config.autoscaler();
     Duration alertDuration = autoscaler.maxLead().minus(autoscaler.getShortestRise());
+    double configuredS = toSeconds(autoscaler.signals().maxSilence().orElse(alertDuration));
     double silenceS =
-        estimateUpperLimit(
-            silences.map(seconds -> Math.max(MIN_SILENCE_S, seconds)),
-            toSeconds(autoscaler.signals().maxSilence().orElse(alertDuration)),
-            SILENCE_MARGIN,
-            0);
+        Math.max(
+            narrowing.includes(Narrowing.ALL_LEADS) ? 0 : configuredS,
+            estimateUpperLimit(
+                silences.map(seconds -> Math.max(MIN_SILENCE_S, seconds)), configuredS, SILENCE_MARGIN, 0));
     return config.with(
         "autoscaler.signals.max_silence",
         silenceS < toSeconds(alertDuration) ? formatSeconds(silenceS) : "");

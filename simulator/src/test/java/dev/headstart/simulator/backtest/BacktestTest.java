@@ -1,5 +1,6 @@
 package dev.headstart.simulator.backtest;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -52,7 +53,7 @@ class BacktestTest {
         .extracting(row -> row.nights().get(0).outcome().trial().config())
         .containsExactly(
             HeadstartConfig.DEFAULTS,
-            Calibrator.calibrate(List.of(training), HeadstartConfig.DEFAULTS, false, 2)
+            Calibrator.calibrate(List.of(training), HeadstartConfig.DEFAULTS, Set.of(), 2)
                 .getConfig());
   }
 

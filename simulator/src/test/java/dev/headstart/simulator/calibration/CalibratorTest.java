@@ -1,5 +1,6 @@
 package dev.headstart.simulator.calibration;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -24,8 +25,7 @@ class CalibratorTest {
     return Calibrator.calibrate(
         List.of(createNight(scenario, 1), createNight(scenario, 2), createNight(scenario, 4)),
         HeadstartConfig.DEFAULTS,
-        false,
-        2);
+        Set.of(), 2);
   }
 
   private static Outcome runUnseenNight(Scenario scenario, HeadstartConfig config) {
@@ -86,8 +86,7 @@ class CalibratorTest {
         Calibrator.calibrate(
             List.of(createNight(Scenario.DEMO, 1)),
             HeadstartConfig.DEFAULTS.with("autoscaler.max_workers", "100"),
-            false,
-            1);
+            Set.of(), 1);
     assertThat(calibration.holdsEveryNight()).isFalse();
     assertThat(CalibrationReport.formatReport(calibration)).contains("on a night like demo");
   }

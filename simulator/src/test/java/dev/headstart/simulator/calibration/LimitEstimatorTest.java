@@ -90,7 +90,7 @@ class LimitEstimatorTest {
             .listBursts(signals);
 
     assertThat(
-            LimitEstimator.applySignals(HeadstartConfig.DEFAULTS, signals, warned)
+            LimitEstimator.applySignals(HeadstartConfig.DEFAULTS, signals, warned, Narrowing.ALL_LEADS)
                 .autoscaler()
                 .minLead()
                 .toSeconds())
@@ -98,7 +98,25 @@ class LimitEstimatorTest {
   }
 
   @Test
-  void disablesNoSignalWithoutBursts() {
+  void keepsEveryConfiguredLeadUnlessLeadsMayBeNarrowed() {
+    for (int index = 0; index < 16; index++) {
+      addWarning(index % 2 == 0 ? "goal" : RecordedWarning.KEYWORD, 60, 0.1);
+      addBurst(index % 2 == 0 ? 35 : 60, 600_000);
+    }
+
+    AutoscalerConfig config = estimateLimits(Narrowing.RAMPS);
+
+    assertThat(config.minLead()).hasSeconds(30);
+    assertThat(config.maxRamp()).hasSeconds(20);
+    assertThat(config.maxLead().minus(config.getShortestRise())).hasSeconds(80);
+    assertThat(config.signalLeads()).isEmpty();
+    assertThat(config.signals().maxSilence()).isEmpty();
+    assertThat(config.minRamp()).as("the recorded duration of a ramp").hasSeconds(15);
+    assertThat(estimateLimits(Narrowing.NONE)).isEqualTo(AutoscalerConfig.DEFAULTS);
+    assertThat(estimateLimits(Narrowing.SHORTEST_LEAD).minLead().toSeconds()).isGreaterThan(40);
+  }
+
+  @Test void disablesNoSignalWithoutBursts() {
     for (int index = 0; index < 20; index++) {
       addWarning("goal", 0, 0);
     }
@@ -121,10 +139,14 @@ class LimitEstimatorTest {
   }
 
   private AutoscalerConfig estimateLimits() {
+    return estimateLimits(Narrowing.ALL_LEADS);
+  }
+
+  private AutoscalerConfig estimateLimits(Narrowing narrowing) {
     List<RecordedNight> nights = List.of(new RecordedNight(bursts, warnings, 0));
     SignalEvidence evidence = new SignalEvidence(nights, AutoscalerConfig.DEFAULTS);
     Set<String> signals = evidence.selectSignals();
     HeadstartConfig config = LimitEstimator.applyPeak(HeadstartConfig.DEFAULTS, nights);
-    return LimitEstimator.applySignals(config, signals, evidence.listBursts(signals)).autoscaler();
+    return LimitEstimator.applySignals(config, signals, evidence.listBursts(signals), narrowing).autoscaler();
   }
 }

@@ -1,0 +1,13 @@
+package dev.headstart.simulator.calibration;
+
+/** Which configured times a fit may narrow to the recorded ones. Each includes the earlier ones. */
+enum Narrowing {
+  NONE,
+  RAMPS,
+  SHORTEST_LEAD,
+  ALL_LEADS;
+
+  boolean includes(Narrowing other) {
+    return compareTo(other) >= 0;
+  }
+}
