@@ -116,12 +116,15 @@ record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits
         Math.max(limits.rampMs(), config.minLead().toMillis() - onsetMs));
   }
 
-  /** Only a warm tier may hold the reserve's headroom, so that no burst causes cold starts. */
+  /**
+   * A level that queues at the peak includes the reserve's headroom, which drains the queue. The hot
+   * level leaves it to a warm tier if there is one, but never to cold starts.
+   */
   private double getPermanentLevel(int level, double steadyLevel) {
     if (steadyLevel <= MAX_PARTIAL_LEVEL_OF_PEAK * limits.peakRate()) {
       return steadyLevel;
     }
-    return supply.findNextSource(level) == supply.getLevelCount()
+    return level > 0 || supply.findNextSource(level) == supply.getLevelCount()
         ? supply.getPeakCapacity(limits)
         : limits.peakRate();
   }
