@@ -9,7 +9,9 @@ import dev.headstart.autoscaler.feedback.WorkerRateEstimator;
 import dev.headstart.autoscaler.forecast.ClusterForecast;
 import dev.headstart.autoscaler.forecast.Forecaster;
 import dev.headstart.autoscaler.forecast.Phase;
+import dev.headstart.autoscaler.plan.CapacityPlanner;
 import dev.headstart.autoscaler.pool.Fleet;
+import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolPlan;
 import dev.headstart.autoscaler.pool.PoolPlanner;
 import dev.headstart.autoscaler.pool.PoolState;
@@ -18,7 +20,6 @@ import dev.headstart.autoscaler.pool.ReserveHolds;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.WarmTier;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -29,7 +30,6 @@ import java.util.Map;
  * and times. The class does no I/O and reads no clock. Not thread-safe.
  */
 public final class Autoscaler {
-  private static final long REACTION_MS = 1000;
 
   /** A longer gap between decisions means that this process was paused. */
   public static final long MAX_DECISION_GAP_MS = 2000;
@@ -96,7 +96,7 @@ public final class Autoscaler {
     forecaster.addInputs(observation.digests(), observation.events(), ceiling, nowMs);
     LearnedValues learned = getLearnedValues();
     ClusterForecast forecast =
-        forecaster.updateForecast(ceiling, learned.resumeMs() + REACTION_MS, nowMs);
+        forecaster.updateForecast(ceiling, learned.resumeMs() + CapacityPlanner.REACTION_MS, nowMs);
     history.addRate(
         forecast.getOfferedRate(),
         forecast.complete() && !forecast.inWarnedBurst() && !policy.isRateDistorted(),
@@ -108,7 +108,8 @@ public final class Autoscaler {
             observation.workers(),
             observation.coldSlotCount(),
             tiers,
-            learned::getResumeMs, learned::isHanging,
+            learned::getResumeMs,
+            learned::isHanging,
             workerRates::getRate);
     PendingCapacity pending =
         PendingCapacity.estimate(fleet, learned, delays, workerRates.getShortTextSpeedup(), nowMs);
@@ -121,9 +122,10 @@ public final class Autoscaler {
       int count = learned.isHanging(tier) ? Integer.MAX_VALUE : 1;
       PoolPlanner.planProbe(tier, count, learned.isAvoided(tier, tiers), target, fleet, plan);
     }
+    plan.addAction(PoolAction.Type.TERMINATE, pending.failedWorkers(), "the resume timed out", "");
     lastDecisionMs = nowMs;
 
-    List<String> limits = new ArrayList<>(plan.limits());
+    List<String> limits = plan.limits();
     if (forecast.forecastRate() >= ceiling) {
       limits.add("ceiling");
     }
@@ -149,7 +151,7 @@ public final class Autoscaler {
             learned.coldStartMs(),
             learned.resumeMs());
     return new Decision(
-        pending.appendTerminations(plan.actions()),
+        plan.actions(),
         forecast.phase(),
         target.reason(),
         inputs,

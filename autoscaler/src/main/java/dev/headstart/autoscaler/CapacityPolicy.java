@@ -1,6 +1,5 @@
 package dev.headstart.autoscaler;
 
-import dev.headstart.core.config.WarmTier;
 import dev.headstart.autoscaler.feedback.BacklogFeedback;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.feedback.ShortageClassifier;
@@ -18,6 +17,7 @@ import dev.headstart.autoscaler.pool.PoolTarget;
 import dev.headstart.autoscaler.pool.ReserveHolds;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.WarmTier;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -63,7 +63,7 @@ final class CapacityPolicy {
   private final ShortageClassifier shortage = new ShortageClassifier();
   private final CapacityPlanner planner;
   private final ReserveHolds holds;
-  private final double spareShare;
+
   private final double[] targets;
   private final KickoffCover kickoffs = new KickoffCover();
   private long uptimeMs;
@@ -75,7 +75,7 @@ final class CapacityPolicy {
     this.feedback = new BacklogFeedback(headstart.admission().deadline().toMillis());
     this.planner = new CapacityPlanner(headstart);
     this.holds = holds;
-    this.spareShare = SuspensionSpare.computeShare(headstart);
+
     this.targets = new double[headstart.listWarmTiers().size() + 1];
   }
 
@@ -116,18 +116,18 @@ final class CapacityPolicy {
             : forecast.load();
     BurstLimits limits =
         BurstLimits.create(
-                config,
-                learned,
-                load,
-                forecast.getBaselineRate(),
-                ceiling,
-                settings.resolvePeak(headstart, fixtures))
-            .withHeadroom(config.headroom() * Math.min(load, forecast.lastingLoad()));
+            config,
+            learned,
+            load,
+            forecast.lastingLoad(),
+            forecast.getBaselineRate(),
+            ceiling,
+            settings.resolvePeak(headstart, fixtures));
     peakRate = limits.peakRate();
     Demand demand =
         holds.isReserveNeeded()
             ? findDemand(forecast, supply, limits, nowMs)
-            : new Demand(targets.length, feedback.getDrainCapacity(0));
+            : new Demand(targets.length, feedback.getDrainCapacity(0, Double.POSITIVE_INFINITY));
     demand.raiseTo(
         "an announced kickoff",
         kickoffs.getCapacity(
@@ -156,7 +156,7 @@ final class CapacityPolicy {
             Math.max(targets[0], minHotCount * learned.workerRate()),
             holds.isReserveNeeded()
                 ? SuspensionSpare.extendReserve(
-                    config, learned, supply.getPeakCapacity(limits), spareShare)
+                    headstart, learned.workerRate(), supply.getPeakCapacity(limits))
                 : getStandbyCapacity(observation, learned, ceiling));
     String reason =
         pinnedCount * learned.workerRate() > levels[0] ? "pinned minimum fleet" : demand.reason;
@@ -167,7 +167,7 @@ final class CapacityPolicy {
         Arrays.stream(levels).mapToObj(level -> level + spareCount * learned.workerRate()).toList(),
         Math.min(forecast.load(), levels[0]),
         minHotCount,
-        spareShare > 0 || forecast.alertAgeMs().isPresent()
+        SuspensionSpare.computeShare(headstart) > 0 || forecast.alertAgeMs().isPresent()
             ? Math.max(
                 MIN_SUSPENDING_OF_RESERVE * supply.reserveCapacity(),
                 fleet.getTotalCapacity() - ceiling)

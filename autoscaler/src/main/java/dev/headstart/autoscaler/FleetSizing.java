@@ -1,7 +1,5 @@
 package dev.headstart.autoscaler;
 
-import dev.headstart.autoscaler.admission.AdmissionGate;
-import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.plan.BurstLimits;
 import dev.headstart.autoscaler.plan.CapacityPlanner;
 import dev.headstart.autoscaler.plan.Supply;
@@ -41,18 +39,12 @@ public record FleetSizing(
   public static FleetSizing compute(HeadstartConfig headstart, double offeredRate) {
     AutoscalerConfig config = headstart.autoscaler();
     double ceiling = headstart.admission().ceiling().perSecond();
-    LearnedValues expected = LearnedValues.fromConfig(headstart);
-    Supply supply =
-        Supply.create(
-            headstart, expected, ceiling, AdmissionGate.getMaxWaitMs(headstart.admission()));
-    BurstLimits limits = BurstLimits.create(config, expected, offeredRate, offeredRate, ceiling);
+    Supply supply = Supply.createExpected(headstart);
+    BurstLimits limits = BurstLimits.createExpected(headstart, offeredRate);
     CapacityPlanner planner = new CapacityPlanner(headstart);
     double reserve =
         SuspensionSpare.extendReserve(
-            config,
-            expected,
-            supply.getPeakCapacity(limits),
-            SuspensionSpare.computeShare(headstart));
+            headstart, config.workerRate().perSecond(), supply.getPeakCapacity(limits));
     int[] quietCounts =
         distributeWorkers(
             headstart, planner.planCover(supply, limits, OptionalLong.empty()), reserve);

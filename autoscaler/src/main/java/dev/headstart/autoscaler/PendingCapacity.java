@@ -1,13 +1,12 @@
 package dev.headstart.autoscaler;
 
-import dev.headstart.core.config.WarmTier;
 import dev.headstart.autoscaler.admission.CapacityOutlook;
 import dev.headstart.autoscaler.feedback.DelayEstimator;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.pool.Fleet;
-import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolWorker;
+import dev.headstart.core.config.WarmTier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +16,11 @@ import java.util.TreeMap;
  * When the starting and resuming workers are expected to score.
  *
  * @param overdueCapacity capacity whose resume has taken so long that it is no longer counted
- * @param failedWorkerIds workers whose resume has timed out, and is not merely as slow as the others
+ * @param failedWorkers workers whose resume has timed out, and is not merely as slow as the others
  */
 record PendingCapacity(
-    CapacityOutlook outlook, double overdueCapacity, List<String> failedWorkerIds) {
-  
+    CapacityOutlook outlook, double overdueCapacity, List<PoolWorker> failedWorkers) {
+
   private static final long ARRIVAL_RESOLUTION_MS = 50;
   private static final long ARRIVAL_TOLERANCE_MS = 750;
   private static final long OVERDUE_AFTER_MS = 2000;
@@ -29,7 +28,7 @@ record PendingCapacity(
   /** The outlook is for the current texts, which score {@code textSpeedup} times as fast. */
   static PendingCapacity estimate(
       Fleet fleet, LearnedValues learned, DelayEstimator delays, double textSpeedup, long nowMs) {
-    List<String> failedWorkerIds = new ArrayList<>();
+    List<PoolWorker> failedWorkers = new ArrayList<>();
     Map<Long, Double> capacityByDelay = new TreeMap<>();
     double overdueCapacity = 0;
     for (PoolState state : List.of(PoolState.STARTING, PoolState.RESUMING)) {
@@ -49,7 +48,7 @@ record PendingCapacity(
           overdueCapacity += fleet.getRate(worker);
           if (ageMs > LearnedValues.computeTimeoutMs(resumeMs)
               && (hanging || delays.isOvertaken(worker) || ageMs > learned.coldStartMs())) {
-            failedWorkerIds.add(worker.id());
+            failedWorkers.add(worker);
           }
         }
       }
@@ -64,23 +63,6 @@ record PendingCapacity(
     return new PendingCapacity(
         new CapacityOutlook(textSpeedup * workerRate, hotCount, arrivals),
         overdueCapacity,
-        failedWorkerIds);
-  }
-
-  /**
-   * Returns {@code actions} and the termination of the failed workers, which are billed in full.
-   */
-  List<PoolAction> appendTerminations(List<PoolAction> actions) {
-    if (failedWorkerIds.isEmpty()) {
-      return actions;
-    }
-    List<PoolAction> extended = new ArrayList<>(actions);
-    extended.add(
-        new PoolAction(
-            PoolAction.Type.TERMINATE,
-            failedWorkerIds.size(),
-            failedWorkerIds,
-            "the resume timed out"));
-    return extended;
+        failedWorkers);
   }
 }

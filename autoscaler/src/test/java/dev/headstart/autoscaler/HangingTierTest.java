@@ -1,7 +1,7 @@
 package dev.headstart.autoscaler;
 
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.core.config.HeadstartConfig;
@@ -15,8 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each letter of a string of tiers names one: a resumes in 1 s, b in 10 s and c in 36 s. */
 class HangingTierTest {
-  private static final Map<String, Long> RESUME_MS =
-      Map.of("a", 1000L, "b", 10_000L, "c", 36_000L);
+  private static final Map<String, Long> RESUME_MS = Map.of("a", 1000L, "b", 10_000L, "c", 36_000L);
   private static final Map<String, Double> PRICES = Map.of("a", 0.35, "b", 0.1, "c", 0.01);
 
   private static AutoscalerDriver startDriver(String tiers, int workerRate) {
@@ -105,7 +104,8 @@ class HangingTierTest {
     driver.runSeconds(1200);
 
     assertThat(runWarnedBurst(driver)).isGreaterThanOrEqualTo(580_000);
-    assertThat(countAlertWorkers(driver)).isCloseTo(healthyHotCount, within(10_000L / workerRate + 1));
+    assertThat(countAlertWorkers(driver))
+        .isCloseTo(healthyHotCount, within(10_000L / workerRate + 1));
   }
 
   private static long countAlertWorkers(AutoscalerDriver driver) {

@@ -37,12 +37,8 @@ public final class BacklogFeedback {
 
   /**
    * Returns the capacity that scores {@code load} and drains the backlog, or 0 without a backlog.
+   * The demand is known to be at most {@code maxDemand}.
    */
-  public double getDrainCapacity(double load) {
-    return getDrainCapacity(load, Double.POSITIVE_INFINITY);
-  }
-
-  /** As above, for a demand that is known to be at most {@code maxDemand}. */
   public double getDrainCapacity(double load, double maxDemand) {
     double queuedCount = getQueuedCount();
     if (queuedCount <= 0) {

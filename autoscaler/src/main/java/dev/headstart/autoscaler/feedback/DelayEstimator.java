@@ -16,9 +16,9 @@ import java.util.stream.IntStream;
  * Learns the cold-start delay, each tier's resume delay and the share of failed resumes from the
  * workers' state changes. Not thread-safe.
  *
- * <p>After several hangs, each tier whose latest resume hung is learned as the slowest possible one, so
- * the plan avoids it. A slow tier is hardly used, and could never prove its recovery, so single
- * resumes probe it.
+ * <p>After several hangs, each tier whose latest resume hung is learned as the slowest possible
+ * one, so the plan avoids it. A slow tier is hardly used, and could never prove its recovery, so
+ * single resumes probe it.
  */
 public final class DelayEstimator {
   private static final double MAX_DELAY_MS = 120_000;
@@ -122,11 +122,14 @@ public final class DelayEstimator {
         continue;
       }
       if (lost.stateSinceMs() > resume.latestCompletedStartMs
-          && nowMs - getResumeStartMs(lost) > LearnedValues.computeTimeoutMs((long) resume.configured)) {
+          && nowMs - getResumeStartMs(lost)
+              > LearnedValues.computeTimeoutMs((long) resume.configured)) {
         // A hang is no sample, because a higher mean would postpone the other resumes' timeouts.
         resume.consecutiveHangCount++;
         if (resumes.stream().mapToInt(tier -> tier.consecutiveHangCount).sum() >= MIN_HANG_COUNT) {
-          resumes.stream().filter(tier -> tier.consecutiveHangCount > 0).forEach(Estimate::markHanging);
+          resumes.stream()
+              .filter(tier -> tier.consecutiveHangCount > 0)
+              .forEach(Estimate::markHanging);
         }
       } else {
         failures.addSample(1, 1);
@@ -146,8 +149,7 @@ public final class DelayEstimator {
   public List<WarmTier> listTiersToProbe() {
     return IntStream.range(0, resumes.size())
         .filter(index -> resumes.get(index).sampleAgeMs > PROBE_INTERVAL_MS)
-        .filter(
-            index -> resumes.get(index).value > resumes.get(index).configured + PROBE_EXCESS_MS)
+        .filter(index -> resumes.get(index).value > resumes.get(index).configured + PROBE_EXCESS_MS)
         .mapToObj(tiers::get)
         .toList();
   }

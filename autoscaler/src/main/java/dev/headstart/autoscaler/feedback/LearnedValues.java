@@ -1,8 +1,8 @@
 package dev.headstart.autoscaler.feedback;
 
-import java.util.List;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.WarmTier;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,7 @@ package dev.headstart.autoscaler.plan;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.feedback.TrafficProfile;
 import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
 
 /**
@@ -26,38 +27,32 @@ public record BurstLimits(
   private static final double FIRST_HALF_OF_RAMP_HEIGHT = 0.75;
   private static final int RATE_STEP_COUNT = 300;
 
+  /** Returns the configured limits at a steady {@code load}, before anything is measured. */
+  public static BurstLimits createExpected(HeadstartConfig headstart, double load) {
+    AutoscalerConfig config = headstart.autoscaler();
+    double ceiling = headstart.admission().ceiling().perSecond();
+    double peakRate = config.maxPeak().map(Rate::perSecond).orElse(ceiling);
+    return create(config, LearnedValues.fromConfig(headstart), load, load, load, ceiling, peakRate);
+  }
+
   /** Returns the configured limits, widened by the bursts that have been observed. */
   public static BurstLimits create(
       AutoscalerConfig config,
       LearnedValues learned,
       double load,
-      double baseline,
-      double ceiling) {
-    double peakRate = config.maxPeak().map(Rate::perSecond).orElse(ceiling);
-    return create(config, learned, load, baseline, ceiling, peakRate);
-  }
-
-  /** As above, with {@code peakRate} instead of {@code max_peak}. */
-  public static BurstLimits create(
-      AutoscalerConfig config,
-      LearnedValues learned,
-      double load,
+      double lastingLoad,
       double baseline,
       double ceiling,
       double peakRate) {
     TrafficProfile traffic = learned.getTrafficOrEmpty();
     return new BurstLimits(
         load,
-        config.headroom() * load,
+        config.headroom() * Math.min(load, lastingLoad),
         baseline,
         ceiling,
         Math.min(ceiling, Math.max(peakRate, traffic.peakRate())),
         learned.rampMs() > 0 ? learned.rampMs() : config.minRamp().toMillis(),
         Math.min(ceiling, traffic.estimateUnwarnedRise(config.unwarnedRise() * ceiling)));
-  }
-
-  public BurstLimits withHeadroom(double capacity) {
-    return new BurstLimits(load, capacity, baseline, ceiling, peakRate, rampMs, unwarnedRise);
   }
 
   public double getMinHotCapacity() {

@@ -1,7 +1,5 @@
 package dev.headstart.autoscaler.plan;
 
-import dev.headstart.autoscaler.admission.AdmissionGate;
-import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.forecast.Rise;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
@@ -21,7 +19,7 @@ import java.util.OptionalLong;
 public final class CapacityPlanner {
   private static final int MAX_CACHED_PLAN_COUNT = 4096;
   private static final long NO_ALERT = Long.MIN_VALUE;
-  private static final long REACTION_MS = 1000;
+  public static final long REACTION_MS = 1000;
   // The night on which tiers are compared.
   public static final double TYPICAL_LOAD_OF_CEILING = 1.0 / 15;
   private static final double TYPICAL_ALERT_SHARE = 0.25;
@@ -35,13 +33,9 @@ public final class CapacityPlanner {
   /** Excludes the tiers whose speed is not worth their price. They hold only overflow. */
   public CapacityPlanner(HeadstartConfig headstart) {
     config = headstart.autoscaler();
-    double ceiling = headstart.admission().ceiling().perSecond();
-    double load = TYPICAL_LOAD_OF_CEILING * ceiling;
-    LearnedValues expected = LearnedValues.fromConfig(headstart);
-    BurstLimits limits = BurstLimits.create(config, expected, load, load, ceiling);
-    Supply supply =
-        Supply.create(
-            headstart, expected, ceiling, AdmissionGate.getMaxWaitMs(headstart.admission()));
+    double load = TYPICAL_LOAD_OF_CEILING * headstart.admission().ceiling().perSecond();
+    BurstLimits limits = BurstLimits.createExpected(headstart, load);
+    Supply supply = Supply.createExpected(headstart);
     for (int index = 1; index < supply.getLevelCount(); index++) {
       Supply reduced = supply.disableSource(index);
       if (estimateCost(reduced, limits) < estimateCost(supply, limits)) {

@@ -117,8 +117,8 @@ record PossibleBursts(AutoscalerConfig config, Supply supply, BurstLimits limits
   }
 
   /**
-   * A level that queues at the peak includes the reserve's headroom, which drains the queue. The hot
-   * level leaves it to a warm tier if there is one, but never to cold starts.
+   * A level that queues at the peak includes the reserve's headroom, which drains the queue. The
+   * hot level leaves it to a warm tier if there is one, but never to cold starts.
    */
   private double getPermanentLevel(int level, double steadyLevel) {
     if (steadyLevel <= MAX_PARTIAL_LEVEL_OF_PEAK * limits.peakRate()) {

@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler.plan;
 
+import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
@@ -32,6 +33,13 @@ public record Supply(
    */
   public record Source(long delayMs, double price, double maxCapacity, long cycleMs) {}
 
+  /** Returns the configured supply, before anything is measured. */
+  public static Supply createExpected(HeadstartConfig config) {
+    double ceiling = config.admission().ceiling().perSecond();
+    long maxWaitMs = AdmissionGate.getMaxWaitMs(config.admission());
+    return create(config, LearnedValues.fromConfig(config), ceiling, maxWaitMs);
+  }
+
   public static Supply create(
       HeadstartConfig config, LearnedValues learned, double ceiling, long maxWaitMs) {
     AutoscalerConfig autoscaler = config.autoscaler();
@@ -42,17 +50,13 @@ public record Supply(
     List<WarmTier> tiers = config.listWarmTiers();
     for (WarmTier tier : tiers) {
       long delayMs = roundToStep(learned.getResumeMs(tier));
+
+      double limit =
+          Math.min(tier.maxWorkers(), autoscaler.maxWarmWorkers()) * learned.workerRate();
       // The plan assumes that the tiers are in order of speed.
-sources.add(
-          new Source(
-              delayMs,
-              tier.price(),
-              learned.isAvoided(tier, tiers) ? 0
-                  : Math.min(
-                      2 * reserve,
-                      Math.min(tier.maxWorkers(), autoscaler.maxWarmWorkers())
-                          * learned.workerRate()),
-              Math.max(delayMs, tier.minBilling().toMillis()) + tier.suspend().toMillis()));
+      double capacity = learned.isAvoided(tier, tiers) ? 0 : Math.min(2 * reserve, limit);
+      long cycleMs = Math.max(delayMs, tier.minBilling().toMillis()) + tier.suspend().toMillis();
+      sources.add(new Source(delayMs, tier.price(), capacity, cycleMs));
     }
     // Producers send what they held back during the stall at once, which adds half as much again.
     long failoverMs = autoscaler.failoverStall().toMillis() * 3 / 2;

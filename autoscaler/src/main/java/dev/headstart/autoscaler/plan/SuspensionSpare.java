@@ -1,7 +1,5 @@
 package dev.headstart.autoscaler.plan;
 
-import dev.headstart.autoscaler.feedback.LearnedValues;
-import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.WarmTier;
 import java.time.Duration;
@@ -34,10 +32,9 @@ public final class SuspensionSpare {
     return Math.min(MAX_SHARE, share);
   }
 
-  /** Returns {@code reserve} plus {@code share} of it, as far as {@code max_workers} allows. */
-  public static double extendReserve(
-      AutoscalerConfig config, LearnedValues learned, double reserve, double share) {
-    return Math.max(
-        reserve, Math.min(reserve * (1 + share), config.maxWorkers() * learned.workerRate()));
+  /** Returns {@code reserve} plus its spare, as far as {@code max_workers} allows. */
+  public static double extendReserve(HeadstartConfig config, double workerRate, double reserve) {
+    double maxCapacity = config.autoscaler().maxWorkers() * workerRate;
+    return Math.max(reserve, Math.min(reserve * (1 + computeShare(config)), maxCapacity));
   }
 }

@@ -1,10 +1,10 @@
 package dev.headstart.autoscaler.pool;
 
-import java.util.function.Predicate;
 import dev.headstart.core.config.WarmTier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
@@ -45,12 +45,14 @@ public final class Fleet {
       List<PoolWorker> workers,
       int coldSlotCount,
       List<WarmTier> tiers,
-      ToLongFunction<WarmTier> resumeMs, Predicate<WarmTier> isHanging, ToDoubleFunction<String> workerRate) {
+      ToLongFunction<WarmTier> resumeMs,
+      Predicate<WarmTier> isHanging,
+      ToDoubleFunction<String> workerRate) {
     this.totalCount = workers.size();
     this.coldSlotCount = coldSlotCount;
     this.tiers = tiers;
     this.resumeMs = resumeMs;
- this.isHanging = isHanging;
+    this.isHanging = isHanging;
     this.workerRate = workerRate;
     warmCounts = new int[tiers.size() + 1];
     warmCapacities = new double[tiers.size() + 1];

@@ -9,7 +9,8 @@ import java.util.List;
  */
 public record PoolPlan(List<PoolAction> actions, List<String> limits) {
   /** Appends an action on {@code workers}, unless there are none. */
-  void addAction(PoolAction.Type type, List<PoolWorker> workers, String reason, String tier) {
+  public void addAction(
+      PoolAction.Type type, List<PoolWorker> workers, String reason, String tier) {
     if (!workers.isEmpty()) {
       actions.add(
           new PoolAction(

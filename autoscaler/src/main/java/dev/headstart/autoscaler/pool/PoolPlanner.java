@@ -1,7 +1,7 @@
 package dev.headstart.autoscaler.pool;
 
-import dev.headstart.core.config.WarmTier;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.WarmTier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -75,7 +75,8 @@ public final class PoolPlanner {
   public static void planProbe(
       WarmTier tier, int count, boolean hasSpare, PoolTarget target, Fleet fleet, PoolPlan plan) {
     Predicate<PoolWorker> inTier = worker -> fleet.getTier(worker).equals(tier);
-    if (!plan.actions().isEmpty() || fleet.getWorkers(PoolState.RESUMING).stream().anyMatch(inTier)) {
+    if (!plan.actions().isEmpty()
+        || fleet.getWorkers(PoolState.RESUMING).stream().anyMatch(inTier)) {
       return;
     }
     String reason = "measuring whether the tier is still slow";
@@ -86,11 +87,16 @@ public final class PoolPlanner {
         reason,
         tier.name());
     if (warm.isEmpty()
-        && hasSpare && fleet.getCount(PoolState.STARTING) == 0 && target.shrink() != PoolTarget.Shrink.NONE
+        && hasSpare
+        && fleet.getCount(PoolState.STARTING) == 0
+        && target.shrink() != PoolTarget.Shrink.NONE
         && fleet.getCount(PoolState.HOT) > target.minHotWorkers()
         && fleet.getCapacity(PoolState.HOT) >= REFILL_BELOW * target.getHotCapacity()) {
       plan.addAction(
-          PoolAction.Type.SUSPEND, fleet.getWorkers(PoolState.HOT).subList(0, 1), reason, tier.name());
+          PoolAction.Type.SUSPEND,
+          fleet.getWorkers(PoolState.HOT).subList(0, 1),
+          reason,
+          tier.name());
     }
   }
 

@@ -121,10 +121,7 @@ final class ResumeSelector {
       case RESUMING -> resumeMs - elapsedMs;
       // An overdue suspension is expected to need as long again as it is overdue.
       case SUSPENDING ->
-          resumeMs
-              + 1
-              + Math.abs(
-                  fleet.getTier(worker).suspend().toMillis() - elapsedMs);
+          resumeMs + 1 + Math.abs(fleet.getTier(worker).suspend().toMillis() - elapsedMs);
       default -> resumeMs;
     };
   }

@@ -41,8 +41,7 @@ final class SurplusPlanner {
       launchMsByWorker.put(worker.id(), worker.stateSinceMs());
     }
     for (PoolWorker worker : fleet.getWorkers(PoolState.RESUMING)) {
-      long endMs =
-          worker.stateSinceMs() + fleet.getTier(worker).minBilling().toMillis();
+      long endMs = worker.stateSinceMs() + fleet.getTier(worker).minBilling().toMillis();
       if (endMs > nowMs) {
         holdEndMsByWorker.put(worker.id(), endMs);
       }

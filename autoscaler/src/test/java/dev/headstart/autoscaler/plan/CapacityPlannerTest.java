@@ -32,7 +32,14 @@ class CapacityPlannerTest {
     return new CapacityPlanner(config)
         .planCover(
             Supply.create(config, learned, CEILING, MAX_WAIT_MS),
-            BurstLimits.create(config.autoscaler(), learned, load, BASELINE, CEILING),
+            BurstLimits.create(
+                config.autoscaler(),
+                learned,
+                load,
+                load,
+                BASELINE,
+                CEILING,
+                BurstLimits.createExpected(config, load).peakRate()),
             alertAgeMs);
   }
 

@@ -1,6 +1,5 @@
 package dev.headstart.simulator.backtest;
 
-import java.util.Set;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.Outcome;
 import dev.headstart.simulator.ParallelRuns;
@@ -15,6 +14,7 @@ import dev.headstart.simulator.traffic.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

@@ -135,8 +135,10 @@ public final class CalibrationReport {
     }
     addLine("  in a steeper rise without a warning than those recorded");
     addLine(
-        "  in a burst that peaks under %.0f s or over %.0f s after its warning",
-        toSeconds(config.minLead()), toSeconds(config.maxLead()));
+        "  in a burst that peaks under %.0f s or over %.0f s after its warning, or begins under %.0f s after it",
+        toSeconds(config.minLead()),
+        toSeconds(config.maxLead()),
+        Math.max(0, toSeconds(config.minLead().minus(config.maxRamp()))));
     addLine("  in a burst that is steeper than a min_ramp of %.0f s", toSeconds(config.minRamp()));
     SignalsConfig signals = config.signals();
     if (signals.sentiment() || signals.keywordVelocity()) {

@@ -1,10 +1,10 @@
 package dev.headstart.simulator.calibration;
 
-import java.time.Duration;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.ParallelRuns;
 import dev.headstart.simulator.traffic.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -60,9 +60,7 @@ public final class Calibrator {
     best = unchanged;
   }
 
-  /**
-   * Returns the cheapest configuration found among those that hold the most {@code workloads}.
-   */
+  /** Returns the cheapest configuration found among those that hold the most {@code workloads}. */
   public static Calibration calibrate(
       List<Workload> workloads, HeadstartConfig base, Set<Limit> limits, int threadCount) {
     if (workloads.isEmpty()) {
@@ -106,7 +104,8 @@ public final class Calibrator {
 
   /** Tries the signals alone, the measured limits too, and each cover if those miss a night. */
   private void findCandidates() {
-    addCandidate(new Method("signals", Narrowing.NONE, Optional.empty()), fitLimits(nights, Narrowing.NONE));
+    addCandidate(
+        new Method("signals", Narrowing.NONE, Optional.empty()), fitLimits(nights, Narrowing.NONE));
     Narrowing narrowing = selectNarrowing();
     HeadstartConfig config = fitLimits(nights, narrowing);
     if (addCandidate(new Method("measured", narrowing, Optional.empty()), config).holdsEveryNight()
@@ -138,7 +137,9 @@ public final class Calibrator {
   private Candidate addCandidate(Method method, HeadstartConfig config) {
     Candidate candidate = new Candidate(method.name(), config, search.runNights(nights, config));
     methods.put(candidate, method);
-    best = best.selectBetter(candidate, method.cover().isEmpty() ? MIN_SAVING : CoverSearch.MIN_SAVING);
+    best =
+        best.selectBetter(
+            candidate, method.cover().isEmpty() ? MIN_SAVING : CoverSearch.MIN_SAVING);
     return candidate;
   }
 
@@ -150,7 +151,10 @@ public final class Calibrator {
       List<Workload> others = nights.stream().filter(other -> !other.equals(night)).toList();
       HeadstartConfig config = fitLimits(others, method.narrowing());
       configs.add(
-          method.cover().flatMap(cover -> search.findCover(others, config, cover, null)).orElse(config));
+          method
+              .cover()
+              .flatMap(cover -> search.findCover(others, config, cover, null))
+              .orElse(config));
     }
     return new Candidate(candidate.name(), candidate.config(), search.runPairs(nights, configs));
   }

@@ -54,7 +54,9 @@ final class LimitEstimator {
     List<String> events =
         signals.stream().filter(signal -> !RecordedWarning.isTextSignal(signal)).toList();
     return applySilence(
-            applyShares(applyTimes(config, scaleToCeiling(config, warned), narrowing), warned), warned, narrowing)
+            applyShares(applyTimes(config, scaleToCeiling(config, warned), narrowing), warned),
+            warned,
+            narrowing)
         .with("autoscaler.policy", "signal")
         .with("autoscaler.signals.sentiment", "" + signals.contains(RecordedWarning.SENTIMENT))
         .with("autoscaler.signals.keyword_velocity", "" + signals.contains(RecordedWarning.KEYWORD))
@@ -88,14 +90,17 @@ final class LimitEstimator {
     return estimator.getRampMs() / 1000.0;
   }
 
-  private static HeadstartConfig applyTimes(HeadstartConfig config, List<WarnedBurst> bursts, Narrowing narrowing) {
+  private static HeadstartConfig applyTimes(
+      HeadstartConfig config, List<WarnedBurst> bursts, Narrowing narrowing) {
     AutoscalerConfig autoscaler = config.autoscaler();
     // The next ramp of the same duration may have a steeper shape.
     double shortestRiseS =
         bursts.stream().mapToDouble(warned -> measureRiseS(warned.burst(), config)).min().orElse(0);
     double minRampS =
         Math.min(
-            Math.max(toSeconds(autoscaler.minRamp()), narrowing.includes(Narrowing.RAMPS) ? shortestRiseS : 0),
+            Math.max(
+                toSeconds(autoscaler.minRamp()),
+                narrowing.includes(Narrowing.RAMPS) ? shortestRiseS : 0),
             estimateLowerLimit(
                 bursts.stream().mapToDouble(warned -> measureRampS(warned.burst(), config)),
                 toSeconds(autoscaler.minRamp()),
@@ -105,7 +110,8 @@ final class LimitEstimator {
     double earliestOnsetS = estimateEarliestOnsetS(autoscaler, bursts);
     if (!narrowing.includes(Narrowing.SHORTEST_LEAD)) {
       minLeadS = Math.min(minLeadS, toSeconds(autoscaler.minLead()));
-      earliestOnsetS = Math.min(earliestOnsetS, toSeconds(autoscaler.minLead().minus(autoscaler.maxRamp())));
+      earliestOnsetS =
+          Math.min(earliestOnsetS, toSeconds(autoscaler.minLead().minus(autoscaler.maxRamp())));
     }
     double maxRampS =
         Math.max(
@@ -134,7 +140,10 @@ final class LimitEstimator {
               .toList();
       double leadS = Math.min(maxLeadS, estimateLeadS(config, own));
       if (!narrowing.includes(Narrowing.ALL_LEADS)) {
-        leadS = Math.min(leadS, toSeconds(autoscaler.minLead().plusMillis(autoscaler.getExtraLeadMs(signal))));
+        leadS =
+            Math.min(
+                leadS,
+                toSeconds(autoscaler.minLead().plusMillis(autoscaler.getExtraLeadMs(signal))));
       }
       if (own.size() >= SampleBounds.MIN_SAMPLE_COUNT && leadS > (1 + LEAD_MARGIN) * minLeadS) {
         leadsBySignal.put(signal, formatSeconds(leadS));
@@ -215,7 +224,8 @@ final class LimitEstimator {
   }
 
   /** Ends a text alert soon after its signal where every real one lasted until near its onset. */
-  private static HeadstartConfig applySilence(HeadstartConfig config, List<WarnedBurst> bursts, Narrowing narrowing) {
+  private static HeadstartConfig applySilence(
+      HeadstartConfig config, List<WarnedBurst> bursts, Narrowing narrowing) {
     DoubleStream silences =
         bursts.stream()
             .flatMapToDouble(
@@ -231,7 +241,10 @@ final class LimitEstimator {
         Math.max(
             narrowing.includes(Narrowing.ALL_LEADS) ? 0 : configuredS,
             estimateUpperLimit(
-                silences.map(seconds -> Math.max(MIN_SILENCE_S, seconds)), configuredS, SILENCE_MARGIN, 0));
+                silences.map(seconds -> Math.max(MIN_SILENCE_S, seconds)),
+                configuredS,
+                SILENCE_MARGIN,
+                0));
     return config.with(
         "autoscaler.signals.max_silence",
         silenceS < toSeconds(alertDuration) ? formatSeconds(silenceS) : "");

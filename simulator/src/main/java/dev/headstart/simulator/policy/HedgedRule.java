@@ -98,7 +98,7 @@ final class HedgedRule implements ReplicaRule {
     double margin = Math.max(headroom * load, DRIFT_DEVIATIONS * Math.sqrt(driftVariance));
     double capacity = load + Math.max(margin, computeHedge(baseline, load));
     capacity = Math.max(capacity, rising ? forecast * peakCapacity / ceiling + margin : forecast);
-    capacity = Math.max(capacity, feedback.getDrainCapacity(load));
+    capacity = Math.max(capacity, feedback.getDrainCapacity(load, Double.POSITIVE_INFINITY));
     capacity = feedback.isRefusing(nowMs) ? peakCapacity : Math.min(peakCapacity, capacity);
     targetCapacity =
         Math.max(capacity, Math.min(targetCapacity, capacity + SHRINK_TOLERANCE * load));

@@ -1,6 +1,5 @@
 package dev.headstart.simulator.backtest;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -12,6 +11,7 @@ import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.generator.Scenario;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

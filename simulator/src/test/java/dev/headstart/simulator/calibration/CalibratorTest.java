@@ -1,6 +1,5 @@
 package dev.headstart.simulator.calibration;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -13,6 +12,7 @@ import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.generator.Scenario;
 import dev.headstart.workload.trace.GroundTruth;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +25,8 @@ class CalibratorTest {
     return Calibrator.calibrate(
         List.of(createNight(scenario, 1), createNight(scenario, 2), createNight(scenario, 4)),
         HeadstartConfig.DEFAULTS,
-        Set.of(), 2);
+        Set.of(),
+        2);
   }
 
   private static Outcome runUnseenNight(Scenario scenario, HeadstartConfig config) {
@@ -86,7 +87,8 @@ class CalibratorTest {
         Calibrator.calibrate(
             List.of(createNight(Scenario.DEMO, 1)),
             HeadstartConfig.DEFAULTS.with("autoscaler.max_workers", "100"),
-            Set.of(), 1);
+            Set.of(),
+            1);
     assertThat(calibration.holdsEveryNight()).isFalse();
     assertThat(CalibrationReport.formatReport(calibration)).contains("on a night like demo");
   }

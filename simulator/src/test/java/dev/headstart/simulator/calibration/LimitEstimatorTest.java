@@ -90,7 +90,8 @@ class LimitEstimatorTest {
             .listBursts(signals);
 
     assertThat(
-            LimitEstimator.applySignals(HeadstartConfig.DEFAULTS, signals, warned, Narrowing.ALL_LEADS)
+            LimitEstimator.applySignals(
+                    HeadstartConfig.DEFAULTS, signals, warned, Narrowing.ALL_LEADS)
                 .autoscaler()
                 .minLead()
                 .toSeconds())
@@ -116,7 +117,8 @@ class LimitEstimatorTest {
     assertThat(estimateLimits(Narrowing.SHORTEST_LEAD).minLead().toSeconds()).isGreaterThan(40);
   }
 
-  @Test void disablesNoSignalWithoutBursts() {
+  @Test
+  void disablesNoSignalWithoutBursts() {
     for (int index = 0; index < 20; index++) {
       addWarning("goal", 0, 0);
     }
@@ -147,6 +149,7 @@ class LimitEstimatorTest {
     SignalEvidence evidence = new SignalEvidence(nights, AutoscalerConfig.DEFAULTS);
     Set<String> signals = evidence.selectSignals();
     HeadstartConfig config = LimitEstimator.applyPeak(HeadstartConfig.DEFAULTS, nights);
-    return LimitEstimator.applySignals(config, signals, evidence.listBursts(signals), narrowing).autoscaler();
+    return LimitEstimator.applySignals(config, signals, evidence.listBursts(signals), narrowing)
+        .autoscaler();
   }
 }
