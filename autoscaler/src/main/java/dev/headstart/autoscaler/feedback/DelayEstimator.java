@@ -10,15 +10,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * Learns the cold-start delay, each tier's resume delay and the share of failed resumes from the
  * workers' state changes. Not thread-safe.
  *
- * <p>After several hangs, each tier whose latest resume hung is learned as the slowest possible
- * one, so the plan avoids it. A slow tier is hardly used, and could never prove its recovery, so
- * single resumes probe it.
+ * <p>A tier whose resumes hang several times in a row is learned as the slowest possible one, so
+ * the plan avoids it. A slow tier is hardly used, and could never prove its recovery, so single
+ * resumes probe it.
  */
 public final class DelayEstimator {
   private static final double MAX_DELAY_MS = 120_000;
@@ -116,25 +117,9 @@ public final class DelayEstimator {
             previous, (double) Math.max(0, worker.stateSinceMs() - previous.stateSinceMs()));
       }
     }
-    for (PoolWorker lost : pendingWorkers.values()) {
-      Estimate resume = resumes.get(lost.findTierIndex(tiers));
-      if (lost.state() != PoolState.RESUMING) {
-        continue;
-      }
-      if (lost.stateSinceMs() > resume.latestCompletedStartMs
-          && nowMs - getResumeStartMs(lost)
-              > LearnedValues.computeTimeoutMs((long) resume.configured)) {
-        // A hang is no sample, because a higher mean would postpone the other resumes' timeouts.
-        resume.consecutiveHangCount++;
-        if (resumes.stream().mapToInt(tier -> tier.consecutiveHangCount).sum() >= MIN_HANG_COUNT) {
-          resumes.stream()
-              .filter(tier -> tier.consecutiveHangCount > 0)
-              .forEach(Estimate::markHanging);
-        }
-      } else {
-        failures.addSample(1, 1);
-      }
-    }
+    pendingWorkers.values().stream()
+        .filter(lost -> lost.state() == PoolState.RESUMING)
+        .forEach(lost -> recordLostResume(lost, nowMs));
     pendingWorkers = stillPending;
     suspendEndMsByWorker.keySet().retainAll(stillPending.keySet());
   }
@@ -196,6 +181,22 @@ public final class DelayEstimator {
       failures.addSample(0, 1);
       resume.latestCompletedStartMs =
           Math.max(resume.latestCompletedStartMs, pending.stateSinceMs());
+    }
+  }
+
+  /** A hang is no sample, because a higher mean would postpone the other resumes' timeouts. */
+  private void recordLostResume(PoolWorker lost, long nowMs) {
+    Estimate resume = resumes.get(lost.findTierIndex(tiers));
+    long timeoutMs = LearnedValues.computeTimeoutMs((long) resume.configured);
+    Predicate<Estimate> hasNoLaterResume =
+        tier -> tier.latestCompletedStartMs < lost.stateSinceMs();
+    if (!hasNoLaterResume.test(resume) || nowMs - getResumeStartMs(lost) <= timeoutMs) {
+      failures.addSample(1, 1);
+    } else if (resume.value > timeoutMs) {
+      resume.markHanging();
+    } else if (++resume.consecutiveHangCount >= MIN_HANG_COUNT) {
+      // The cause may be common to all tiers, so an unused one must first pass its probes.
+      resumes.stream().filter(hasNoLaterResume).forEach(Estimate::markHanging);
     }
   }
 

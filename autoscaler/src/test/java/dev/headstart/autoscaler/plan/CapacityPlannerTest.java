@@ -52,6 +52,11 @@ class CapacityPlannerTest {
             .formatted(fastSeconds, fastPrice, slowSeconds));
   }
 
+  @Test
+  void holdsNoHeadroomInATierThatResumesAfterThePeak() {
+    assertThat(planLevels(configureTiers(5, 0.35, 36), BASELINE, QUIET)[1]).isEqualTo(630_000);
+  }
+
   /** Returns the longest wait on the design ramp, from cumulative counts in steps of 1 ms. */
   private static int simulateMaxWaitMs(
       double[] levels, double load, int rampSeconds, int... resumeSeconds) {

@@ -63,6 +63,9 @@ class CalibratorTest {
             "3 held",
             "would save");
     assertThat(calibration.getConfig().autoscaler().maxPeak()).isEmpty();
+    assertThat(runUnseenNight(Scenario.LONG_WARNING, calibration.getConfig()).contractHeld())
+        .as("a longer lead than any recorded one")
+        .isTrue();
   }
 
   @Test
