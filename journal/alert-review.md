@@ -25,8 +25,7 @@ warning. 24 missed 99% at 86a2b13b, and 13 at 2aa3eb5e. The fixes were made with
 - A second step from 350,000/s to 590,000/s in 5 s, 80 s after the goal (96.1%). The first step closes the alert.
 - Two identical goal events without ids within 15 s, followed by one cancellation.
 - A goal for a match without traffic, once the feed has named every live match (two traces).
-- After calibration, a lead outside the recorded range, also that of an event that was never recorded. With recorded leads of
-  about 55 s, leads of 30 s and 85 s got 93% to 95%. `calibrate` prints this risk.
+- After calibration with `--limit-leads` or a slow resume, [a lead outside the recorded range](calibration.md#leads-outside-the-recorded-range).
 
 ## Scorers
 

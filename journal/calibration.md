@@ -72,3 +72,19 @@ Release 0.2's calibration chose the cheapest fit to the recorded nights. On unse
 Counts were cached for every night, 40 MiB each. They are now read again for each run: 30 nights fit in a 128 MiB heap.
 
 Trained rivals used to get no margin, and `hedged` held 25 of 40 reference nights. With calibration's least margins it holds 38.
+
+## Leads outside the recorded range
+
+After recorded leads of about 55 s, leads of 30 s and 85 s got 93% to 95%. The same narrowing is why the reference night gained nothing.
+Fitted to seeds 7091 and 7092, it set `max_silence` to 45 s and `max_ramp` to 19 s. One of the three held-out nights then missed, which
+rejected the only candidate, and with it the 6.6% from disabling `var_review` and sentiment.
+
+| Option | Result |
+|---|---|
+| Never narrow a lead | With EC2's limits, `real-shapes` saves 18% instead of 34%, and costs about 74. |
+| Narrow only on request, except the shortest lead where no resume can meet it (kept) | The reference night's fit is accepted. `real-shapes` costs 59.0 on eight nights, against 58.2 with a shorter `max_lead` too. |
+| A second candidate that narrows no time at all (kept) | A rejected ramp no longer takes the choice of signals with it. It costs one more run per night if the two differ. |
+
+The exception is a real risk, which `calibrate` prints: with a 20 s resume, a burst that begins sooner than the recorded ones is partly refused.
+
+`min_ramp` also stays at or below the shortest recorded rise. Three linear 10 s ramps used to measure as 18 s, which a concave 10 s ramp exceeds.

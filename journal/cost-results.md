@@ -22,12 +22,6 @@ With workers 7.8 times as fast as `worker_rate`, nights cost up to 921,000 core-
 oversized reserve. That hold now applies only if the target is too small for the peak, and a reserve of over twice the target is
 trimmed after a minute. The default stays at 1,000/s, because one that is too high leaves the reserve short until traffic measures it.
 
-## A hanging tier: open
-
-One hung resume raises its tier's learned delay to 60 s, and with it the timeout of the others to about 130 s. Live, a second burst
-two minutes later was 63% on time, in two runs. Bounding the timeout by the delay of the tier that overtook them gave 100% in one run,
-but failed `LearnedStateTest.avoidsATierWhoseResumesHaveHung` and its own regression test, so it is not included.
-
 ## Release 0.2, without failovers
 
 Rivals had no margin here.

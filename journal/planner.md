@@ -112,3 +112,13 @@ shortest lead of all decides. Two other changes do, on `real-shapes` with EC2's 
 
 Each second of lead is worth 3.8 points there, which is why `plan` and `calibrate` price a longer one. Hill's estimator gave
 an earliest onset of 12.3 s from 18 values between 16 and 25 s. That counts the margin twice, since `min_lead` has its own.
+
+## Headroom in a slow tier
+
+With three tiers, seed 7130 missed with 91.5% on time. A 10 s concave ramp reached the ceiling, and a second match's burst kept the load
+there for 20 s. Each burst has its failover, so two stalls came 5 s apart. The reserve's headroom was in the 36 s tier, so 602 workers
+never drained the first backlog, and none would have replaced a lost machine.
+
+The headroom is now in a tier that resumes within the burst, for 0.23 points on five nights. Seed 7130 still misses, with 97.6%: the plan
+has room for one failover. With one tier it holds by 50 ms, because an idle hedge makes admission measure 100 ms more overhead, which adds
+11 workers. Planning with that overhead always would cost an estimated 0.3 points with tiers and 0.5 without, and was not done.
