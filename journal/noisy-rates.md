@@ -22,3 +22,7 @@ The load's hold uses half of that. Figures are `BurstTracker`'s mean load over t
 
 Two other measures of noise were rejected by reasoning. `RateDetector`'s is taken after the filter, which lowers it, and a Poisson model ignores batching.
 Above a deviation of about a third, the margin exceeds the rate, and a pause is no longer held.
+
+The test still failed, for two more reasons. The end of a one-interval spike counted as a pause at the mean of the last second, which included the spike:
+92/s was filled to 132/s for 3 s. A quiet match is now filled with its 4 s mean. And the spikes were the recorder's own: its new probes of
+used sequences carry 110 messages, which a broker that had not yet applied the sequence counted as demand, 560 to 600/s in all. They are now marked as reported.

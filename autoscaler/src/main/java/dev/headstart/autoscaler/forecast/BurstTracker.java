@@ -54,9 +54,10 @@ final class BurstTracker {
    */
   boolean addRate(double rate, boolean alerted, double ceiling, long nowMs) {
     double precedingRate = rates.getRate(4);
-    boolean maySpike =
-        phase != Phase.QUIET && lastRiseMs - onsetMs < MIN_BURST_DURATION_MS && !warned;
-    double maxLastingRate = maySpike ? onsetRate : Double.MAX_VALUE;
+    // The end of a spike is no pause, whether or not the spike was an onset.
+    boolean maySpike = lastRiseMs - onsetMs < MIN_BURST_DURATION_MS && !warned;
+    double maxLastingRate =
+        phase == Phase.QUIET ? precedingRate : maySpike ? onsetRate : Double.MAX_VALUE;
     double margin = noise.updateMargin(rate);
     double filteredRate = gaps.filterRate(rate, Math.min(rates.getRate(1), maxLastingRate), margin);
     dip.addRate(filteredRate, Math.min(rates.getRate(2), maxLastingRate), margin, nowMs);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import java.util.DoubleSummaryStatistics;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,5 +49,14 @@ class GapFilterTest {
       tracker.addRate(nowMs < 60_000 ? rate : 0, /* alerted= */ false, 600_000, nowMs);
     }
     assertThat(tracker.getLoad()).isGreaterThan(32_000);
+  }
+
+  @Test
+  void theEndOfASpikeBelowAnOnsetIsNoPause() {
+    BurstTracker tracker = new BurstTracker(10_000);
+    for (long nowMs = 0; nowMs < 65_000; nowMs += TrafficDigest.INTERVAL_MS) {
+      tracker.addRate(nowMs == 60_000 ? 3000 : 1000, /* alerted= */ false, 600_000, nowMs);
+    }
+    assertThat(tracker.getRates().getRate(4)).isEqualTo(1000);
   }
 }

@@ -57,7 +57,9 @@ final class RecordingBatchSender {
   /** Sends {@code body} to one broker after another, and returns the first status that is final. */
   private int sendUntil(IntPredicate isFinal, String producer, Batch batch, Body body)
       throws InterruptedException {
-    String path = "/v1/producers/" + producer + "/batches/" + batch.getContent().sequence();
+    // A broker that has not yet applied the sequence would count a conflicting body as demand.
+    String query = body == Body.CONFLICTING ? "?reported=true" : "";
+    String path = "/v1/producers/" + producer + "/batches/" + batch.getContent().sequence() + query;
     byte[] bytes =
         switch (body) {
           case MESSAGES -> batch.getContent().encodeBody();
