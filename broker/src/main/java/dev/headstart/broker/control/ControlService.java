@@ -133,8 +133,7 @@ public final class ControlService implements AutoCloseable {
     ControlClient client = service.client;
     StatusRoutes.registerRoutes(router, service.status, client);
     HistoryRoutes.registerRoutes(router, shards.getHistory(), service::getStatus);
-    EventRoute.registerRoute(
-        router, client, context.config().autoscaler(), shards.getHistory()::getTimeMs);
+    EventRoute.registerRoute(router, client, context.config(), shards.getHistory()::getTimeMs);
     new SettingsRoutes(context.config(), client, shards, service.retention).registerRoutes(router);
     replication.register(
         GroupId.Kind.CONTROL, (group, directory, snapshot) -> service.openReplica(group, snapshot));

@@ -12,6 +12,7 @@ import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.message.MatchEvent;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /** {@code POST /v1/events}. Events bypass admission, and are replicated before the 200. */
 final class EventRoute {
   private static final Logger LOG = LoggerFactory.getLogger(EventRoute.class);
-  static final int MAX_IDENTIFIER_LENGTH = 256;
+  // Characters that an identifier may have even if limits.max_identifier_size is lower.
+  private static final long MIN_LENGTH_LIMIT = 256;
   // A smaller time_ms, before the year 2001, is an offset or is in seconds.
   private static final long MIN_UNIX_TIME_MS = 1_000_000_000_000L;
 
@@ -41,15 +43,17 @@ final class EventRoute {
   static void registerRoute(
       HttpRouter router,
       ControlClient client,
-      AutoscalerConfig config,
+      HeadstartConfig headstart,
       LongSupplier clusterTimeMs) {
+    AutoscalerConfig config = headstart.autoscaler();
+    long maxLength = Math.max(MIN_LENGTH_LIMIT, headstart.limits().maxIdentifierSize().bytes());
     router.addRoute(
         "POST",
         "/v1/events",
         AccessRole.PRODUCE,
         request -> {
           Body body = request.parseJsonBody(Body.class);
-          MatchEvent event = createEvent(body);
+          MatchEvent event = createEvent(body, maxLength);
           config.signals().checkEventName(event.event());
           long nowMs = clusterTimeMs.getAsLong();
           long timeMs = body.timeMs() == null ? 0 : body.timeMs().asLong();
@@ -71,21 +75,21 @@ final class EventRoute {
         });
   }
 
-  private static MatchEvent createEvent(Body body) {
+  private static MatchEvent createEvent(Body body, long maxLength) {
     String match = requireField("match", "".equals(body.match()) ? null : body.match());
     String event = requireField("event", body.event());
-    checkLength("match", match);
-    checkLength("player", body.player());
-    checkLength("event", event);
+    checkLength("match", match, maxLength);
+    checkLength("player", body.player(), maxLength);
+    checkLength("event", event, maxLength);
     String id = body.id() == null ? "" : body.id().asText("");
-    checkLength("id", id);
+    checkLength("id", id, maxLength);
     return new MatchEvent(match, event, body.player(), id);
   }
 
-  private static void checkLength(String field, @Nullable String value) {
-    if (value != null && value.length() > MAX_IDENTIFIER_LENGTH) {
+  private static void checkLength(String field, @Nullable String value, long maxLength) {
+    if (value != null && value.length() > maxLength) {
       throw new ApiException(
-          400, "field \"" + field + "\" is longer than " + MAX_IDENTIFIER_LENGTH + " characters");
+          400, "field \"" + field + "\" is longer than " + maxLength + " characters");
     }
   }
 }

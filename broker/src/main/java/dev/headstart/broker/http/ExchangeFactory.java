@@ -83,9 +83,16 @@ record ExchangeFactory(
     }
   }
 
-  /** Without tokens, this is all that keeps a web page from writing to a loopback listener. */
+  /**
+   * Without tokens, this is all that keeps a web page from writing. Browsers send Sec-Fetch-Site
+   * only to HTTPS and loopback addresses; it is preferred because a proxy may rewrite Host.
+   */
   private static boolean isCrossOrigin(HttpRequest request) {
-    String site = request.headers().get("Sec-Fetch-Site", "none");
-    return !site.equals("none") && !site.equals("same-origin");
+    String site = request.headers().get("Sec-Fetch-Site");
+    if (site != null) {
+      return !site.equals("none") && !site.equals("same-origin");
+    }
+    String origin = request.headers().get(HttpHeaderNames.ORIGIN);
+    return origin != null && !origin.endsWith("://" + request.headers().get(HttpHeaderNames.HOST));
   }
 }

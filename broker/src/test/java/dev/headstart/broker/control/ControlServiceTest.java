@@ -80,6 +80,7 @@ class ControlServiceTest {
             .with("admission.ceiling", "10k/s")
             .with("autoscaler.signals.warning_events", "[goal, wicket, try]")
             .with("admission.refuse_over_capacity", "false")
+            .with("limits.max_identifier_size", "280B")
             .with("storage.min_free_disk", "0B");
     transport = resources.add(Transport.createForBroker(config.security(), 1));
     rpc = resources.add(RpcFixtures.startRpc(config, 0));
@@ -158,6 +159,12 @@ class ControlServiceTest {
         .filteredOn(match -> match.signals().getOrDefault("event", 0.0) > 0)
         .extracting(match -> match.match())
         .containsExactly("new");
+  }
+
+  @Test
+  void acceptsAnEventForTheLongestMatchOfAMessage() throws Exception {
+    String body = "{\"match\": \"" + "m".repeat(280) + "\", \"event\": \"goal\"}";
+    assertThat(sendRequest("POST", "/v1/events", body).statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -294,4 +294,19 @@ class HttpServerTest {
             server.sendPut("/length/n", new byte[0], "Sec-Fetch-Site", "same-origin").statusCode())
         .isEqualTo(200);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "http://localhost:7400, 200",
+    "http://localhost:8000, 403",
+    "https://tv.example.com, 403",
+    "null, 403"
+  })
+  void comparesOriginWithHostWithoutFetchMetadata(String origin, String status) throws Exception {
+    try (RawConnection connection = server.openConnection()) {
+      connection.sendText(
+          "PUT /length/n HTTP/1.1\r\nHost: localhost:7400\r\nOrigin: " + origin + "\r\n\r\n");
+      assertThat(connection.readJsonResponse()).startsWith("HTTP/1.1 " + status);
+    }
+  }
 }
