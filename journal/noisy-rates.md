@@ -21,7 +21,7 @@ The load's hold uses half of that. Figures are `BurstTracker`'s mean load over t
 | Batches that shift between intervals, 26% | 1.00; 0.4 | 1.12; 11.0 | 1.00; 0.4 |
 
 Two other measures of noise were rejected by reasoning. `RateDetector`'s is taken after the filter, which lowers it, and a Poisson model ignores batching.
-Above a deviation of about a third, the margin exceeds the rate, and a pause is no longer held.
+Above a deviation of about a third, the margin exceeds the rate, which hid every pause until a [review](output-and-pause-review.md).
 
 The test still failed, for two more reasons. The end of a one-interval spike counted as a pause at the mean of the last second, which included the spike:
 92/s was filled to 132/s for 3 s. A quiet match is now filled with its 4 s mean. And the spikes were the recorder's own: its new probes of

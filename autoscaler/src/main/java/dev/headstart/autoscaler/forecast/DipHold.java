@@ -10,6 +10,9 @@ package dev.headstart.autoscaler.forecast;
 final class DipHold {
   // A decay with a half-life of 5 s falls to this share of its 2 s mean.
   private static final double DIP_RATIO = 0.85;
+  private static final double RECOVERY_RATIO = (1 + DIP_RATIO) / 2;
+  // Frequent flushes have a noise margin above their rate, which would hide a complete pause.
+  private static final double MAX_MARGIN_OF_RATE = 0.9;
 
   private double heldRate;
   private long startMs;
@@ -23,11 +26,13 @@ final class DipHold {
    */
   void addRate(double rate, double meanRate, double noiseMargin, long nowMs) {
     // A needless hold costs little, so half of the margin is enough.
-    boolean falling = rate < Math.min(DIP_RATIO * meanRate, meanRate - noiseMargin / 2);
-    if (heldRate == 0 && falling && !wasFalling) {
-      heldRate = meanRate;
+    double margin = Math.min(noiseMargin / 2, MAX_MARGIN_OF_RATE * meanRate);
+    boolean falling = rate < Math.min(DIP_RATIO * meanRate, meanRate - margin);
+    // A hold that began with noise is renewed, or else it could expire during a pause.
+    if (falling && !wasFalling && meanRate >= RECOVERY_RATIO * heldRate) {
+      heldRate = Math.max(heldRate, meanRate);
       startMs = nowMs;
-    } else if (Math.min(rate, meanRate) >= (1 + DIP_RATIO) / 2 * heldRate
+    } else if (Math.min(rate, meanRate) >= RECOVERY_RATIO * heldRate
         || nowMs - startMs > GapFilter.MAX_GAP_MS) {
       heldRate = 0;
     }

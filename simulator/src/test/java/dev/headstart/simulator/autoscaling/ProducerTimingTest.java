@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Producers that pause or flush, with an unchanged demand. */
 class ProducerTimingTest {
@@ -58,6 +59,25 @@ class ProducerTimingTest {
 
     assertThat(report.timeline().subList(79, 100)).allMatch(row -> row.hot() >= 500);
     assertThat(report.totals().late()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 400, 500, 600, 750})
+  void aPauseBetweenFrequentFlushesKeepsTheFleet(int periodMs) throws IOException {
+    Report report =
+        simulateRates(
+            170,
+            MatchEventType.GOAL,
+            25,
+            timeMs ->
+                timeMs % periodMs != 0 || (timeMs >= 140_000 && timeMs < 143_000)
+                    ? 0
+                    : (40_000.0 + 23 * Math.min(20_000, Math.max(0, timeMs - 45_000)))
+                        * periodMs
+                        / STEP_MS);
+
+    assertThat(report.timeline().subList(130, 160).stream().map(TimelineRow::hot))
+        .allMatch(hotCount -> hotCount >= 490);
   }
 
   @ParameterizedTest
