@@ -84,7 +84,13 @@ rejected the only candidate, and with it the 6.6% from disabling `var_review` an
 | Never narrow a lead | With EC2's limits, `real-shapes` saves 18% instead of 34%, and costs about 74. |
 | Narrow only on request, except the shortest lead where no resume can meet it (kept) | The reference night's fit is accepted. `real-shapes` costs 59.0 on eight nights, against 58.2 with a shorter `max_lead` too. |
 | A second candidate that narrows no time at all (kept) | A rejected ramp no longer takes the choice of signals with it. It costs one more run per night if the two differ. |
+| Also allow `max_silence` where 16 or more warnings all last until their onset (kept) | It does not depend on the lead there, and saves about 22% on `independent-night`. |
 
-The exception is a real risk, which `calibrate` prints: with a 20 s resume, a burst that begins sooner than the recorded ones is partly refused.
+Both exceptions are real risks, which `calibrate` prints: a burst that begins sooner than the recorded ones with a 20 s resume, and
+the first text warning that fades.
+
+On two nights of `independent-night` (of seeds 1091 to 1093), every burst also had an event. That fit disabled keywords, and missed
+the third night. Only sentiment can now be redundant; keywords are disabled only if they preceded at most a quarter of the bursts.
+Exempting them from redundancy alone was not enough: under a quarter of their firings were hits, so they also counted as unrelated.
 
 `min_ramp` also stays at or below the shortest recorded rise. Three linear 10 s ramps used to measure as 18 s, which a concave 10 s ramp exceeds.

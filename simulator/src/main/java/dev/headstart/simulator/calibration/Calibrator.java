@@ -131,7 +131,7 @@ public final class Calibrator {
     Duration earliestOnset = base.autoscaler().minLead().minus(base.autoscaler().maxRamp());
     return base.listWarmTiers().get(0).resume().compareTo(earliestOnset) > 0
         ? Narrowing.SHORTEST_LEAD
-        : Narrowing.RAMPS;
+        : Narrowing.SHAPES;
   }
 
   private Candidate addCandidate(Method method, HeadstartConfig config) {

@@ -24,6 +24,7 @@ final class LimitEstimator {
   private static final double SHARE_MARGIN = 0.5;
   private static final double SILENCE_MARGIN = 0.5;
   private static final double MIN_SILENCE_S = 5;
+  private static final int MIN_SUSTAINED_COUNT = 16;
   // Rate noise makes a ramp look steeper, and its peak earlier, than it is.
   private static final double NOISE_TOLERANCE = 0.25;
   private static final double TEXT_DETECTION_S = 2;
@@ -100,7 +101,7 @@ final class LimitEstimator {
         Math.min(
             Math.max(
                 toSeconds(autoscaler.minRamp()),
-                narrowing.includes(Narrowing.RAMPS) ? shortestRiseS : 0),
+                narrowing.includes(Narrowing.SHAPES) ? shortestRiseS : 0),
             estimateLowerLimit(
                 bursts.stream().mapToDouble(warned -> measureRampS(warned.burst(), config)),
                 toSeconds(autoscaler.minRamp()),
@@ -226,25 +227,30 @@ final class LimitEstimator {
   /** Ends a text alert soon after its signal where every real one lasted until near its onset. */
   private static HeadstartConfig applySilence(
       HeadstartConfig config, List<WarnedBurst> bursts, Narrowing narrowing) {
-    DoubleStream silences =
+    double[] silences =
         bursts.stream()
             .flatMapToDouble(
                 warned ->
                     selectTextWarnings(warned).warnings().stream()
                         .mapToDouble(warning -> warned.burst().onsetS() - warning.endS())
                         .min()
-                        .stream());
+                        .stream())
+            .map(seconds -> Math.max(MIN_SILENCE_S, seconds))
+            .toArray();
+    // The silence after a warning that fades grows with its lead. After a sustained one it does
+    // not.
+    boolean sustained =
+        silences.length >= MIN_SUSTAINED_COUNT
+            && DoubleStream.of(silences).allMatch(seconds -> seconds == MIN_SILENCE_S);
     AutoscalerConfig autoscaler = config.autoscaler();
     Duration alertDuration = autoscaler.maxLead().minus(autoscaler.getShortestRise());
     double configuredS = toSeconds(autoscaler.signals().maxSilence().orElse(alertDuration));
     double silenceS =
         Math.max(
-            narrowing.includes(Narrowing.ALL_LEADS) ? 0 : configuredS,
-            estimateUpperLimit(
-                silences.map(seconds -> Math.max(MIN_SILENCE_S, seconds)),
-                configuredS,
-                SILENCE_MARGIN,
-                0));
+            narrowing.includes(sustained ? Narrowing.SHAPES : Narrowing.ALL_LEADS)
+                ? 0
+                : configuredS,
+            estimateUpperLimit(DoubleStream.of(silences), configuredS, SILENCE_MARGIN, 0));
     return config.with(
         "autoscaler.signals.max_silence",
         silenceS < toSeconds(alertDuration) ? formatSeconds(silenceS) : "");

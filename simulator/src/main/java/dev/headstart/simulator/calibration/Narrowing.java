@@ -3,7 +3,8 @@ package dev.headstart.simulator.calibration;
 /** Which configured times a fit may narrow to the recorded ones. Each includes the earlier ones. */
 enum Narrowing {
   NONE,
-  RAMPS,
+  /** The shapes of ramps and text warnings. */
+  SHAPES,
   SHORTEST_LEAD,
   ALL_LEADS;
 

@@ -46,7 +46,7 @@ final class SignalEvidence {
       SignalWorth worth = measureWorth(signal, selected);
       if (worth.shouldEnable()) {
         selected.add(signal);
-      } else if (worth.shouldDisable() && burstCount >= SampleBounds.MIN_SAMPLE_COUNT) {
+      } else if (worth.shouldDisable(burstCount) && burstCount >= SampleBounds.MIN_SAMPLE_COUNT) {
         selected.remove(signal);
       }
     }

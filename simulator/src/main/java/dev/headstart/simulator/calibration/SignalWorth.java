@@ -15,18 +15,19 @@ record SignalWorth(
   private static final int MIN_NEEDED_COUNT = 2;
 
   /** Returns whether there is enough evidence that the signal only adds false alarms. */
-  boolean shouldDisable() {
-    boolean unrelated = firingCount >= MIN_FIRING_COUNT && !exceedsChance();
-    boolean redundant = RecordedWarning.isTextSignal(signal) && hitCount >= MIN_REDUNDANT_HIT_COUNT;
+  boolean shouldDisable(int burstCount) {
+    // A signal with many false alarms still works if it preceded many of the bursts.
+    boolean unrelated =
+        firingCount >= MIN_FIRING_COUNT
+            && hitCount <= MAX_CHANCE_HIT_SHARE * Math.min(firingCount, burstCount);
+    // The keyword test includes the sentiment, and is the only cover for a burst without an event.
+    boolean redundant =
+        signal.equals(RecordedWarning.SENTIMENT) && hitCount >= MIN_REDUNDANT_HIT_COUNT;
     return neededCount == 0 && (unrelated || redundant);
   }
 
   /** Returns whether there is enough evidence to enable the signal. */
   boolean shouldEnable() {
-    return neededCount >= MIN_NEEDED_COUNT && exceedsChance();
-  }
-
-  private boolean exceedsChance() {
-    return hitCount > MAX_CHANCE_HIT_SHARE * firingCount;
+    return neededCount >= MIN_NEEDED_COUNT && hitCount > MAX_CHANCE_HIT_SHARE * firingCount;
   }
 }

@@ -105,7 +105,7 @@ class LimitEstimatorTest {
       addBurst(index % 2 == 0 ? 35 : 60, 600_000);
     }
 
-    AutoscalerConfig config = estimateLimits(Narrowing.RAMPS);
+    AutoscalerConfig config = estimateLimits(Narrowing.SHAPES);
 
     assertThat(config.minLead()).hasSeconds(30);
     assertThat(config.maxRamp()).hasSeconds(20);
@@ -115,6 +115,34 @@ class LimitEstimatorTest {
     assertThat(config.minRamp()).as("the recorded duration of a ramp").hasSeconds(15);
     assertThat(estimateLimits(Narrowing.NONE)).isEqualTo(AutoscalerConfig.DEFAULTS);
     assertThat(estimateLimits(Narrowing.SHORTEST_LEAD).minLead().toSeconds()).isGreaterThan(40);
+  }
+
+  @Test
+  void limitsTheSilenceByDefaultOnlyIfManyWarningsAllLastUntilTheOnset() {
+    for (int index = 0; index < 16; index++) {
+      assertThat(estimateLimits(Narrowing.SHAPES).signals().maxSilence()).isEmpty();
+      addWarning(RecordedWarning.KEYWORD, 40, 0.1);
+      addBurst(35, 600_000);
+    }
+    assertThat(estimateLimits(Narrowing.SHAPES).signals().maxSilence()).isPresent();
+
+    addWarning(RecordedWarning.KEYWORD, 25, 0.1);
+    addBurst(35, 600_000);
+    assertThat(estimateLimits(Narrowing.SHAPES).signals().maxSilence()).isEmpty();
+  }
+
+  @Test
+  void keepsKeywordsAlthoughAnEventAlsoAnnouncedEveryBurst() {
+    for (int index = 0; index < 20; index++) {
+      for (int decoy = 0; decoy < 5; decoy++) {
+        addWarning(RecordedWarning.KEYWORD, 9, 0.1);
+      }
+      addWarning("goal", 0, 0);
+      warnings.add(new RecordedWarning("m1", RecordedWarning.KEYWORD, nowS, nowS + 9, true, 0.1));
+      addBurst(35, 600_000);
+    }
+
+    assertThat(estimateLimits().signals().keywordVelocity()).isTrue();
   }
 
   @Test
