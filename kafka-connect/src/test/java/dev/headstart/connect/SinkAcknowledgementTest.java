@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -56,7 +57,8 @@ class SinkAcknowledgementTest {
     server.start();
     String address = "127.0.0.1:" + server.getAddress().getPort();
     HeadstartSinkTask task = new HeadstartSinkTask();
-    try {
+    // A request in Kafka's protocol would block the HTTP server's only thread.
+    try (ServerSocket silentKafka = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       task.initialize(
           (SinkTaskContext)
               Proxy.newProxyInstance(
@@ -74,7 +76,7 @@ class SinkAcknowledgementTest {
               "headstart.shadow",
               String.valueOf(allowsShadow),
               "headstart.lag.consumer.bootstrap.servers",
-              address));
+              "127.0.0.1:" + silentKafka.getLocalPort()));
       task.open(List.of(PARTITION));
       task.put(
           List.of(
