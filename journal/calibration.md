@@ -94,3 +94,6 @@ the third night. Only sentiment can now be redundant; keywords are disabled only
 Exempting them from redundancy alone was not enough: under a quarter of their firings were hits, so they also counted as unrelated.
 
 `min_ramp` also stays at or below the shortest recorded rise. Three linear 10 s ramps used to measure as 18 s, which a concave 10 s ramp exceeds.
+
+With training seeds 9091 to 9093, `real-shapes` with EC2's limits cost 71.9 instead of 59. Sentiment had fired five times, too rarely to be
+disabled, and any text signal makes the plan allow 3 s for detection. It is now disabled together with keywords, unless a burst needed it.

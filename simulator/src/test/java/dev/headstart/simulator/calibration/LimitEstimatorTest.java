@@ -146,6 +146,18 @@ class LimitEstimatorTest {
   }
 
   @Test
+  void disablesARareSentimentTogetherWithKeywordsThatPrecedeNoBurst() {
+    for (int index = 0; index < 8; index++) {
+      addWarning(RecordedWarning.KEYWORD, 9, 0.1);
+      addWarning("goal", 0, 0);
+      addBurst(20, 600_000);
+    }
+
+    assertThat(estimateLimits().signals().keywordVelocity()).isFalse();
+    assertThat(estimateLimits().signals().sentiment()).isFalse();
+  }
+
+  @Test
   void disablesNoSignalWithoutBursts() {
     for (int index = 0; index < 20; index++) {
       addWarning("goal", 0, 0);
