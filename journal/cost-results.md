@@ -2,19 +2,57 @@
 
 The current figures are in [cost.md](../docs/cost.md). All are simulated, in % of `static`.
 
-## Why 0.3 misses its cost targets
+## The reference night's bill
 
-| Target | Measured | Cause |
+Seeds 1001 to 1008 at 9f7644fb. Each second's hot workers beyond the load are charged to one cause, by the ground truth.
+
+| Cause | Points | Seconds | Avoidable |
+|---|---|---|---|
+| Brokers, the reserve at the warm price, opening cold starts | 13.9 | | No |
+| Scoring | 8.6 | | No |
+| Decoys that are drawn like warnings | 6.3 | 849 | No |
+| Real alerts, and rises | 4.4 | 651 | No |
+| `var_review` | 2.7 | 373 | By calibration |
+| Sentiment drifts, off-topic decoys, near misses, spam | 2.3 | 343 | Partly, by the detectors |
+| Alerts in tails | 0.9 | 126 | By the detectors |
+| Alerts that outlast a small burst | 0.7 | 117 | No: a larger burst may follow |
+| The quiet level, headroom in tails, the rest | 1.1 | | Little |
+| Total | 40.9 | | |
+
+Alerts last about 2,600 s, so ten workers of the hedge cost 0.45 points. Room for a failover costs 3.7 of the 11.2 points above the floor
+of 29.7, and the three avoidable rows 5.9. No change to the planner was found that gains over 0.5 points without spending a margin:
+
+| Option | Result | Why not |
 |---|---|---|
-| Reference night, 40 | 43.1 | Room for a failover costs 3.9 points. On one development night, alerts in burst tails and confirmed off-topic decoys cost an estimated 3.5. |
-| Calibrated, 37 | 43.1 | The fit saved 6% on its three nights, but missed one when fitted without it, so the defaults stayed. On development seeds it was accepted: 35.5 against 38.2 on two nights. |
-| Three tiers, 31 | 31.6 | Seed 7130 also missed: 600,000/s met 471,000/s of capacity. Not diagnosed. |
-| Real traces, 35 | 44.8 | The three without texts cost 36, with 146 workers hot for unwarned rises. In the others, keyword alerts held the hedge for 11% to 56% of the time. |
+| Plan for one stall, not 1.5 | 39.3, all eight held | Live, a failover in the steepest burst already gives a p99 of up to 1.9 s. |
+| Ignore the 100 ms of overhead that admission measures on an idle hedge | 0.3 points, estimated | Seed 7130 holds only with it. |
+| Begin an event's hedge 3 s later | 0.5 points, estimated | A feed's delay uses that time. |
 
-A smaller failover budget or `unwarned_rise` would lower these, and was not tried: both give up safety.
+## The real traces' bill
 
-Missed nights: `independent-night` 7138 and 7150; `held-out-night` 7103, 7111, 7122 and 7157. Each had a burst that met too few hot workers.
-`held-out-night` was run once. On six development nights of `independent-night`, calibration lowered 48.9 to 36.4, and all held.
+Without any alert (`policy: feedback`) they cost 35.4, so the target of 35 also needs a smaller cover for unwarned rises.
+
+| `unwarned_rise` | Cost | Held | Late messages |
+|---|---|---|---|
+| 0.25 (kept) | 35.4 | 8 | 0 |
+| 0.22 | 33.7 | 8 | 0 |
+| 0.20 | 32.5 | 8 | 31,000 |
+| 0.17 | 30.8 | 7 | 180,000 |
+
+These eight are the tuning set, and 0.2 missed one of seven unseen traces at 0.25, so the margin stays.
+
+## Earlier figures of 0.3
+
+At b6114928, on seeds from 7101 after training on 7091 to 7093. Parentheses give the nights held.
+
+| Traffic | Defaults | Calibrated | Missed seeds |
+|---|---|---|---|
+| 40 reference nights | 43.1 (40) | [Kept the defaults](calibration.md#leads-outside-the-recorded-range) | |
+| The same, three tiers | 31.6 (39) | | [7130](planner.md#headroom-in-a-slow-tier) |
+| 100 of `independent-night` | 50.4 (98) | | 7138, 7150 |
+| 100 of `held-out-night` | 58.6 (96) | | 7103, 7111, 7122, 7157 |
+| 20 of `real-shapes`, EC2's limits | 89.5 (20) | 57.9 (20) | |
+| Eight real traces | 44.8 (8) | 44.8 (8) | |
 
 ## A fast scorer with the default worker rate
 
