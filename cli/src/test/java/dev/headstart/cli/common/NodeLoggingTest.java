@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,13 +22,17 @@ import org.slf4j.LoggerFactory;
 class NodeLoggingTest {
   @Test
   void blockedStandardErrorStopsNoThreadAndTheGapIsReported() {
+    AtomicBoolean isPrepared = new AtomicBoolean();
     CompletableFuture<Void> unblocked = new CompletableFuture<>();
     ByteArrayOutputStream pipe =
         new ByteArrayOutputStream() {
           @Override
           @SuppressWarnings("UnsynchronizedOverridesSynchronized")
           public void write(byte[] bytes, int offset, int length) {
-            unblocked.join();
+            // Earlier, a thread of another test would block here while it holds the logger's lock.
+            if (isPrepared.get()) {
+              unblocked.join();
+            }
             super.write(bytes, offset, length);
           }
         };
@@ -35,6 +40,7 @@ class NodeLoggingTest {
     System.setErr(new PrintStream(pipe));
     try {
       new NodeOptions().prepareNode();
+      isPrepared.set(true);
       for (int index = 0; index < 2 * NonBlockingErrorStream.MAX_QUEUED_WRITES; index++) {
         LoggerFactory.getLogger(getClass()).warn("line {}", index);
       }
