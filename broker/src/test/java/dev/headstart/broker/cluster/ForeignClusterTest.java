@@ -21,9 +21,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Another cluster still runs, and this cluster's broker 2 takes the address of its broker 2. */
+@Tag("long")
 class ForeignClusterTest extends ClusterTestBase {
   private TestCluster foreign;
 

@@ -12,8 +12,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("long")
 class PartitionTest extends ClusterTestBase {
   @Test
   void othersReplaceALeaderThatIsCutOffInEitherDirection() throws Exception {

@@ -8,9 +8,11 @@ import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Overlaps moves with crashes, wipes and partitions, while several entries are in flight. */
+@Tag("long")
 class RandomFaultTest extends ClusterTestBase {
   private static final int BROKER_COUNT = 4;
 

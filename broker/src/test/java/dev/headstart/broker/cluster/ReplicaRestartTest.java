@@ -7,8 +7,10 @@ import dev.headstart.replication.ratis.RaftLogFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("long")
 class ReplicaRestartTest extends ClusterTestBase {
   @Test
   void failedSnapshotWriteIsRetriedWhileABrokerIsDown() throws Exception {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,7 @@ class SimulationCommandsTest {
   }
 
   @Test
+  @Tag("long")
   void calibrateWritesAConfigurationThatHoldsAndKeepsTheGivenSettings() throws IOException {
     runCommand("generate unwarned --output ~/night.jsonl");
     Files.delete(directory.resolve("night.truth.json"));
@@ -101,6 +103,7 @@ class SimulationCommandsTest {
   }
 
   @Test
+  @Tag("long")
   void compareRunsEachRivalThreeWays() throws IOException {
     runCommand("generate hot-key --output ~/trace.jsonl");
     assertThat(runCommand("compare ~/trace.jsonl --threads 2 --report ~/comparison.json")).isZero();
