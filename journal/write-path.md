@@ -52,7 +52,7 @@ consumer that reads stored blocks. Differences under about 10% are noise. Each r
 | A snapshot every second | 4.41, 69 | 4.60, 4.16, 170 | The 200 ms spikes remained, so large fsyncs are not their only cause. |
 | 1 ms between dispatcher cycles, rarer segment writes, 4 GC threads, no leak detection | 4.13, 66 | 4.93, 4.43, 165 | No gain. |
 
-Restricting C2 to the data path was not measured: its run lacked the directives file.
+Restricting C2 to the data path [costs more](compiler-options.md).
 
 The higher thresholds were meant for a restarted broker. On separate machines, together with the delayed commit index, they used 3.44 to 4.13 cores at 40,000/s against 2.45 to 3.00,
 probably because code stays in the slow profiling tier. With the leader killed they had 0, 10,496 and 7,218,378 late messages, the last at 19% steal. The delay alone was not run there.
