@@ -72,12 +72,14 @@ Largest lag of the ten beside the 100, in seconds, with the corrected benchmark.
 |---|---|---|---|
 | Default compilers | | 2.6 (29) | 0.13 (45), 0.0 (60) |
 | Only C1, as a slower machine | 4.1 (30) | 16.7 (8) | 0.0 (23) |
-| The host withheld 30 to 360 core-seconds a run | 20.6, 22.2 | 21.7 | 19.9 to 24.6 |
+| The host withheld 30 to 630 core-seconds a run | 20.6, 22.2 | 21.7 | 19.9 to 45.4, in 16 runs |
+| The same at 300,000/s | 20.1, 19.4 | 23.1, 20.7 | 20.9, 20.3, 13.6 |
 
 The two runs with default compilers precede a last change to when a stream flushes. The 28 paused readers were current within 10 s, in three of three runs.
 
-**The fix needs spare CPU.** In the last row the same work took at least half as much CPU time again, and the ten lagged about 14 s even alone, in e04face too.
-Most of that row's runs of a9698f2e had the options of [compiler-options.md](compiler-options.md); one without them was no better. A run with the pool but
+**The fix needs spare CPU.** In the last two rows the same work took at least half as much CPU time again, and the ten lagged 14 to 19 s even alone (e04face: 14).
+Many of the 16 runs missed the contract. Half had the inlining limits of [compiler-options.md](compiler-options.md), with no visible effect.
+The 100 still read about 20 million records, probably because a stream that is 4 s behind loses its priority over them. A run with the pool but
 without parallel ranges fell into that period, so their separate gains are unknown.
 
 With the uncorrected benchmark and other jobs on the brokers' cores, the pool lagged 2.0 and 13.3 s (the second under a profiler), against 11.2 and 0.2 before
