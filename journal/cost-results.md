@@ -2,6 +2,23 @@
 
 The current figures are in [cost.md](../docs/cost.md). All are simulated, in % of `static`.
 
+## Final figures of 0.3
+
+At 06e64630, on seeds 9101 to 9140 with the held-out vocabulary. Each night's detector readings were recorded once and replayed for each
+setting; on seed 1001 a replay gave the same bill as a direct run.
+
+| Target | Measured | Worst | Held |
+|---|---|---|---|
+| Reference night, 40 | 41.06 | 46.1 | 40 |
+| Calibrated, 37 | 38.52, without sentiment and `var_review` | 43.4 | 40 |
+| 55% of the rival (74.9 to hold all) | 54.8%; calibrated 51.4% | | |
+| Three tiers, 31 | 31.13 | 33.9 | 40 |
+| Real traces, 35 | 43.60 | 60.2 | 8 |
+
+`independent-night`, `held-out-night`, `real-shapes`, the calibrated real traces, the fast scorer and the sensitivity table were not rerun, and
+are those of b6114928. At 4ae8545a, `real-shapes` with EC2's limits cost 89.7 and, calibrated, 71.9 on seeds 9101 to 9120, which
+[7261d91e addresses](calibration.md#leads-outside-the-recorded-range). With training seeds 7091 to 7093 the new calibration cost 59.0 on eight nights.
+
 ## The reference night's bill
 
 Seeds 1001 to 1008 at 9f7644fb. Each second's hot workers beyond the load are charged to one cause, by the ground truth.
