@@ -67,3 +67,13 @@ cost 35.4%, already above the target. As a check, new words were added to 35% of
 | A leak that grows with the noise floor | 24.8% | 29 |
 
 All misses are in the three traces with only a few texts a second. **There the new tests are less sensitive than the pooled one.**
+
+## Results
+
+| Target | Result |
+|---|---|
+| At most 1 failed burst in 500 on new seeds | **Missed**: 5 of 608 (seeds 5001 to 5152, tweets that the search had not used). The run was planned for 250 seeds, and stopped for lack of time. On the first 148 bursts, the pooled test failed 3 and these tests 1. |
+| Fewer lines and constants than in 0.2 | **Missed**: 7,425 lines and 233 constants, against 6,871 and 233. |
+
+Four of the five failures had a small rise drawn as their distraction, which was not diagnosed. The failures with warnings of 8% fell from
+15 to 13 of 96, in four forms. Weaker and stronger shares, and the sentiment form, were not run again.
