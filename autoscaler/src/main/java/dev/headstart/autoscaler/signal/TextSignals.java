@@ -150,11 +150,19 @@ public final class TextSignals {
             config.noiseMargin() * Math.max(0, noiseFloor.getShare() - TOLERATED_NOISE_FLOOR));
     Thresholds thresholds =
         new Thresholds(config.minKeywordShare(), config.warningShare(), noise, 1);
-    // A slower test that fires for a confirmed topic would only prolong its alert.
-    boolean known =
-        (burstRising || topicIntervalCount > TextHistory.MIN_LAG_INTERVALS)
-            && streamFirings(againstBaseline).anyMatch(TextFiring::confirmed);
+    // A slower test that fires for a confirmed topic would only prolong its alert. Outside a burst,
+    // the other signal may be a second warning, which the context would absorb before its test.
+    List<SignalKind> confirmedSignals =
+        streamFirings(againstBaseline)
+            .filter(TextFiring::confirmed)
+            .map(TextFiring::signal)
+            .toList();
     for (TopicDetector detector : againstBaseline.values()) {
+      boolean known =
+          burstRising
+              ? !confirmedSignals.isEmpty()
+              : topicIntervalCount > TextHistory.MIN_LAG_INTERVALS
+                  && confirmedSignals.contains(detector.subset.signal);
       boolean mayFire = (burstRising || !explained) && (!known || detector.getFiring().isPresent());
       detector.addTexts(texts, Reference.BASELINE, thresholds, mayFire, startMs);
     }

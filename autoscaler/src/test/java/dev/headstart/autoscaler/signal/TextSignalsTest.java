@@ -60,6 +60,17 @@ class TextSignalsTest {
     assertThat(sendTopic(topic, 0.3, 8)).anyMatch(TextFiring::confirmed);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8, 9, 10})
+  void confirmsASwingOfSentimentSoonAfterAConfirmedTopic(int delaySeconds) {
+    sendTexts(() -> createText("", 0) + drawMood(0.15), 100);
+    sendTexts(() -> createText("advert", 0.3) + drawMood(0.15), delaySeconds);
+    long swingMs = nowMs;
+    assertThat(sendTexts(() -> createText("advert", 0.3) + drawMood(0.32), 12))
+        .filteredOn(firing -> firing.signal() == SignalKind.SENTIMENT && firing.confirmed())
+        .anyMatch(firing -> firing.startMs() < swingMs + 3000);
+  }
+
   @Test
   void detectsAWarningInNewWordsJustAfterAPeak() {
     sendTopic("", 0, 90);
@@ -228,6 +239,16 @@ class TextSignalsTest {
     }
     String topicWords = random.nextDouble() < share ? drawWords(topic, 12, 2) : "";
     return topicWords + drawWords("w", 3000, 5);
+  }
+
+  private String drawMood(double positiveShare) {
+    String[] words = {
+      "wonderful", "brilliant", "amazing", "great", "excellent", "fantastic", "superb", "best"
+    };
+    if (random.nextDouble() < positiveShare) {
+      return words[random.nextInt(words.length)];
+    }
+    return random.nextDouble() < 0.15 ? "terrible" : "";
   }
 
   /** Draws words whose ranks follow Zipf's law. */
