@@ -1,4 +1,4 @@
-# Review of parallel encoding, pauses and hanging tiers
+# Review of parallel encoding, pauses, hanging tiers and text tests
 
 A model that had written none of it read these changes against the guarantees.
 
@@ -20,6 +20,16 @@ Figures are `BurstTracker`'s load in an 8 s pause, on 81 flush patterns (periods
 | Capped at 90%, renewed (kept) | 0 | 0%; 7% | 1.01 |
 
 The cost is a load up to 14% too high when all producers flush together every 600 or 750 ms. A partial pause of such producers is still not held.
+
+**A confirmed topic blocked the other signal.** The [separate text tests](separate-text-tests.md) let no further test fire from 6 s after a confirmed firing, but the test against
+the context begins at 12 s, by when it has partly absorbed a warning. A swing of sentiment in 20% of the texts, 7 s or 9 s after a decoy in words, was never confirmed in 3 and 2 of
+10 runs. With `keyword_velocity` off, the unreported keyword firing also blocked a simultaneous gradual swing in 3 of 10. Outside a burst, a firing now blocks only its own signal's tests: 0 of 320 runs miss.
+The published cost and search figures predate this change. Reference night 2001 still costs under 40% of `static`.
+
+## Found and left
+
+- A test that fires within 5 s of another takes its start, so a real warning just after a decoy can expire up to 5 s early. Found by reading.
+- A fixture's match has at most 256 characters, although `limits.max_identifier_size` can allow more. It is refused explicitly.
 
 ## Changed tests
 
