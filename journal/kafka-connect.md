@@ -34,6 +34,25 @@ Three details keep the body a function of the records:
 `MessageForwarderTest` runs three competing tasks against a model of the broker, with crashes between shards. Its first run found that a 429 for an excluded
 record failed the task. Reading Connect's source found that its dead-letter reporter is not safe beside an offset commit, so reports run on the task's thread.
 
+## Rewinds
+
+A task that starts at offset 150, inside the last batch [100, 200), sends sequence 151. That is above the latest, so it got no 409 and repeated 50 messages.
+`MessageForwarderTest` reproduces it. Crashes, rebalances and zombies cannot cause it: Connect commits only a batch's end, a seek's target, which is a batch's start,
+or the position at assignment. An operator can, and so can a topic's retention if it is shorter than Headstart's, which the defaults of 7 days and 24 hours are not.
+
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Rebuild the last batch at every start | Up to 52 requests, and an ordinary restart would depend on records that may have expired, or on an unchanged transformation. |
+| An empty batch at the last record's sequence | It matches any record, so a recreated topic would be skipped silently. |
+| Commit a batch's end only after Headstart has stored that offset | A busy task would stop with saved batches uncommitted. They repeat if it stays stopped until Headstart forgets the producer. |
+| Store each committed offset in the background, as the sequence of a second producer | Chosen: `CommitWatermark`. |
+
+A task that starts below the watermark rebuilds the last batch, and fails if its records are gone. Each partition costs one more producer id, an empty batch at the start,
+and one for each commit that advances. Closing waits up to 2 s for the last. An offset inside a last batch that the watermark does not cover still repeats its rest.
+Closing that gap needs the end offset in the batch's registration, which is a stored format.
+
 ## Lag
 
 A refused partition waits in Kafka. The detectors then see only the admitted rate, and a warning only after the backlog: the failure that sampling at ingress exists to prevent.

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +34,10 @@ public final class HeadstartSinkTask extends SinkTask {
   /** A successor skips saved records anyway; frequent commits keep Kafka's lag metrics true. */
   private static final long COMMIT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private record Assignment(PartitionBuffer buffer, Future<?> forwarder) {}
+  private static final long CLOSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private record Assignment(
+      PartitionBuffer buffer, CommitWatermark watermark, Future<?> forwarder) {}
 
   private final TaskThreads threads = new TaskThreads();
   private final Map<TopicPartition, Assignment> assignments = new HashMap<>();
@@ -71,6 +75,7 @@ public final class HeadstartSinkTask extends SinkTask {
     for (TopicPartition partition : partitions) {
       PartitionBuffer buffer = new PartitionBuffer();
       String producerId = "kafka:" + producerPrefix + ":" + partition;
+      CommitWatermark watermark = new CommitWatermark(producerId, this::sendBatch, threads);
       TaskThreads.Loop forwarder =
           eventTopics.contains(partition.topic())
               ? new EventForwarder(producerId, buffer, connection, deadLetters)
@@ -79,9 +84,11 @@ public final class HeadstartSinkTask extends SinkTask {
                   buffer,
                   lagReporter.addPartition(partition),
                   this::sendBatch,
-                  deadLetters);
+                  deadLetters,
+                  watermark);
       assignments.put(
-          partition, new Assignment(buffer, threads.startLoop(partition.toString(), forwarder)));
+          partition,
+          new Assignment(buffer, watermark, threads.startLoop(partition.toString(), forwarder)));
     }
   }
 
@@ -114,11 +121,12 @@ public final class HeadstartSinkTask extends SinkTask {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     assignments.forEach(
         (partition, assignment) -> {
-          if (consumedOffsets.containsKey(partition)) {
-            assignment
-                .buffer()
-                .findSavedOffset()
-                .ifPresent(offset -> offsets.put(partition, new OffsetAndMetadata(offset)));
+          OptionalLong offset = assignment.buffer().findSavedOffset();
+          if (consumedOffsets.containsKey(partition) && offset.isPresent()) {
+            offsets.put(partition, new OffsetAndMetadata(offset.getAsLong()));
+            if (!eventTopics.contains(partition.topic())) {
+              assignment.watermark().startWrite(offset.getAsLong());
+            }
           }
         });
     return offsets;
@@ -126,10 +134,12 @@ public final class HeadstartSinkTask extends SinkTask {
 
   @Override
   public void close(Collection<TopicPartition> partitions) {
+    long deadlineNs = System.nanoTime() + CLOSE_TIMEOUT_NS;
     for (TopicPartition partition : partitions) {
       Assignment assignment = assignments.remove(partition);
       if (assignment != null) {
         assignment.forwarder().cancel(true);
+        assignment.watermark().awaitWrite(deadlineNs);
       }
       lagReporter.removePartition(partition);
       pausedPartitions.remove(partition);

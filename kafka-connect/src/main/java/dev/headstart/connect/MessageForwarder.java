@@ -42,6 +42,7 @@ final class MessageForwarder implements TaskThreads.Loop {
   private final DemandLedger demand;
   private final RequestSender sender;
   private final DeadLetterQueue deadLetters;
+  private final CommitWatermark watermark;
   private int maxCount = 512;
 
   MessageForwarder(
@@ -49,22 +50,31 @@ final class MessageForwarder implements TaskThreads.Loop {
       PartitionBuffer buffer,
       DemandLedger demand,
       RequestSender sender,
-      DeadLetterQueue deadLetters) {
+      DeadLetterQueue deadLetters,
+      CommitWatermark watermark) {
     this.producerId = producerId;
     this.buffer = buffer;
     this.demand = demand;
     this.sender = sender;
     this.deadLetters = deadLetters;
+    this.watermark = watermark;
   }
 
   @Override
   public void run() throws RequestRejectedException, InterruptedException, ExecutionException {
+    long minStartOffset = watermark.fetchOffset();
     while (true) {
       List<Entry> batch = selectBatch(buffer.peekEntries(1, maxCount, WAIT_TIMEOUT));
       if (batch.isEmpty()) {
         continue;
       }
       try {
+        if (batch.get(0).getOffset() < minStartOffset) {
+          // After a rewind into the latest batch, this batch's sequence is above the latest and
+          // would be accepted. Sequence 0 gets the 409 that names the latest batch.
+          minStartOffset = 0;
+          sender.sendRequest("PUT", formatTarget(producerId, 0), new byte[0]);
+        }
         saveNewBatch(batch);
       } catch (RequestRejectedException e) {
         buffer.setRefused(false);
@@ -107,7 +117,7 @@ final class MessageForwarder implements TaskThreads.Loop {
       throws RequestRejectedException, InterruptedException, ExecutionException {
     long sequence = ownSequence;
     for (long latest = latestSequence; ; ) {
-      if (latest > sequence) {
+      if (latest != sequence) {
         LOG.info(
             "{} continues at offset {}, which another task has reached", producerId, latest - 1);
         sequence = latest;
@@ -147,7 +157,7 @@ final class MessageForwarder implements TaskThreads.Loop {
       }
     }
     throw new ConnectException(
-        "the records from offset %d differ from the batch that producer %s saved there: the topic was recreated or compacted, or a transformation changed; check the connector's offsets, and change %s"
+        "the records from offset %d differ from the batch that producer %s saved there: the topic was recreated, truncated or compacted, or a transformation changed; check the connector's offsets, and change %s"
             .formatted(sequence - 1, producerId, HeadstartSinkConnector.PRODUCER_PREFIX));
   }
 
@@ -172,17 +182,20 @@ final class MessageForwarder implements TaskThreads.Loop {
   /** The dead letters precede the next batch, after which no task reads these records again. */
   private void saveBatch(List<Entry> batch, BatchBody body)
       throws RequestRejectedException, InterruptedException, ExecutionException {
-    String target =
-        "/v1/producers/"
-            + URLEncoder.encode(producerId, UTF_8).replace("+", "%20")
-            + "/batches/"
-            + getSequence(batch);
+    String target = formatTarget(producerId, getSequence(batch));
     boolean reported =
         demand.recordBatch(batch.get(0).getOffset(), batch.get(batch.size() - 1).getOffset() + 1);
     body.sendValidLines(
         lines -> sender.sendRequest("PUT", reported ? target + "?reported=true" : target, lines));
     deadLetters.writeRecords(batch, body.getErrorsByIndex());
     buffer.removeSavedEntries(batch.size());
+  }
+
+  static String formatTarget(String producerId, long sequence) {
+    return "/v1/producers/"
+        + URLEncoder.encode(producerId, UTF_8).replace("+", "%20")
+        + "/batches/"
+        + sequence;
   }
 
   /** Returns the longest prefix that has a possible length and fits {@link #MAX_BATCH_BYTES}. */

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -34,6 +35,7 @@ class HeadstartSinkTaskTest {
 
   private final HeadstartSinkTask task = new HeadstartSinkTask();
   private final Set<TopicPartition> pausedPartitions = new HashSet<>();
+  private final Set<String> requestPaths = ConcurrentHashMap.newKeySet();
   private HttpServer broker;
   private ServerSocket silentKafka;
   private volatile boolean refusing = true;
@@ -100,9 +102,22 @@ class HeadstartSinkTaskTest {
     assertThat(getCommittableOffsets()).isEmpty();
   }
 
+  @Test
+  void storesTheCommittedOffsetBeforeItClosesAPartition() throws InterruptedException {
+    task.put(List.of(createRecord(QUIET, "{\"match\": \"m1\", \"text\": \"goal\"}")));
+    pollUntil(() -> !getCommittableOffsets().isEmpty());
+
+    task.close(List.of(QUIET));
+
+    assertThat(requestPaths).contains("/v1/producers/kafka:sink:messages-1:end/batches/8");
+  }
+
   private void answerBatch(HttpExchange exchange) throws IOException {
-    exchange.getRequestBody().readAllBytes();
-    boolean refused = refusing && exchange.getRequestURI().getPath().contains(BURSTING.toString());
+    boolean isEmpty = exchange.getRequestBody().readAllBytes().length == 0;
+    String path = exchange.getRequestURI().getPath();
+    requestPaths.add(path);
+    // A broker never refuses an empty batch.
+    boolean refused = refusing && !isEmpty && path.contains(BURSTING.toString());
     byte[] body = (refused ? "{\"retry_after_ms\": 10}" : "{\"accepted\": 1}").getBytes(UTF_8);
     exchange.sendResponseHeaders(refused ? 429 : 200, body.length);
     exchange.getResponseBody().write(body);

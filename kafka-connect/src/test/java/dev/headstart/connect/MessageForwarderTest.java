@@ -21,6 +21,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs competing and crashing tasks against a model of a broker whose batches span two shards. */
 class MessageForwarderTest {
@@ -32,6 +34,7 @@ class MessageForwarderTest {
   private boolean injectsFaults = true;
   private long latestSequence;
   private String latestBody = "";
+  private long recordedEndOffset;
   private long committedOffset;
 
   @Property(seed = "16", tries = 15, shrinking = ShrinkingMode.OFF)
@@ -79,9 +82,47 @@ class MessageForwarderTest {
     assertThat(shards).flatMap(shard -> shard).hasSize(50);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5, 16, 17, 31, 32})
+  void repeatsNothingAfterARewind(long rewoundOffset) throws InterruptedException {
+    injectsFaults = false;
+    appendAndForwardBatch(16);
+    appendAndForwardBatch(16);
+    committedOffset = rewoundOffset;
+
+    appendAndForwardBatch(16);
+
+    assertThat(shards.stream().flatMap(List::stream))
+        .containsExactlyInAnyOrderElementsOf(
+            log.stream().map(record -> (String) record.value()).toList());
+  }
+
+  @Test
+  void failsInsteadOfRepeatingTheRestOfATruncatedBatch() throws InterruptedException {
+    injectsFaults = false;
+    appendAndForwardBatch(16);
+    log.subList(0, 8).clear();
+    committedOffset = 0;
+
+    assertThatThrownBy(() -> appendAndForwardBatch(16)).hasMessageContaining("truncated");
+    assertThat(shards).flatMap(shard -> shard).hasSize(16);
+  }
+
+  @Test
+  void resumesAtTheCommittedOffsetWithoutReadingTheLastBatch() throws InterruptedException {
+    injectsFaults = false;
+    appendAndForwardBatch(16);
+    log.subList(0, 8).clear();
+
+    appendAndForwardBatch(16);
+
+    assertThat(shards).flatMap(shard -> shard).hasSize(32);
+  }
+
   /** One consumer of the partition, which reads the log at its own pace. */
   private final class Task {
     final PartitionBuffer buffer = new PartitionBuffer();
+    final CommitWatermark watermark;
     final Future<?> forwarder;
     final DeadLetterQueue deadLetters =
         new DeadLetterQueue(
@@ -92,6 +133,7 @@ class MessageForwarderTest {
     long nextOffset = committedOffset;
 
     Task(TaskThreads threads) {
+      watermark = new CommitWatermark("p", MessageForwarderTest.this::handleBatch, threads);
       forwarder =
           threads.startLoop(
               "task",
@@ -100,7 +142,18 @@ class MessageForwarderTest {
                   buffer,
                   new DemandLedger(),
                   MessageForwarderTest.this::handleBatch,
-                  deadLetters));
+                  deadLetters,
+                  watermark));
+    }
+
+    void commitOffset() {
+      buffer
+          .findSavedOffset()
+          .ifPresent(
+              offset -> {
+                committedOffset = offset;
+                watermark.startWrite(offset);
+              });
     }
 
     void pollRecords(int maxCount) {
@@ -113,6 +166,27 @@ class MessageForwarderTest {
       buffer.addRecords(records);
       records.forEach(record -> nextOffset = record.kafkaOffset() + 1);
       buffer.pollSeekOffset().ifPresent(offset -> nextOffset = offset);
+    }
+  }
+
+  /** Appends records, and runs a new task that polls them together, until they are committed. */
+  private void appendAndForwardBatch(int recordCount) throws InterruptedException {
+    long startOffset = log.isEmpty() ? 0 : log.get(log.size() - 1).kafkaOffset() + 1;
+    long endOffset = startOffset + recordCount;
+    for (long offset = startOffset; offset < endOffset; offset++) {
+      appendRecord(offset, formatMessage(String.valueOf(offset)));
+    }
+    long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    try (TaskThreads threads = new TaskThreads()) {
+      Task task = new Task(threads);
+      while (committedOffset < endOffset) {
+        assertThat(System.nanoTime()).isLessThan(deadlineNs);
+        threads.throwIfFailed();
+        task.pollRecords(log.size());
+        task.commitOffset();
+        TimeUnit.MICROSECONDS.sleep(100);
+      }
+      task.watermark.awaitWrite(deadlineNs);
     }
   }
 
@@ -130,7 +204,7 @@ class MessageForwarderTest {
         Task task = tasks.get(index);
         task.pollRecords(1 + random.nextInt(log.size() / 20));
         if (random.nextInt(10) == 0) {
-          committedOffset = task.buffer.findSavedOffset().orElse(committedOffset);
+          task.commitOffset();
         }
         if (task.forwarder.isDone()) {
           tasks.set(index, new Task(threads));
@@ -144,6 +218,10 @@ class MessageForwarderTest {
   private void handleBatch(String method, String target, byte[] bytes)
       throws RequestRejectedException, InterruptedException {
     long sequence = Long.parseLong(target.replaceAll(".*/|\\?.*", ""));
+    if (target.contains("%3Aend/")) {
+      registerEndOffset(sequence);
+      return;
+    }
     String body = new String(bytes, UTF_8);
     List<String> lines = body.lines().toList();
     if (lines.contains("invalid")) {
@@ -183,6 +261,16 @@ class MessageForwarderTest {
     } else if (sequence < latestSequence || !body.equals(latestBody)) {
       throw Rejections.create(409, Set.of(), latestSequence);
     }
+  }
+
+  private synchronized void registerEndOffset(long sequence)
+      throws RequestRejectedException, InterruptedException {
+    crashSometimes();
+    if (sequence < recordedEndOffset) {
+      throw Rejections.create(409, Set.of(), recordedEndOffset);
+    }
+    recordedEndOffset = sequence;
+    crashSometimes();
   }
 
   private synchronized void crashSometimes() throws InterruptedException {

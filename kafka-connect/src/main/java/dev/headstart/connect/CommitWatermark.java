@@ -1,0 +1,65 @@
+package dev.headstart.connect;
+
+import dev.headstart.client.RequestRejectedException;
+import dev.headstart.connect.MessageForwarder.RequestSender;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One partition's highest committed offset, which reveals a rewind of the consumer group. Headstart
+ * stores it as the latest sequence of a second producer, whose batches are empty.
+ */
+final class CommitWatermark {
+  private static final Logger LOG = LoggerFactory.getLogger(CommitWatermark.class);
+
+  private final String producerId;
+  private final RequestSender sender;
+  private final TaskThreads threads;
+  private long lastOffset;
+  private Future<?> lastWrite = CompletableFuture.completedFuture(null);
+
+  CommitWatermark(String messageProducerId, RequestSender sender, TaskThreads threads) {
+    this.producerId = messageProducerId + ":end";
+    this.sender = sender;
+    this.threads = threads;
+  }
+
+  /** Returns the stored offset, or 0. Unlike the other methods, this one is thread-safe. */
+  long fetchOffset() throws RequestRejectedException, InterruptedException {
+    return raiseOffset(0);
+  }
+
+  /** Stores {@code offset} in the background, so that an outage delays no commit. */
+  void startWrite(long offset) {
+    if (offset > lastOffset) {
+      lastOffset = offset;
+      lastWrite.cancel(true);
+      lastWrite = threads.startLoop(producerId, () -> raiseOffset(offset));
+    }
+  }
+
+  void awaitWrite(long deadlineNs) {
+    try {
+      lastWrite.get(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.warn("{} has not stored offset {}; a rewind may repeat messages", producerId, lastOffset);
+    }
+  }
+
+  /** Stores and returns the maximum of {@code offset} and the stored offset. */
+  private long raiseOffset(long offset) throws RequestRejectedException, InterruptedException {
+    try {
+      sender.sendRequest("PUT", MessageForwarder.formatTarget(producerId, offset), new byte[0]);
+      return offset;
+    } catch (RequestRejectedException e) {
+      return e.findLatestSequence().orElseThrow(() -> e);
+    }
+  }
+}
