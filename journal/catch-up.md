@@ -69,3 +69,18 @@ whole transfer. Parallel connections gained nothing for the log on a fast link. 
 One development run of the unchanged `broker-machines` at 600,000/s (beaee74) had no late message before the power loss on all brokers, although one
 broker had 20% CPU steal during the first partition. Each partitioned broker was ready 4 to 6 s after the heal. [fault-testing.md](fault-testing.md) has
 the independent runs.
+
+## A limit on yielding
+
+While live entries queue, `CatchUpThrottle` allows one append of about 256 KiB for each round trip, which includes the follower's fsync. That is below 20 MB/s once the
+round trip exceeds 13 ms. The follower then falls off the log, installs a snapshot and is throttled again, for as long as the queue lasts. This comes from
+reading, and the options were compared by reasoning; nothing was timed.
+
+| Option | Verdict |
+|---|---|
+| A fixed minimum rate | Some load exceeds any rate that protects live traffic. |
+| Widen the window whenever the lag grows | It would act in a burst's first seconds, which the throttle exists to protect. |
+| Five minutes of yielding for each catch-up, then the full window | Chosen. Five minutes is a judgement. |
+
+Only time spent yielding counts, so a broker that returns from a long outage still yields. The count restarts when the follower has synced to within 32 entries of the commit
+index, or under a new leader. A link that is slower than the log's growth still never catches up.

@@ -37,6 +37,6 @@ new leader opening a new feed. Feeds now outlive a short loss of leadership, so 
 - **A retry across the upgrade from 0.1 can still duplicate or lose keys that are not in NFC.** Marking such batches in their hash would detect the retry, but
   0.1 and 0.2 stored the same hash, so it would refuse 0.2's correct retries. It remains an upgrade step.
 - **Rewinding the Kafka sink into its last batch repeated that batch's rest.** Only an operator sets such an offset. [Fixed later](kafka-connect.md#rewinds).
-- `CatchUpThrottle` has no minimum rate. On a slow link, a replica may stay behind for as long as live entries queue.
+- `CatchUpThrottle` had no minimum rate. On a slow link, a replica could stay behind for as long as live entries queued. [Fixed later](catch-up.md#a-limit-on-yielding).
 
 The last one comes from reading, and was not reproduced.

@@ -325,6 +325,7 @@ final class PipelinedAppender extends LogAppenderBase {
             ? call.endIndex() - 1
             : Math.min(call.endIndex() - 1, reply.getFollowerCommit());
     syncedIndex = Math.max(syncedIndex, confirmedIndex);
+    catchUp.recordSyncedIndex(syncedIndex, getRaftLog().getLastCommittedIndex());
     if (syncedIndex >= initialNextIndex) {
       quorum.recordSyncedEntry(term, followerId);
     }
