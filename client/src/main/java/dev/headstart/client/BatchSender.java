@@ -66,16 +66,13 @@ public final class BatchSender {
     Failover failover = new Failover(transport, affinity, transport.config.retryTimeout());
     for (boolean isRetry = false; ; isRetry = true) {
       Response response = sendRequest(failover, request);
-      if (isAcknowledgement(response)) {
+      Acknowledgement acknowledgement = response.findAcknowledgement().orElse(null);
+      if (acknowledgement != null) {
         outcomeUnknown = false;
-        return new Outcome(response.getField("accepted").intValue(), null);
-      }
-      if (isShadowAnswer(response)) {
-        outcomeUnknown = false;
-        if (!transport.allowsShadow) {
+        if (acknowledgement.isShadow() && !transport.allowsShadow) {
           throw response.toException();
         }
-        return new Outcome(response.getField("observed").intValue(), null);
+        return new Outcome(acknowledgement.messageCount(), null);
       }
       IOException failure = response.toException();
       if (response.status == 409) {
@@ -97,7 +94,7 @@ public final class BatchSender {
         }
       }
       Response cancellation = cancelSequence(failover);
-      if (isAcknowledgement(cancellation) || isShadowAnswer(cancellation)) {
+      if (cancellation.findAcknowledgement().isPresent()) {
         outcomeUnknown = false;
         if (abandons) {
           return new Outcome(0, response.getField("reason").asText("unknown"));
@@ -124,14 +121,6 @@ public final class BatchSender {
       }
       delayRetry(failover, response);
     }
-  }
-
-  private static boolean isAcknowledgement(Response response) {
-    return response.isSuccess() && response.getField("accepted").isInt();
-  }
-
-  private static boolean isShadowAnswer(Response response) {
-    return response.status == 202 && response.getField("observed").isInt();
   }
 
   private static void delayRetry(Failover failover, Response refusal) throws IOException {

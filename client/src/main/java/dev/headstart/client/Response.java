@@ -3,6 +3,7 @@ package dev.headstart.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -31,8 +32,16 @@ final class Response {
 
   /** Returns a top-level field, which is a missing node if the body is not a JSON object. */
   JsonNode getField(String name) {
+    return parseJson(body).path(name);
+  }
+
+  Optional<Acknowledgement> findAcknowledgement() {
+    return isSuccess() ? Acknowledgement.parseBody(body) : Optional.empty();
+  }
+
+  static JsonNode parseJson(byte[] body) {
     try {
-      return MAPPER.readTree(body).path(name);
+      return MAPPER.readTree(body);
     } catch (IOException e) {
       return MAPPER.missingNode();
     }

@@ -1,10 +1,8 @@
 package dev.headstart.connect;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.headstart.client.Acknowledgement;
 import dev.headstart.client.RequestRejectedException;
 import dev.headstart.client.Role;
-import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +26,6 @@ import org.apache.kafka.connect.sink.SinkTask;
  */
 @SuppressWarnings("NullAway.Init") // Connect calls start() first.
 public final class HeadstartSinkTask extends SinkTask {
-  private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final long POLL_TIMEOUT_MS = 20;
 
   /** A successor skips saved records anyway; frequent commits keep Kafka's lag metrics true. */
@@ -162,22 +159,16 @@ public final class HeadstartSinkTask extends SinkTask {
   /** A 2xx from a shadow cluster or from another server must not advance the committed offset. */
   private void sendBatch(String method, String target, byte[] body)
       throws RequestRejectedException, InterruptedException {
-    JsonNode answer;
-    try {
-      answer = MAPPER.readTree(connection.sendRequest(method, target, body));
-    } catch (RequestRejectedException e) {
-      throw e;
-    } catch (IOException e) {
-      answer = MAPPER.missingNode();
-    }
-    if (answer.has("observed") && !allowsShadow) {
+    Acknowledgement acknowledgement =
+        Acknowledgement.parseBody(connection.sendRequest(method, target, body)).orElse(null);
+    if (acknowledgement == null) {
+      throw new ConnectException(
+          "the response to " + target + " is not an acknowledgement of a Headstart broker");
+    } else if (acknowledgement.isShadow() && !allowsShadow) {
       throw new ConnectException(
           "this is a shadow cluster, which saves no message; to mirror the topic to it, set "
               + HeadstartSinkConnector.SHADOW
               + "=true");
-    } else if (!answer.has("observed") && !answer.has("accepted")) {
-      throw new ConnectException(
-          "the response to " + target + " is not an acknowledgement of a Headstart broker");
     }
   }
 
