@@ -15,8 +15,12 @@ public enum LocalProfile {
   /** The ratio of the reference ceiling to the reference baseline. */
   public static final int REFERENCE_BURST_FACTOR = 15;
 
-  /** A low estimate for the default scorer; the controller measures the real rate. */
-  private static final int MODEL_RATE_PER_CORE = 500;
+  /**
+   * Sets {@link #MACHINE}'s {@code admission.ceiling} and initial {@code autoscaler.worker_rate}.
+   * It is far below the default scorer's rate; the controller learns that rate, but the ceiling
+   * stays.
+   */
+  private static final int MACHINE_RATE_PER_CORE = 500;
 
   /** Leaves most of each core to the brokers and the replayer. */
   private static final int DEMO_RATE_PER_CORE = 200;
@@ -29,7 +33,7 @@ public enum LocalProfile {
   private HeadstartConfig createBaseConfig(int coreCount) {
     return switch (this) {
       case MACHINE ->
-          createFleetConfig(Math.max(2, coreCount * 3 / 4), MODEL_RATE_PER_CORE)
+          createFleetConfig(Math.max(2, coreCount * 3 / 4), MACHINE_RATE_PER_CORE)
               .with("autoscaler.cold_start", "3s")
               .with("autoscaler.resume", "1s");
       case DEMO -> {
