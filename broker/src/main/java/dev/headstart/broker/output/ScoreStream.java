@@ -102,7 +102,7 @@ final class ScoreStream implements BodyStream {
       flushWriter(output.writer());
       startSmallReads(sink);
       writeResults();
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       abortStream(sink, e);
     }
   }
@@ -212,7 +212,8 @@ final class ScoreStream implements BodyStream {
         closeWriter();
         current.sink().finishBody();
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
+      // The JVM survives an OutOfMemoryError of direct memory. Continuing would skip records.
       abortStream(current.sink(), e);
     }
   }
