@@ -111,7 +111,8 @@ public final class Broker implements AutoCloseable {
     sampler.setHighestEpochSource(control::getHighestEpoch);
     sampler.setLeadershipVeto(failures::findRecentFailure);
     rpc.listen();
-    var unused = replication.getFailure().thenAccept(failure::complete);
+    var unused =
+        replication.getFailure().acceptEither(failures.getFatalFailure(), failure::complete);
     replication.start();
     HealthRoutes.registerRoutes(router, readinessChecks);
     DashboardRoutes.registerRoutes(router);

@@ -2,6 +2,8 @@ package dev.headstart.broker.server;
 
 import dev.headstart.core.net.LogThrottle;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ final class ThreadFailureMonitor implements AutoCloseable {
   private final Thread.@Nullable UncaughtExceptionHandler previousHandler =
       Thread.getDefaultUncaughtExceptionHandler();
   private final LogThrottle throttle = new LogThrottle();
+  private final CompletableFuture<Throwable> fatalFailure = new CompletableFuture<>();
   private final LongSupplier clockNs;
   private volatile @Nullable Failure latest;
 
@@ -43,12 +46,23 @@ final class ThreadFailureMonitor implements AutoCloseable {
         .map(Failure::description);
   }
 
+  /**
+   * Completes with the first {@link OutOfMemoryError}. ExitOnOutOfMemoryError does not cover direct
+   * memory, which can stay exhausted after the load has ended (journal/overlapping-faults.md).
+   */
+  CompletionStage<Throwable> getFatalFailure() {
+    return fatalFailure.minimalCompletionStage();
+  }
+
   @Override
   public void close() {
     Thread.setDefaultUncaughtExceptionHandler(previousHandler);
   }
 
   private void recordFailure(Thread thread, Throwable exception) {
+    if (exception instanceof OutOfMemoryError) {
+      fatalFailure.complete(exception);
+    }
     long nowNs = clockNs.getAsLong();
     String description =
         "its thread " + thread.getName() + " failed with " + exception.getClass().getSimpleName();

@@ -61,6 +61,16 @@ class ThreadFailureMonitorTest {
     assertThat(monitor.findRecentFailure()).isEmpty();
   }
 
+  @Test
+  void onlyAnOutOfMemoryErrorIsFatal() {
+    LoopGuard.runGuarded(ThreadFailureMonitorTest::throwError);
+    assertThat(monitor.getFatalFailure()).isNotDone();
+
+    Error error = new OutOfMemoryError("injected by the test");
+    LoopGuard.reportFailure(error);
+    assertThat(monitor.getFatalFailure()).isCompletedWithValue(error);
+  }
+
   private void waitUntilReportedTwice() throws InterruptedException {
     waitUntil(() -> monitor.findRecentFailure().isPresent());
     nowNs.addAndGet(ThreadFailureMonitor.VETO_DURATION_NS);

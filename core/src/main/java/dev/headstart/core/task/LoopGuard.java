@@ -53,7 +53,7 @@ public final class LoopGuard {
     return thread;
   }
 
-  private static void reportFailure(Throwable failure) {
+  public static void reportFailure(Throwable failure) {
     Thread thread = Thread.currentThread();
     thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
   }

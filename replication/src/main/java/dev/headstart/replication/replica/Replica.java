@@ -2,6 +2,7 @@ package dev.headstart.replication.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.headstart.core.task.LoopGuard;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.LogState;
 import dev.headstart.replication.RaftGuard;
@@ -331,6 +332,11 @@ public final class Replica implements AutoCloseable {
       LOG.error("The replica of {} failed and will restart", group, failure);
     }
     context.getCounter("failures", group).increment();
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof OutOfMemoryError) {
+        LoopGuard.reportFailure(cause); // Restarting only the node frees too little memory.
+      }
+    }
     stopNode(reason);
   }
 
