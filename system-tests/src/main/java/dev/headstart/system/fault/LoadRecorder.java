@@ -216,6 +216,7 @@ final class LoadRecorder implements AutoCloseable {
     Batch barrier = schedule.createBarrierBatch();
     while (!sender.sendBatch("recorder-barrier", barrier)) {
       Thread.sleep(200);
+      barrier = schedule.createBarrierBatch(); // A cancelled sequence cannot be used again.
     }
     while (!barrier.isDelivered()) {
       Thread.sleep(20);
