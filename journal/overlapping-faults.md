@@ -61,6 +61,36 @@ A separate script, which is not committed, checked a secured cluster at 7da78933
 positions were allowed or refused as documented, and a revoked token's stream closed after 1.0 s. A report counted exactly the 5,000 acknowledged
 messages, and was identical on each broker after all three were killed and one was wiped.
 
+## Repeated after the last fixes
+
+These runs start from 78268310, at a peak of 6,000/s, two at a time on ten shared cores. Brokers were often restarted before they were ready, so stalls
+reached 105 s, and the runs say nothing about the deadline. None reached `CatchUpThrottle`'s five-minute limit.
+
+| Scenario | Commit | Acknowledged | Violations |
+|---|---|---|---|
+| Seed 7 | f1f6287c | 978,216 | None |
+| Seed 8, four brokers | f1f6287c | 419,139 | None |
+| Seed 9 | a342fa24 | 631,238 | None |
+| Seed 10, four brokers | a342fa24 | 782,102 | None |
+| Seed 13's faults, with `replay full-scale` through the Java client | f1f6287c | 424,403 | None in its audit; 15 of 24 windows missed the contract |
+| `direct-memory` | 78268310 | 182,140 | `PROGRESS`, `NO_LOSS` |
+| The same | f1f6287c | 366,243 | `PROGRESS`, `EXPLICIT_REFUSAL` |
+| The same | a342fa24 | 323,363 | None; one broker exited and was restarted |
+
+During seeds 7 to 10, a program that is not committed read random ranges as JSON Lines and events, with gzip, zstd, filters and pauses. All 40.7 million
+records equalled a contiguous read, and none was missing.
+
+`direct-memory` lowers direct memory from 1 GiB to 128 MiB, and stalls 200 consumers. With the default, exhaustion needs [about 500](operator-promises.md),
+twice `limits.max_consumers`.
+
+1. **A scores response could omit records**, because the stream continued after an `OutOfMemoryError`. This was found by reading. `ScoreStreamTest`
+   reproduces it; no run's reader saw a gap. Commit f1f6287c aborts the response.
+2. **Replicas stayed down after the consumers had left.** The memory remained allocated, probably in Netty's pool, and a replica's restart needs 15 MiB.
+   A shard had no leader for the run's last three minutes. `NO_LOSS` counted 160 unread messages, all acknowledged in the 0.4 s before that shard stopped; the
+   disks were not inspected. Since a342fa24 the broker exits, as it does without heap.
+3. **The recorder resent a barrier batch that it had cancelled**, and reported the correct 409 as `EXPLICIT_REFUSAL`. Commit dce02606 uses a new sequence.
+   All runs above used the earlier recorder.
+
 ## Running a scenario
 
 `Promise` in `dev.headstart.system.fault` lists the rules. `FaultCheckCommand generate SEED` prints a scenario with random overlapping faults.
