@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler.forecast;
 
+import dev.headstart.autoscaler.signal.TextSignals;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import java.util.HashSet;
 import java.util.List;
@@ -16,7 +17,6 @@ final class EventRouter {
   private static final int MAX_SILENT_IDS_PER_MATCH = 4;
   // If a fifth of a feed's warnings are for live matches, this many miss them all 1% of the time.
   private static final int MAX_UNEXPLAINED_WARNING_COUNT = 20;
-  private static final long SAME_INCIDENT_MS = 5000;
   private static final long FEED_IDLE_TIMEOUT_MS = 3_600_000;
 
   private final Set<String> namedMatches = new HashSet<>();
@@ -45,7 +45,7 @@ final class EventRouter {
       if (silentMatches.size() <= maxSilentCount) {
         silentMatches.add(silentMatch);
       }
-      if (warningCount == 0 || nowMs - lastWarningMs > SAME_INCIDENT_MS) {
+      if (warningCount == 0 || nowMs - lastWarningMs > TextSignals.SAME_INCIDENT_MS) {
         warningCount++;
         lastWarningMs = nowMs;
       }

@@ -3,6 +3,7 @@ package dev.headstart.autoscaler.forecast;
 import dev.headstart.autoscaler.feedback.SignalStatistics;
 import dev.headstart.autoscaler.signal.SignalKind;
 import dev.headstart.autoscaler.signal.TextFiring;
+import dev.headstart.autoscaler.signal.TextSignals;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.SignalsConfig;
 import dev.headstart.core.message.MatchEvent;
@@ -23,12 +24,13 @@ import java.util.function.Predicate;
  */
 final class MatchAlert {
   private static final int MAX_WARNING_COUNT = 16;
-  private static final long SAME_INCIDENT_MS = 5000;
   private static final long ONSET_DETECTION_MS = 2000;
   // A smaller rise may be the first reaction to an incident whose burst is yet to come.
   private static final double FINAL_BURST_OF_CEILING = 0.5;
   // From this size, a warned burst explains the texts that began with it.
-  private static final double REACTION_RISE_OF_CEILING = 0.25;
+  private static final double REACTION_RISE_OF_CEILING = 1.0 / 3;
+  // A firing that begins later in a rise differs from the reactions.
+  private static final long REACTION_DETECTION_MS = 9000;
 
   private final SignalsConfig config;
   private final long lifetimeMs;
@@ -36,7 +38,7 @@ final class MatchAlert {
   private final SignalStatistics statistics;
   private final EventHistory history = new EventHistory();
   private final List<OpenWarning> warnings = new ArrayList<>();
-  private List<TextFiring> previousFirings = List.of();
+  private long lastUpdateMs = Long.MIN_VALUE;
   private List<Warning> activeWarnings = List.of();
   private boolean muted;
 
@@ -78,24 +80,27 @@ final class MatchAlert {
     }
   }
 
-  /** Opens one warning for each new firing of a text signal, and updates the others. */
+  /** Opens one warning for each signal of a new incident, and updates the others. */
   void addFirings(List<TextFiring> firings, long nowMs) {
     for (TextFiring firing : firings) {
-      if (previousFirings.stream()
-          .noneMatch(
-              other -> other.startMs() == firing.startMs() && other.signal() == firing.signal())) {
+      Predicate<OpenWarning> matchesFiring =
+          open ->
+              open.warning.signal() == firing.signal()
+                  && open.warning.startMs() == firing.startMs();
+      // An older firing without a warning has been closed.
+      if (firing.startMs() + TextSignals.SAME_INCIDENT_MS > lastUpdateMs
+          && warnings.stream().noneMatch(matchesFiring)) {
         Warning warning = new Warning(firing.signal(), null, firing.startMs(), firing.startMs());
         addWarning(new OpenWarning(warning, statistics.hasDismissedHit(), nowMs));
       }
       for (OpenWarning open : warnings) {
-        if (open.warning.signal() == firing.signal()
-            && open.warning.startMs() == firing.startMs()) {
+        if (matchesFiring.test(open)) {
           open.confirmed |= firing.confirmed();
           open.lastFiringMs = nowMs;
         }
       }
     }
-    previousFirings = firings;
+    lastUpdateMs = nowMs;
   }
 
   /**
@@ -125,7 +130,8 @@ final class MatchAlert {
         statistics.recordHit(open.warning.signal(), onsetMs - open.warning.startMs(), hedged);
         if (isFinal
             && nowMs - open.warning.renewedMs() > minLeadMs
-            && open.warning.startMs() - causes.get(0).warning.startMs() <= SAME_INCIDENT_MS) {
+            && open.warning.startMs() - causes.get(0).warning.startMs()
+                <= TextSignals.SAME_INCIDENT_MS) {
           warnings.remove(open);
         }
       }
@@ -160,7 +166,8 @@ final class MatchAlert {
   }
 
   private static boolean isReaction(OpenWarning open, long onsetMs) {
-    return !open.isEvent() && open.warning.startMs() >= onsetMs - ONSET_DETECTION_MS;
+    long delayMs = open.warning.startMs() - onsetMs;
+    return !open.isEvent() && delayMs >= -ONSET_DETECTION_MS && delayMs < REACTION_DETECTION_MS;
   }
 
   private void closeWarnings(Predicate<OpenWarning> condition) {

@@ -8,6 +8,7 @@ package dev.headstart.autoscaler.signal;
  * correction's slope is measured, because reactions need not fade with the rate.
  */
 final class EarlierTopic {
+  static final double MAX_CONTEXT_WEIGHT = 2;
   private static final double AVERAGED_INTERVALS = 120;
   // A smaller fall below the prediction may be sampling noise.
   private static final double TOLERATED_FALL = 0.05;
@@ -44,12 +45,14 @@ final class EarlierTopic {
     expectedShare = meanShare - fall;
   }
 
-  /** Returns the part of the context in a mixture with the baseline that has the expected share. */
-  double computeContextWeight(TextHistory history) {
-    char feature = TopicFeatures.Group.NEW_TOPIC.feature;
+  /** Returns the mixture of the baseline and the context that has the expected share. */
+  TopicModel.Reference computeReference(TextHistory history) {
+    int feature = TopicFeatures.Subset.NEW_TOPIC.firstFeature;
     double baselineShare = history.baseline.getShare(feature);
     double contextExcess = Math.max(0, history.context.getShare(feature) - baselineShare);
-    return Math.min(
-        1, (Math.max(0, expectedShare - baselineShare) + 0.01) / (contextExcess + 0.01));
+    double expectedExcess = Math.max(0, expectedShare - baselineShare);
+    return new TopicModel.Reference(
+        Math.min(MAX_CONTEXT_WEIGHT, (expectedExcess + 0.01) / (contextExcess + 0.01)),
+        1 - Math.max(0, Math.min(expectedExcess, latestShare.getMean() - baselineShare)));
   }
 }

@@ -24,9 +24,9 @@ final class NoiseFloorEstimator {
   private double blockObservationCount;
   private double share;
 
-  void addInterval(double excessCount, double observationCount) {
+  void addInterval(double excessShare, double observationCount) {
     blockMs += TrafficDigest.INTERVAL_MS;
-    blockExcessCount += excessCount;
+    blockExcessCount += excessShare * observationCount;
     blockObservationCount += observationCount;
     if (blockMs >= MIN_BLOCK_MS && blockObservationCount >= MIN_BLOCK_OBSERVATIONS) {
       blockShares[(int) (blockCount++ % BLOCK_COUNT)] =

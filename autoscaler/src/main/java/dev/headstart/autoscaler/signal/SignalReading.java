@@ -10,7 +10,7 @@ import java.util.List;
  * @param baselineRate the match's recent rate outside bursts
  * @param sentiment recent mean lexicon score in [-1, 1]
  * @param sentimentStrength strength of the swing of {@code sentiment} from its baseline
- * @param keywordStrength strength of the pooled test over all tokens and the sentiment
+ * @param keywordStrength strength of the strongest test over the tokens
  * @param keywordShare share of recent messages that a new topic has replaced
  * @param firings the text signals that fire
  * @param keywords the tokens that surge most; this is users' text, to be escaped on display

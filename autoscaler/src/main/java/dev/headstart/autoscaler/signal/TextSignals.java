@@ -1,7 +1,10 @@
 package dev.headstart.autoscaler.signal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.headstart.autoscaler.signal.TopicDetector.Thresholds;
-import dev.headstart.autoscaler.signal.TopicFeatures.Group;
+import dev.headstart.autoscaler.signal.TopicFeatures.Subset;
+import dev.headstart.autoscaler.signal.TopicModel.Reference;
 import dev.headstart.core.config.SignalsConfig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,17 +12,21 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /**
- * Runs the {@link TopicDetector} on one match's texts. Not thread-safe.
+ * Runs a {@link TopicDetector} for each {@link Subset} on one match's texts. Not thread-safe.
  *
- * <p>Each signal is tested against the baseline, which finds a warning of any shape. While the
+ * <p>Each subset is tested against the baseline, which finds a warning of any shape. While the
  * texts already differ from the baseline, it is also tested against the recent context, which finds
  * a second warning. Only that test may fire once the difference is explained: by a burst, or by
  * having lasted longer than {@code max_lead}.
  */
 public final class TextSignals {
+  /** Signals that begin within this time of each other belong to one incident. */
+  public static final long SAME_INCIDENT_MS = 5000;
+
   private static final int MIN_BASELINE_TEXT_COUNT = 50;
   // Both the long window and the context's lag have then passed the start of a topic.
   private static final int SETTLING_INTERVALS = 2 * TextHistory.MIN_LAG_INTERVALS;
@@ -27,22 +34,16 @@ public final class TextSignals {
   private static final double MIN_NEW_TOPIC_SCORE = 2;
   private static final double MIN_DILUTION = 0.15;
   private static final int REPORTED_KEYWORD_COUNT = 5;
-  private static final long MAX_CONTEXT_FIRING_MS = 25_000;
   private static final double TOLERATED_NOISE_FLOOR = 0.012;
   private static final double MAX_NOISE_SHARE = 0.3;
-
-  private record Detectors(TopicDetector againstBaseline, TopicDetector againstContext) {}
 
   private final SignalsConfig config;
   private final long maxFiringIntervals;
   private final CopyFilter copies = new CopyFilter();
   private final TopicFeatures extractor;
   private final TextHistory history = new TextHistory();
-  private final Map<SignalKind, Detectors> detectors = new EnumMap<>(SignalKind.class);
-  private final Detectors pooled;
-  private final Detectors polarity;
-  // Drifting topics do not affect the configured keywords, so their test has no noise floor.
-  private final TopicDetector configuredKeywords;
+  private final Map<Subset, TopicDetector> againstBaseline = new EnumMap<>(Subset.class);
+  private final Map<Subset, TopicDetector> againstContext = new EnumMap<>(Subset.class);
   private final EarlierTopic earlierTopic = new EarlierTopic();
   private final NoiseFloorEstimator noiseFloor = new NoiseFloorEstimator();
   private final MovingAverage sentiment = new MovingAverage(500);
@@ -52,18 +53,20 @@ public final class TextSignals {
   private int topicIntervalCount;
   private int ordinaryIntervalCount;
   private double ordinaryRate;
+  private long incidentStartMs = Long.MIN_VALUE;
 
   public TextSignals(SignalsConfig config, Duration maxLead) {
     this.config = config;
     maxFiringIntervals = maxLead.toMillis() / TrafficDigest.INTERVAL_MS;
     extractor = new TopicFeatures(config);
-    pooled = addDetectors(SignalKind.KEYWORD, TopicFeatures.FEATURE_COUNT);
-    polarity = addDetectors(SignalKind.SENTIMENT, Group.CONFIGURED_KEYWORD.feature);
-    configuredKeywords =
-        new TopicDetector(
-            new TopicModel(history, Group.CONFIGURED_KEYWORD.feature, Group.UNSEEN_TOKEN.feature),
-            new FiringTracker(
-                SignalKind.KEYWORD, config.minWarningDuration().toMillis(), Long.MAX_VALUE));
+    long minDurationMs = config.minWarningDuration().toMillis();
+    for (Subset subset : Subset.values()) {
+      if (subset.signal == SignalKind.KEYWORD || config.sentiment()) {
+        againstBaseline.put(subset, new TopicDetector(history, subset, minDurationMs));
+        // A signal enters the context soon, and so seems shorter than it is.
+        againstContext.put(subset, new TopicDetector(history, subset, 2 * minDurationMs / 3));
+      }
+    }
   }
 
   /**
@@ -75,93 +78,100 @@ public final class TextSignals {
       List<TextSample> samples, RateDetector rates, boolean burstRising, long nowMs) {
     List<char[]> texts = new ArrayList<>();
     for (TextSample sample : copies.listObservations(samples, extractor)) {
-      texts.add(extractor.extractFeatures(sample, history.baseline));
+      texts.add(extractor.extractFeatures(sample));
       sentiment.addValue(sample.sentiment());
     }
-    // The baseline rate absorbs a long tail.
-    ordinaryRate = Math.min(explained ? ordinaryRate : Double.MAX_VALUE, rates.getBaselineRate());
+    // The baseline rate absorbs a small rise and a long tail.
+    boolean hasTopic = explained || topicIntervalCount > 0;
+    ordinaryRate = Math.min(hasTopic ? ordinaryRate : Double.MAX_VALUE, rates.getBaselineRate());
     double ordinaryShare =
         explained ? Math.min(1, ordinaryRate / Math.max(1, rates.getRate(2))) : 1;
     if (history.baseline.getTextCount() >= MIN_BASELINE_TEXT_COUNT) {
-      testTexts(texts, ordinaryShare, burstRising, nowMs);
+      long startMs = nowMs <= incidentStartMs + SAME_INCIDENT_MS ? incidentStartMs : nowMs;
+      testTexts(texts, ordinaryShare, burstRising, startMs);
+      incidentStartMs =
+          streamFirings().mapToLong(TextFiring::startMs).reduce(incidentStartMs, Math::max);
     }
     keywords = listKeywords(samples);
     boolean ordinary = updateState(ordinaryShare, burstRising);
     // While the baseline adopts an explained topic, only the context shows what else is new.
     if (ordinary || !explained) {
-      noiseFloor.addInterval(selectDetector(pooled).getShare() * texts.size(), texts.size());
+      noiseFloor.addInterval(getTokenDetector(selectDetectors()).getShare(), texts.size());
     }
     // The older a topic, the slower it fades, and the more gradual a warning can be told from it.
-    history.addInterval(texts, topicIntervalCount / 6, ordinary);
+    history.addInterval(texts, topicIntervalCount / 3, ordinary);
   }
 
   /** Returns the current outputs of these detectors together with those of {@code rates}. */
   public SignalReading createReading(RateDetector rates) {
-    List<TextFiring> firings = new ArrayList<>();
-    detectors.forEach(
-        (signal, pair) -> {
-          if (signal == SignalKind.KEYWORD ? config.keywordVelocity() : config.sentiment()) {
-            pair.againstBaseline.getFiring().ifPresent(firings::add);
-            pair.againstContext.getFiring().ifPresent(firings::add);
-          }
-        });
-    if (config.keywordVelocity()) {
-      configuredKeywords.getFiring().ifPresent(firings::add);
-    }
     return new SignalReading(
         rates.getRate(1),
         rates.getSlope(),
         rates.getBaselineRate(),
         sentiment.getMean(),
-        selectDetector(polarity).getStrength(),
-        selectDetector(pooled).getStrength(),
-        selectDetector(pooled).getShare(),
-        firings,
+        findMax(SignalKind.SENTIMENT, TopicDetector::getStrength),
+        findMax(SignalKind.KEYWORD, TopicDetector::getStrength),
+        findMax(SignalKind.KEYWORD, TopicDetector::getShare),
+        streamFirings()
+            .filter(firing -> firing.signal() != SignalKind.KEYWORD || config.keywordVelocity())
+            .toList(),
         keywords);
   }
 
-  private Detectors addDetectors(SignalKind signal, int featureCount) {
-    long minDurationMs = config.minWarningDuration().toMillis();
-    Detectors pair =
-        new Detectors(
-            new TopicDetector(
-                new TopicModel(history, 0, featureCount),
-                new FiringTracker(signal, minDurationMs, Long.MAX_VALUE)),
-            // A signal enters the context soon, and so seems shorter than it is.
-            new TopicDetector(
-                new TopicModel(history, 0, featureCount),
-                new FiringTracker(signal, 2 * minDurationMs / 3, MAX_CONTEXT_FIRING_MS)));
-    detectors.put(signal, pair);
-    return pair;
+  private Map<Subset, TopicDetector> selectDetectors() {
+    return explained ? againstContext : againstBaseline;
   }
 
-  private TopicDetector selectDetector(Detectors pair) {
-    return explained ? pair.againstContext : pair.againstBaseline;
+  private static TopicDetector getTokenDetector(Map<Subset, TopicDetector> detectors) {
+    return requireNonNull(detectors.get(Subset.FREQUENT_TOKENS));
   }
 
-  /** Runs the tests, and adds {@link Group#NEW_TOPIC} to the texts that belong to it. */
+  private Stream<TextFiring> streamFirings() {
+    return Stream.concat(streamFirings(againstBaseline), streamFirings(againstContext));
+  }
+
+  private static Stream<TextFiring> streamFirings(Map<Subset, TopicDetector> detectors) {
+    return detectors.values().stream().flatMap(detector -> detector.getFiring().stream());
+  }
+
+  private double findMax(SignalKind signal, ToDoubleFunction<TopicDetector> output) {
+    return selectDetectors().values().stream()
+        .filter(detector -> detector.subset.signal == signal)
+        .mapToDouble(output)
+        .reduce(0, Math::max);
+  }
+
+  /** Runs the tests, and marks the texts that belong to {@link Subset#NEW_TOPIC}. */
   private void testTexts(
-      List<char[]> texts, double ordinaryShare, boolean burstRising, long nowMs) {
+      List<char[]> texts, double ordinaryShare, boolean burstRising, long startMs) {
     double noise =
         Math.min(
             MAX_NOISE_SHARE,
             config.noiseMargin() * Math.max(0, noiseFloor.getShare() - TOLERATED_NOISE_FLOOR));
     Thresholds thresholds =
         new Thresholds(config.minKeywordShare(), config.warningShare(), noise, 1);
-    for (Detectors pair : detectors.values()) {
-      pair.againstBaseline.addTexts(texts, 0, thresholds, !explained || burstRising, nowMs);
+    // A slower test that fires for a confirmed topic would only prolong its alert. Outside a burst,
+    // the other signal may be a second warning, which the context would absorb before its test.
+    List<SignalKind> confirmedSignals =
+        streamFirings(againstBaseline)
+            .filter(TextFiring::confirmed)
+            .map(TextFiring::signal)
+            .toList();
+    for (TopicDetector detector : againstBaseline.values()) {
+      boolean known =
+          burstRising
+              ? !confirmedSignals.isEmpty()
+              : topicIntervalCount > TextHistory.MIN_LAG_INTERVALS
+                  && confirmedSignals.contains(detector.subset.signal);
+      boolean mayFire = (burstRising || !explained) && (!known || detector.getFiring().isPresent());
+      detector.addTexts(texts, Reference.BASELINE, thresholds, mayFire, startMs);
     }
-    configuredKeywords.addTexts(
-        texts,
-        0,
-        new Thresholds(config.warningShare(), config.warningShare(), 0, 1),
-        noise > 0 && 1 - ordinaryShare < config.warningShare(),
-        nowMs);
-    topicShare.addValue(pooled.againstBaseline.getShare());
+    TopicDetector tokens = getTokenDetector(againstBaseline);
+    topicShare.addValue(tokens.getShare());
     int topicCount = 0;
     for (int index = 0; index < texts.size(); index++) {
-      if (pooled.againstBaseline.model.computeScore(texts.get(index)) > MIN_NEW_TOPIC_SCORE) {
-        texts.set(index, TopicFeatures.addGroup(texts.get(index), Group.NEW_TOPIC));
+      if (tokens.model.computeScore(texts.get(index)) > MIN_NEW_TOPIC_SCORE) {
+        texts.set(index, TopicFeatures.markNewTopic(texts.get(index)));
         topicCount++;
       }
     }
@@ -172,26 +182,25 @@ public final class TextSignals {
     // Amid reactions, the share of a warning in their words cannot be measured.
     double strongShare = 1 - ordinaryShare > 2 * config.warningShare() ? 0 : config.warningShare();
     Thresholds diluted = new Thresholds(thresholds.firing(), strongShare, noise, dilution);
-    for (Detectors pair : detectors.values()) {
-      if (settled) {
-        pair.againstContext.addTexts(
-            texts, earlierTopic.computeContextWeight(history), diluted, true, nowMs);
+    Reference reference = earlierTopic.computeReference(history);
+    // Before a burst has settled, new tokens show once the context consists of its reactions.
+    boolean hasReactions = explained && reference.contextWeight() < EarlierTopic.MAX_CONTEXT_WEIGHT;
+    for (TopicDetector detector : againstContext.values()) {
+      if (settled || (hasReactions && detector.subset.hasTokens())) {
+        detector.addTexts(texts, reference, settled ? diluted : thresholds, true, startMs);
       } else {
-        pair.againstContext.resetEvidence(nowMs);
+        detector.resetEvidence();
       }
     }
   }
 
   /** Returns whether the latest texts may enter the baseline. */
   private boolean updateState(double ordinaryShare, boolean burstRising) {
-    boolean differs = false;
-    boolean firing = false;
-    boolean confirmed = false;
-    for (Detectors pair : detectors.values()) {
-      differs |= pair.againstBaseline.getStrength() >= FiringTracker.RELEASE_STRENGTH;
-      firing |= pair.againstBaseline.getFiring().isPresent();
-      confirmed |= selectDetector(pair).getFiring().filter(TextFiring::confirmed).isPresent();
-    }
+    boolean differs =
+        againstBaseline.values().stream()
+            .anyMatch(detector -> detector.getStrength() >= FiringTracker.RELEASE_STRENGTH);
+    boolean firing = streamFirings(againstBaseline).findAny().isPresent();
+    boolean confirmed = streamFirings(selectDetectors()).anyMatch(TextFiring::confirmed);
     ordinaryIntervalCount = differs ? 0 : ordinaryIntervalCount + 1;
     topicIntervalCount = !burstRising && (explained || firing) ? topicIntervalCount + 1 : 0;
     explained |= topicIntervalCount > maxFiringIntervals;
@@ -205,17 +214,17 @@ public final class TextSignals {
   }
 
   private List<String> listKeywords(List<TextSample> samples) {
-    TopicDetector detector = selectDetector(pooled);
+    TopicDetector detector = getTokenDetector(selectDetectors());
     if (detector.getFiring().isEmpty()) {
       return List.of();
     }
+    ToDoubleFunction<String> excess =
+        token -> detector.model.getExcessCount(TopicFeatures.hashToken(token));
     return Stream.concat(
             keywords.stream(), samples.stream().flatMap(sample -> sample.tokens().stream()))
-        .filter(token -> detector.model.getExcessCount(TopicFeatures.hashFeature(token)) > 1)
+        .filter(token -> excess.applyAsDouble(token) > 1)
         .distinct()
-        .sorted(
-            Comparator.comparingDouble(
-                token -> -detector.model.getExcessCount(TopicFeatures.hashFeature(token))))
+        .sorted(Comparator.comparingDouble(excess).reversed())
         .limit(REPORTED_KEYWORD_COUNT)
         .toList();
   }

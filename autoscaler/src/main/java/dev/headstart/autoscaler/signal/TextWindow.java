@@ -12,7 +12,7 @@ final class TextWindow {
   private final Deque<Integer> intervalSizes = new ArrayDeque<>();
   private final List<char[]> texts = new ArrayList<>();
   private final char[] counts = new char[TopicFeatures.FEATURE_COUNT];
-  private final BitSet repeatedFeatures = new BitSet();
+  private final BitSet presentFeatures = new BitSet();
 
   TextWindow(int minTextCount) {
     this.minTextCount = minTextCount;
@@ -44,9 +44,9 @@ final class TextWindow {
     return counts[feature] / Math.max(1.0, texts.size());
   }
 
-  /** Returns the first feature from {@code fromFeature} that occurs at least twice, or -1. */
-  int findRepeatedFeature(int fromFeature) {
-    return repeatedFeatures.nextSetBit(fromFeature);
+  /** Returns the first feature from {@code fromFeature} that occurs, or -1. */
+  int findFeature(int fromFeature) {
+    return presentFeatures.nextSetBit(fromFeature);
   }
 
   List<char[]> getTexts() {
@@ -65,9 +65,7 @@ final class TextWindow {
     for (char[] features : changedTexts) {
       for (char feature : features) {
         counts[feature] = (char) (counts[feature] + increment);
-        if (counts[feature] <= 2) {
-          repeatedFeatures.set(feature, counts[feature] == 2);
-        }
+        presentFeatures.set(feature, counts[feature] > 0);
       }
     }
   }

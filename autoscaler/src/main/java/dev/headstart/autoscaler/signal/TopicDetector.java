@@ -1,5 +1,7 @@
 package dev.headstart.autoscaler.signal;
 
+import dev.headstart.autoscaler.signal.TopicFeatures.Subset;
+import dev.headstart.autoscaler.signal.TopicModel.Reference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -14,11 +16,9 @@ final class TopicDetector {
   private static final double THRESHOLD = 6;
   private static final double MAX_STRENGTH = 1.5;
   // Evidence that takes minutes to accumulate is no warning.
-  private static final double LEAK_PER_INTERVAL = 0.1;
+  private static final double LEAK_PER_INTERVAL = 0.06;
   // A test for a small share gains little from each text of a large topic in common words.
   private static final double LARGE_TOPIC_SHARE = 0.22;
-  // A diluted warning has few texts, and the higher sensitivity applies only for a minute or two.
-  private static final double DILUTED_SENSITIVITY_GAIN = 0.8;
 
   /**
    * Shares of a match's texts.
@@ -29,8 +29,13 @@ final class TopicDetector {
    * @param dilution the share of the texts that are no reactions, which may be all that a warning
    *     replaces
    */
-  record Thresholds(double firing, double strong, double noise, double dilution) {}
+  record Thresholds(double firing, double strong, double noise, double dilution) {
+    Thresholds removeNoise() {
+      return new Thresholds(firing, strong, 0, dilution);
+    }
+  }
 
+  final Subset subset;
   final TopicModel model;
   private final FiringTracker tracker;
   // Both span 1 to 3 s, depending on the number of texts.
@@ -39,30 +44,35 @@ final class TopicDetector {
   private double smallTopicEvidence;
   private double largeTopicEvidence;
 
-  TopicDetector(TopicModel model, FiringTracker tracker) {
-    this.model = model;
-    this.tracker = tracker;
+  TopicDetector(TextHistory history, Subset subset, long minDurationMs) {
+    this.subset = subset;
+    model = new TopicModel(history, subset);
+    tracker = new FiringTracker(subset.signal, minDurationMs);
   }
 
   /**
    * Tests one interval's texts, which must not be in the history yet.
    *
    * @param mayFire if false, only the strength and the share are updated
+   * @param startMs the start of a firing that begins now
    */
   void addTexts(
       List<char[]> texts,
-      double contextWeight,
-      Thresholds thresholds,
+      Reference reference,
+      Thresholds matchThresholds,
       boolean mayFire,
-      long nowMs) {
+      long startMs) {
+    // Drifting topics do not affect the configured keywords.
+    Thresholds thresholds =
+        subset == Subset.CONFIGURED_KEYWORD ? matchThresholds.removeNoise() : matchThresholds;
     double[] ratios = new double[texts.size()];
     if (!texts.isEmpty()) {
-      model.fitWeights(contextWeight);
+      model.setReference(reference);
       Arrays.setAll(ratios, index -> model.computeLikelihoodRatio(texts.get(index)));
-      double reference = model.measureReferenceShare();
+      double expectedShare = model.measureReferenceShare();
       double weight = Math.max(8, Math.min(texts.size(), 30));
-      referenceShare.addValue(reference, weight);
-      excessShare.addValue(model.measureTopicShare(texts) - reference, weight);
+      referenceShare.addValue(expectedShare, weight);
+      excessShare.addValue(model.measureTopicShare(texts) - expectedShare, weight);
     }
     // With this ratio, the evidence for a topic of rare tokens grows above thresholds.firing().
     double smallShare = 2.2 * thresholds.dilution() * thresholds.firing();
@@ -74,16 +84,15 @@ final class TopicDetector {
         mayFire ? getStrength() : 0,
         getShare(),
         thresholds.strong() + thresholds.noise(),
-        (model.isDiffuse() ? 0 : thresholds.strong()) + thresholds.noise(),
         texts.size(),
-        nowMs);
+        startMs);
   }
 
-  void resetEvidence(long nowMs) {
+  void resetEvidence() {
     smallTopicEvidence = 0;
     largeTopicEvidence = 0;
     excessShare.addValue(0, Double.MAX_VALUE);
-    tracker.addInterval(0, 0, 1, 1, 0, nowMs);
+    tracker.addInterval(0, 0, 1, 0, 0);
   }
 
   /** Returns the evidence, normalized so that the test fires at 1. */
@@ -111,7 +120,6 @@ final class TopicDetector {
     for (double ratio : ratios) {
       evidence += Math.log((1 + raisedShare * (ratio - 1)) / (1 + toleratedShare * (ratio - 1)));
     }
-    double sensitivity = 1 + DILUTED_SENSITIVITY_GAIN * (1 - thresholds.dilution());
-    return Math.max(0, Math.min(sum + sensitivity * evidence, MAX_STRENGTH * THRESHOLD));
+    return Math.max(0, Math.min(sum + evidence, MAX_STRENGTH * THRESHOLD));
   }
 }

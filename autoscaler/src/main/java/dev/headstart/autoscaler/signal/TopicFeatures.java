@@ -8,46 +8,61 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Maps a text to its features: its hashed tokens, the whole of a short text, and the groups that it
- * belongs to. Hashing bounds the memory for any vocabulary. Immutable.
+ * Maps a text to its features: its hashed tokens, the whole of a short text, its sentiment and
+ * whether it has a configured keyword. Hashing bounds the memory for any vocabulary. Immutable.
  */
 final class TopicFeatures {
-  static final int FEATURE_COUNT = 1 << 15;
-
-  /** The features below {@link Group#CONFIGURED_KEYWORD} are the sentiment's. */
-  enum Group {
-    POSITIVE,
-    NEGATIVE,
-    CONFIGURED_KEYWORD,
-    /** The text has a token that the baseline lacks. */
-    UNSEEN_TOKEN,
-    /** The text is unlike the baseline, as a warning or a reaction to a burst is. */
-    NEW_TOPIC;
-
-    @SuppressWarnings("EnumOrdinal") // Feature indexes are never stored.
-    final char feature = (char) ordinal();
-  }
-
-  static final int FIRST_HASHED_FEATURE = Group.values().length;
-  private static final double MIN_POLARITY = 0.2;
+  static final int FEATURE_COUNT = 1 << 16;
+  private static final int FIRST_TEXT_FEATURE = 6;
+  private static final int FIRST_TOKEN_FEATURE = 1 << 12;
+  private static final double[] POLARITY_LEVELS = {0.2, 0.6};
   private static final int MAX_SHORT_TEXT_TOKEN_COUNT = 3;
 
-  private final boolean usesSentiment;
+  /** Features that are tested together. In one test, a subset's noise would mask the others. */
+  enum Subset {
+    POSITIVE(SignalKind.SENTIMENT, 0, 2),
+    NEGATIVE(SignalKind.SENTIMENT, 2, 4),
+    CONFIGURED_KEYWORD(SignalKind.KEYWORD, 4, 5),
+    /** Marks a text that is unlike the baseline, and so finds more of an earlier topic. */
+    NEW_TOPIC(SignalKind.KEYWORD, 5, FIRST_TEXT_FEATURE),
+    /** Tokens and short texts of at least 1% of the recent texts, weighted by their excess. */
+    FREQUENT_TOKENS(SignalKind.KEYWORD, FIRST_TEXT_FEATURE, FEATURE_COUNT),
+    /** Tokens that the reference lacks and a recent text has, which needs no frequent word. */
+    UNSEEN_TOKENS(SignalKind.KEYWORD, FIRST_TOKEN_FEATURE, FEATURE_COUNT);
+
+    final SignalKind signal;
+    final int firstFeature;
+    final int endFeature;
+
+    Subset(SignalKind signal, int firstFeature, int endFeature) {
+      this.signal = signal;
+      this.firstFeature = firstFeature;
+      this.endFeature = endFeature;
+    }
+
+    boolean hasTokens() {
+      return endFeature == FEATURE_COUNT;
+    }
+  }
+
   private final Set<String> keywords = new HashSet<>();
 
   TopicFeatures(SignalsConfig config) {
-    usesSentiment = config.sentiment();
     config.keywords().forEach(keyword -> keywords.addAll(Tokenizer.splitTokens(keyword)));
   }
 
-  static char hashFeature(Object value) {
-    int mixed = (value.hashCode() * 0x9E3779B1) >>> 8;
-    return (char) (FIRST_HASHED_FEATURE + mixed % (FEATURE_COUNT - FIRST_HASHED_FEATURE));
+  static char hashToken(String token) {
+    return hashFeature(token, FIRST_TOKEN_FEATURE, FEATURE_COUNT);
   }
 
-  static char[] addGroup(char[] features, Group group) {
+  private static char hashFeature(Object value, int firstFeature, int endFeature) {
+    int mixed = (value.hashCode() * 0x9E3779B1) >>> 8;
+    return (char) (firstFeature + mixed % (endFeature - firstFeature));
+  }
+
+  static char[] markNewTopic(char[] features) {
     char[] extended = Arrays.copyOf(features, features.length + 1);
-    extended[features.length] = group.feature;
+    extended[features.length] = (char) Subset.NEW_TOPIC.firstFeature;
     return extended;
   }
 
@@ -55,31 +70,27 @@ final class TopicFeatures {
     return !Collections.disjoint(keywords, tokens);
   }
 
-  char[] extractFeatures(TextSample sample, TextWindow baseline) {
+  char[] extractFeatures(TextSample sample) {
     List<String> tokens = sample.tokens();
-    char[] features = new char[tokens.size() + FIRST_HASHED_FEATURE];
+    char[] features = new char[tokens.size() + FIRST_TEXT_FEATURE];
     int count = 0;
-    boolean hasUnseenToken = false;
     for (String token : tokens) {
       if (!token.equals(Tokenizer.LINK_TOKEN)) {
-        char feature = hashFeature(token);
-        features[count++] = feature;
-        hasUnseenToken |= baseline.getCount(feature) == 0;
+        features[count++] = hashToken(token);
       }
     }
-    if (count == 0) {
-      features[count++] = hashFeature(sample.hash());
-    } else if (count <= MAX_SHORT_TEXT_TOKEN_COUNT) {
-      features[count++] = hashFeature(tokens);
+    if (count <= MAX_SHORT_TEXT_TOKEN_COUNT) {
+      Object text = count == 0 ? sample.hash() : tokens;
+      features[count++] = hashFeature(text, FIRST_TEXT_FEATURE, FIRST_TOKEN_FEATURE);
     }
     if (hasKeyword(tokens)) {
-      features[count++] = Group.CONFIGURED_KEYWORD.feature;
+      features[count++] = (char) Subset.CONFIGURED_KEYWORD.firstFeature;
     }
-    if (hasUnseenToken) {
-      features[count++] = Group.UNSEEN_TOKEN.feature;
-    }
-    if (usesSentiment && Math.abs(sample.sentiment()) > MIN_POLARITY) {
-      features[count++] = (sample.sentiment() > 0 ? Group.POSITIVE : Group.NEGATIVE).feature;
+    Subset polarity = sample.sentiment() > 0 ? Subset.POSITIVE : Subset.NEGATIVE;
+    for (int level = 0; level < POLARITY_LEVELS.length; level++) {
+      if (Math.abs(sample.sentiment()) > POLARITY_LEVELS[level]) {
+        features[count++] = (char) (polarity.firstFeature + level);
+      }
     }
     return Arrays.copyOf(features, count);
   }

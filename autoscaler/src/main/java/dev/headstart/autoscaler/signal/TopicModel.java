@@ -1,108 +1,80 @@
 package dev.headstart.autoscaler.signal;
 
-import dev.headstart.autoscaler.signal.TopicFeatures.Group;
-import java.util.Arrays;
+import dev.headstart.autoscaler.signal.TopicFeatures.Subset;
 import java.util.List;
 
 /**
  * Estimates how much likelier a text is in a new topic than in a reference. Not thread-safe.
  *
- * <p>A feature's weight is its recent excess over the reference, discounted by the chance that this
- * is noise, and a text's score is the sum of its weights. No feature need be significant by itself.
- * The model is fitted to past texts and applied to later ones, in which a feature that was selected
- * by chance has no excess.
+ * <p>A text's score is the sum of the weights of its features in one {@link Subset}, so no feature
+ * need be significant by itself. The weights are fitted to past texts and applied to later ones, in
+ * which a feature that was selected by chance has no excess.
  */
 final class TopicModel {
-  // The standard scores at which a common token, and a rare one or a group, get half their weight.
-  private static final double COMMON_HALF_SCORE = 3.2;
-  private static final double RARE_HALF_SCORE = 2.2;
-  private static final double RARE_TOKEN_SHARE = 0.005;
+  // The standard score at which a frequent token gets half its weight.
+  private static final double HALF_WEIGHT_SCORE = 2.6;
+  private static final double FREQUENT_TOKEN_SHARE = 0.01;
   private static final double MAX_WEIGHT = 20;
-  // More of an earlier topic is a small ratio, which tokens selected by chance would outweigh.
-  private static final double NEW_TOPIC_GAIN = 20;
   private static final double MIN_TOTAL_SCORE = 8;
-  // A text with this likelihood ratio counts towards the topic's share.
+  // Keeps the test from relying on frequent tokens whose whole excess is about this share.
+  private static final double CHANCE_SCORE = 0.01;
+  // A text whose frequent tokens have this likelihood ratio counts towards the topic's share.
   private static final double MIN_TOPIC_RATIO = 2.2;
   private static final int REFERENCE_SAMPLE_COUNT = 64;
 
   private final TextHistory history;
-  private final int firstFeature;
-  private final float[] weights;
-  // Leave-one-out weights, for texts that are themselves counted in the reference.
-  private final float[] referenceWeights;
-  private double contextWeight;
+  private final Subset subset;
+  private Reference reference = Reference.BASELINE;
+  // The part of the reference that one text of each window is.
+  private double baselineTextShare;
+  private double contextTextShare;
   private double referenceScore = 1;
-  private double coverage = 1;
   private long sampleIndex;
 
-  /** Uses only the features from {@code firstFeature} and below {@code featureCount}. */
-  TopicModel(TextHistory history, int firstFeature, int featureCount) {
-    this.firstFeature = firstFeature;
-    this.history = history;
-    weights = new float[featureCount];
-    referenceWeights = new float[featureCount];
+  /**
+   * A mixture of the baseline and the context.
+   *
+   * @param contextWeight the context's part; above 1 if the context lags a rising topic
+   * @param minBaselineShare the least share of the texts that an earlier topic leaves ordinary
+   */
+  record Reference(double contextWeight, double minBaselineShare) {
+    static final Reference BASELINE = new Reference(0, 1);
   }
 
-  /**
-   * Fits the weights. A feature's reference share is the larger of its share in the baseline and in
-   * a mixture of baseline and context, so the fading of an earlier topic is no excess.
-   *
-   * @param contextWeight the context's part of that mixture, from 0 to 1
-   */
-  void fitWeights(double contextWeight) {
-    this.contextWeight = contextWeight;
-    Arrays.fill(weights, 0);
-    Arrays.fill(referenceWeights, 0);
-    TextWindow baseline = history.baseline;
-    // Otherwise ordinary tokens would seem to rise when reactions that the baseline has learned
-    // fade.
-    double ordinaryShare = Math.max(0.5, 1 - baseline.getShare(Group.NEW_TOPIC.feature));
-    double baselineTextShare = 1 / (ordinaryShare * baseline.getTextCount());
-    double contextTextShare = contextWeight / (history.context.getTextCount() + 1);
-    double textShare = Math.max(baselineTextShare, contextTextShare);
+  TopicModel(TextHistory history, Subset subset) {
+    this.history = history;
+    this.subset = subset;
+  }
+
+  /** Prepares the model for the texts of the next interval. */
+  void setReference(Reference reference) {
+    this.reference = reference;
+    // Ordinary tokens must not seem to rise when reactions that the baseline has learned fade.
+    double ordinaryShare =
+        Math.max(0.5, 1 - history.baseline.getShare(Subset.NEW_TOPIC.firstFeature));
+    baselineTextShare = 1 / (ordinaryShare * history.baseline.getTextCount());
+    contextTextShare = reference.contextWeight / (history.context.getTextCount() + 1);
+    // The mixture is fitted to the frequent tokens, and may understate the reactions' rare ones.
+    contextTextShare *= subset == Subset.UNSEEN_TOKENS ? 1.2 : 1;
     double score = 0;
     double variance = 0;
-    double topicScore = 1;
-    double frequentScore = 1;
-    for (int feature = history.longWindow.findRepeatedFeature(firstFeature);
-        feature >= 0 && feature < weights.length;
-        feature = history.longWindow.findRepeatedFeature(feature + 1)) {
-      double baselineShare = baseline.getShare(feature) / ordinaryShare;
-      double added = contextWeight * (history.context.getShare(feature) - baselineShare);
-      double share = baselineShare + Math.max(0, added);
-      double shareWithoutOneText =
-          added > 0
-              ? Math.max(baselineShare, share - contextTextShare)
-              : Math.max(0, share - baselineTextShare);
-      double referenceWeight = computeWeight(feature, shareWithoutOneText, textShare);
-      // The test against the baseline defines NEW_TOPIC, and so cannot use it.
-      if (referenceWeight > 0 && (contextWeight > 0 || feature != Group.NEW_TOPIC.feature)) {
-        weights[feature] = (float) computeWeight(feature, share, textShare);
-        referenceWeights[feature] = (float) referenceWeight;
-        int count = history.longWindow.getCount(feature);
-        topicScore += weights[feature] * count;
-        frequentScore +=
-            count > Math.max(4, RARE_TOKEN_SHARE * history.longWindow.getTextCount())
-                    && feature != Group.UNSEEN_TOKEN.feature
-                ? weights[feature] * count
-                : 0;
-        score += referenceWeight * share;
-        variance +=
-            referenceWeight * referenceWeight * share * Math.max(0.25, 1 - share) * textShare;
+    for (int feature = history.longWindow.findFeature(subset.firstFeature);
+        feature >= 0 && feature < subset.endFeature;
+        feature = history.longWindow.findFeature(feature + 1)) {
+      double weight = computeWeight(feature, 1);
+      if (weight > 0) {
+        double share = computeShare(feature, 0);
+        score += weight * share;
+        variance += weight * weight * share * Math.max(0.25, 1 - share) * getTextShare();
       }
     }
-    coverage = frequentScore / topicScore;
     // An upper bound of the reference's mean score, even if none of its texts has a weight.
     referenceScore = score + Math.sqrt(variance) + MIN_TOTAL_SCORE * baselineTextShare;
-  }
-
-  /** Returns whether the topic consists mostly of rare tokens, of which many have no weight yet. */
-  boolean isDiffuse() {
-    return coverage < 0.4;
+    referenceScore += subset == Subset.FREQUENT_TOKENS ? CHANCE_SCORE : 0;
   }
 
   double computeScore(char[] features) {
-    return sumWeights(features, weights);
+    return sumWeights(features, 0);
   }
 
   double computeLikelihoodRatio(char[] features) {
@@ -111,24 +83,21 @@ final class TopicModel {
 
   /** Returns the share of {@code texts} that the model attributes to the topic. */
   double measureTopicShare(List<char[]> texts) {
-    int count = 0;
-    for (char[] features : texts) {
-      count += computeLikelihoodRatio(features) > MIN_TOPIC_RATIO ? 1 : 0;
-    }
-    return (double) count / texts.size();
+    return (double) texts.stream().filter(text -> isOnTopic(text, 0)).count() / texts.size();
   }
 
   /** Returns the same share for a new sample of the reference. */
   double measureReferenceShare() {
     double share = sampleTopicShare(history.baseline.getTexts());
-    return contextWeight > 0 && history.context.getTextCount() > 0
-        ? share + contextWeight * (sampleTopicShare(history.context.getTexts()) - share)
+    return reference.contextWeight > 0 && history.context.getTextCount() > 0
+        ? share + reference.contextWeight * (sampleTopicShare(history.context.getTexts()) - share)
         : share;
   }
 
   /** Returns how many of the latest texts have {@code feature} beyond the expected number. */
   double getExcessCount(int feature) {
-    return history.shortWindow.getCount(feature) * weights[feature] / (1 + weights[feature]);
+    double weight = computeWeight(feature, 0);
+    return history.shortWindow.getCount(feature) * weight / (1 + weight);
   }
 
   private double sampleTopicShare(List<char[]> texts) {
@@ -136,28 +105,65 @@ final class TopicModel {
     for (int index = 0; index < REFERENCE_SAMPLE_COUNT; index++) {
       // The stride is a prime.
       char[] features = texts.get((int) (sampleIndex++ * 104_729 % texts.size()));
-      count += sumWeights(features, referenceWeights) > MIN_TOPIC_RATIO * referenceScore ? 1 : 0;
+      count += isOnTopic(features, 1) ? 1 : 0;
     }
     return (double) count / REFERENCE_SAMPLE_COUNT;
   }
 
-  private static double sumWeights(char[] features, float[] featureWeights) {
+  private boolean isOnTopic(char[] features, int omittedCount) {
+    double minRatio = subset == Subset.FREQUENT_TOKENS ? MIN_TOPIC_RATIO : 0;
+    return sumWeights(features, omittedCount) > minRatio * referenceScore;
+  }
+
+  private double sumWeights(char[] features, int omittedCount) {
     double sum = 0;
     for (char feature : features) {
-      sum += feature < featureWeights.length ? featureWeights[feature] : 0;
+      if (feature >= subset.firstFeature && feature < subset.endFeature) {
+        sum += computeWeight(feature, omittedCount);
+      }
     }
     return sum;
   }
 
-  /** A step shows first in the short window, and a weak or gradual rise in the long one. */
-  private double computeWeight(int feature, double share, double textShare) {
+  /** {@code omittedCount} is 1 for a text of the reference, which must not count itself. */
+  private double computeWeight(int feature, int omittedCount) {
+    TextWindow recent = history.longWindow;
+    if (subset == Subset.UNSEEN_TOKENS) {
+      int contextCount = reference.contextWeight > 0 ? history.context.getCount(feature) : 0;
+      boolean unseen = history.baseline.getCount(feature) + contextCount <= omittedCount;
+      return unseen && recent.getCount(feature) > 0 ? 1 : 0;
+    }
+    if (!subset.hasTokens()) {
+      return 1;
+    }
+    if (recent.getCount(feature) < FREQUENT_TOKEN_SHARE * recent.getTextCount()) {
+      return 0;
+    }
+    // A step shows first in the short window, and a weak or gradual rise in the long one.
+    double share = computeShare(feature, omittedCount);
     return Math.max(
-        computeWeight(history.shortWindow, feature, share, textShare),
-        computeWeight(history.longWindow, feature, share, textShare));
+        computeExcess(history.shortWindow, feature, share), computeExcess(recent, feature, share));
   }
 
-  private static double computeWeight(
-      TextWindow window, int feature, double share, double textShare) {
+  /** Returns the share of the reference's texts that have {@code feature}. */
+  private double computeShare(int feature, int omittedCount) {
+    double baselineShare = history.baseline.getCount(feature) * baselineTextShare;
+    double mixedShare =
+        (1 - reference.contextWeight) * baselineShare
+            + Math.max(0, history.context.getCount(feature) - omittedCount) * contextTextShare;
+    // The context may be too small to have a token, or may predate the fading of an earlier topic.
+    double minShare =
+        subset == Subset.UNSEEN_TOKENS ? 0 : reference.minBaselineShare * baselineShare;
+    return Math.max(0, Math.max(minShare, mixedShare) - omittedCount * baselineTextShare);
+  }
+
+  private double getTextShare() {
+    return Math.max(baselineTextShare, contextTextShare);
+  }
+
+  /** Returns the relative excess over {@code share}, discounted by the chance that it is noise. */
+  private double computeExcess(TextWindow window, int feature, double share) {
+    double textShare = getTextShare();
     double count = window.getCount(feature);
     double expected = (share + textShare / 2) * window.getTextCount();
     if (count < 2 || count <= expected) {
@@ -169,13 +175,8 @@ final class TopicModel {
             * (count + expected - 2 * Math.sqrt(count * expected))
             / (1 + textShare * window.getTextCount())
             / Math.max(0.25, 1 - share);
-    double halfScore =
-        expected < 1 || feature < TopicFeatures.FIRST_HASHED_FEATURE
-            ? RARE_HALF_SCORE
-            : COMMON_HALF_SCORE;
-    double ratio = squaredScore / (halfScore * halfScore);
+    double ratio = squaredScore / (HALF_WEIGHT_SCORE * HALF_WEIGHT_SCORE);
     double odds = ratio * ratio * ratio;
-    double gain = feature == Group.NEW_TOPIC.feature ? NEW_TOPIC_GAIN : 1;
-    return Math.min(MAX_WEIGHT, gain * odds / (1 + odds) * (count - expected) / (expected + 0.5));
+    return Math.min(MAX_WEIGHT, odds / (1 + odds) * (count - expected) / (expected + 0.5));
   }
 }

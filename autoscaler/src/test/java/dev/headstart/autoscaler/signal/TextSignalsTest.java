@@ -54,13 +54,49 @@ class TextSignalsTest {
   @CsvSource({"card, 50", "goal, 90"})
   void detectsAWarningAmidReactionsButNotTheReactions(String topic, int decaySeconds) {
     sendTopic("", 0, 90);
-    burstRising = true;
-    addedRate = 500_000;
-    sendTopic("", 0, 8);
-    burstRising = false;
+    sendBurst(8);
     assertThat(sendTopic("", 0, decaySeconds)).isEmpty();
     assertThat(addedRate).isGreaterThan(BASELINE_RATE);
     assertThat(sendTopic(topic, 0.3, 8)).anyMatch(TextFiring::confirmed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8, 9, 10})
+  void confirmsASwingOfSentimentSoonAfterAConfirmedTopic(int delaySeconds) {
+    sendTexts(() -> createText("", 0) + drawMood(0.15), 100);
+    sendTexts(() -> createText("advert", 0.3) + drawMood(0.15), delaySeconds);
+    long swingMs = nowMs;
+    assertThat(sendTexts(() -> createText("advert", 0.3) + drawMood(0.32), 12))
+        .filteredOn(firing -> firing.signal() == SignalKind.SENTIMENT && firing.confirmed())
+        .anyMatch(firing -> firing.startMs() < swingMs + 3000);
+  }
+
+  @Test
+  void detectsAWarningInNewWordsJustAfterAPeak() {
+    sendTopic("", 0, 90);
+    sendBurst(15);
+    assertThat(sendTopic("", 0, 2)).isEmpty();
+    assertThat(sendAppendedWords(0.2, () -> "card" + random.nextInt(10), 12))
+        .anyMatch(TextFiring::confirmed);
+  }
+
+  @Test
+  void detectsCommonWordsThatReactionsDilute() {
+    assertThat(sendTopic("box", 0.2, 120)).isEmpty();
+    sendBurst(8);
+    assertThat(sendTopic("box", 0.2, 80)).noneMatch(TextFiring::confirmed);
+    assertThat(addedRate).isGreaterThan(2 * BASELINE_RATE);
+    assertThat(sendTopic("box", 0.6, 12)).anyMatch(TextFiring::confirmed);
+  }
+
+  @Test
+  void firesWithinEightSecondsForHundredsOfNewWordsInSparseTexts() {
+    textsPerInterval = 12;
+    sendTopic("", 0, 180);
+    assertThat(
+            sendAppendedWords(
+                0.15, () -> "m" + random.nextInt(300) + " m" + random.nextInt(300), 8))
+        .isNotEmpty();
   }
 
   @ParameterizedTest
@@ -120,10 +156,7 @@ class TextSignalsTest {
     textsPerInterval = textCount;
     reactionVocabularySize = 50_000;
     sendTopic("", 0, 90);
-    burstRising = true;
-    addedRate = 500_000;
-    sendTopic("", 0, 8);
-    burstRising = false;
+    sendBurst(8);
     assertThat(sendTopic("", 0, 400)).noneMatch(TextFiring::confirmed);
   }
 
@@ -179,20 +212,43 @@ class TextSignalsTest {
     }
   }
 
-  /** Replaces {@code share} of the ordinary texts. The added rate consists of "goal" texts. */
+  private void sendBurst(int seconds) {
+    burstRising = true;
+    addedRate = 500_000;
+    sendTopic("", 0, seconds);
+    burstRising = false;
+  }
+
   private List<TextFiring> sendTopic(String topic, double share, int seconds) {
+    return sendTexts(() -> createText(topic, share), seconds);
+  }
+
+  /** Appends {@code words} to {@code share} of all texts, reactions included. */
+  private List<TextFiring> sendAppendedWords(double share, Supplier<String> words, int seconds) {
     return sendTexts(
-        () -> {
-          if (random.nextDouble(BASELINE_RATE + addedRate) < addedRate) {
-            return drawWords("goal", reactionVocabularySize, 2) + drawWords("w", 3000, 2);
-          }
-          if (chantShare > 0 && random.nextDouble() < chantShare) {
-            return "come on you reds";
-          }
-          String topicWords = random.nextDouble() < share ? drawWords(topic, 12, 2) : "";
-          return topicWords + drawWords("w", 3000, 5);
-        },
-        seconds);
+        () -> createText("", 0) + (random.nextDouble() < share ? words.get() : ""), seconds);
+  }
+
+  /** Replaces {@code share} of the ordinary texts. The added rate consists of "goal" texts. */
+  private String createText(String topic, double share) {
+    if (random.nextDouble(BASELINE_RATE + addedRate) < addedRate) {
+      return drawWords("goal", reactionVocabularySize, 2) + drawWords("w", 3000, 2);
+    }
+    if (chantShare > 0 && random.nextDouble() < chantShare) {
+      return "come on you reds";
+    }
+    String topicWords = random.nextDouble() < share ? drawWords(topic, 12, 2) : "";
+    return topicWords + drawWords("w", 3000, 5);
+  }
+
+  private String drawMood(double positiveShare) {
+    String[] words = {
+      "wonderful", "brilliant", "amazing", "great", "excellent", "fantastic", "superb", "best"
+    };
+    if (random.nextDouble() < positiveShare) {
+      return words[random.nextInt(words.length)];
+    }
+    return random.nextDouble() < 0.15 ? "terrible" : "";
   }
 
   /** Draws words whose ranks follow Zipf's law. */

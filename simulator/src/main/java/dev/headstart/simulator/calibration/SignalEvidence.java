@@ -48,7 +48,7 @@ final class SignalEvidence {
         selected.add(signal);
       } else if (worth.shouldDisable(burstCount) && burstCount >= SampleBounds.MIN_SAMPLE_COUNT) {
         selected.remove(signal);
-        // The keyword test includes the sentiment, which alone may fire too rarely to be judged.
+        // The sentiment alone may fire too rarely to be judged.
         if (signal.equals(RecordedWarning.KEYWORD)
             && measureWorth(RecordedWarning.SENTIMENT, selected).neededCount() == 0) {
           selected.remove(RecordedWarning.SENTIMENT);

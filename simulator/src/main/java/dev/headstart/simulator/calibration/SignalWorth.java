@@ -20,7 +20,7 @@ record SignalWorth(
     boolean unrelated =
         firingCount >= MIN_FIRING_COUNT
             && hitCount <= MAX_CHANCE_HIT_SHARE * Math.min(firingCount, burstCount);
-    // The keyword test includes the sentiment, and is the only cover for a burst without an event.
+    // Keywords are never redundant, because they cover a burst without an event.
     boolean redundant =
         signal.equals(RecordedWarning.SENTIMENT) && hitCount >= MIN_REDUNDANT_HIT_COUNT;
     return neededCount == 0 && (unrelated || redundant);
