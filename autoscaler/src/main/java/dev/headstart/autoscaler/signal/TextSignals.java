@@ -123,7 +123,7 @@ public final class TextSignals {
   }
 
   private static TopicDetector getTokenDetector(Map<Subset, TopicDetector> detectors) {
-    return requireNonNull(detectors.get(Subset.FREQUENT_TOKENS));
+    return requireNonNull(detectors.get(Subset.REPEATED_TOKENS));
   }
 
   private Stream<TextFiring> streamFirings() {

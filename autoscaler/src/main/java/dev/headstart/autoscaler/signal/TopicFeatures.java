@@ -25,8 +25,8 @@ final class TopicFeatures {
     CONFIGURED_KEYWORD(SignalKind.KEYWORD, 4, 5),
     /** Marks a text that is unlike the baseline, and so finds more of an earlier topic. */
     NEW_TOPIC(SignalKind.KEYWORD, 5, FIRST_TEXT_FEATURE),
-    /** Tokens and short texts of at least 1% of the recent texts, weighted by their excess. */
-    FREQUENT_TOKENS(SignalKind.KEYWORD, FIRST_TEXT_FEATURE, FEATURE_COUNT),
+    /** Tokens and short texts that recur in the recent texts, weighted by their excess. */
+    REPEATED_TOKENS(SignalKind.KEYWORD, FIRST_TEXT_FEATURE, FEATURE_COUNT),
     /** Tokens that the reference lacks and a recent text has, which needs no frequent word. */
     UNSEEN_TOKENS(SignalKind.KEYWORD, FIRST_TOKEN_FEATURE, FEATURE_COUNT);
 

@@ -11,14 +11,11 @@ import java.util.List;
  * which a feature that was selected by chance has no excess.
  */
 final class TopicModel {
-  // The standard score at which a frequent token gets half its weight.
+  // The standard score at which a repeated token gets half its weight.
   private static final double HALF_WEIGHT_SCORE = 2.6;
-  private static final double FREQUENT_TOKEN_SHARE = 0.01;
   private static final double MAX_WEIGHT = 20;
   private static final double MIN_TOTAL_SCORE = 8;
-  // Keeps the test from relying on frequent tokens whose whole excess is about this share.
-  private static final double CHANCE_SCORE = 0.01;
-  // A text whose frequent tokens have this likelihood ratio counts towards the topic's share.
+  // A text whose repeated tokens have this likelihood ratio counts towards the topic's share.
   private static final double MIN_TOPIC_RATIO = 2.2;
   private static final int REFERENCE_SAMPLE_COUNT = 64;
 
@@ -54,7 +51,7 @@ final class TopicModel {
         Math.max(0.5, 1 - history.baseline.getShare(Subset.NEW_TOPIC.firstFeature));
     baselineTextShare = 1 / (ordinaryShare * history.baseline.getTextCount());
     contextTextShare = reference.contextWeight / (history.context.getTextCount() + 1);
-    // The mixture is fitted to the frequent tokens, and may understate the reactions' rare ones.
+    // The mixture is fitted to the repeated tokens, and may understate the reactions' rare ones.
     contextTextShare *= subset == Subset.UNSEEN_TOKENS ? 1.2 : 1;
     double score = 0;
     double variance = 0;
@@ -70,7 +67,6 @@ final class TopicModel {
     }
     // An upper bound of the reference's mean score, even if none of its texts has a weight.
     referenceScore = score + Math.sqrt(variance) + MIN_TOTAL_SCORE * baselineTextShare;
-    referenceScore += subset == Subset.FREQUENT_TOKENS ? CHANCE_SCORE : 0;
   }
 
   double computeScore(char[] features) {
@@ -111,7 +107,7 @@ final class TopicModel {
   }
 
   private boolean isOnTopic(char[] features, int omittedCount) {
-    double minRatio = subset == Subset.FREQUENT_TOKENS ? MIN_TOPIC_RATIO : 0;
+    double minRatio = subset == Subset.REPEATED_TOKENS ? MIN_TOPIC_RATIO : 0;
     return sumWeights(features, omittedCount) > minRatio * referenceScore;
   }
 
@@ -135,9 +131,6 @@ final class TopicModel {
     }
     if (!subset.hasTokens()) {
       return 1;
-    }
-    if (recent.getCount(feature) < FREQUENT_TOKEN_SHARE * recent.getTextCount()) {
-      return 0;
     }
     // A step shows first in the short window, and a weak or gradual rise in the long one.
     double share = computeShare(feature, omittedCount);

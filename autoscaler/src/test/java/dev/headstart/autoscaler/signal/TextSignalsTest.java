@@ -90,6 +90,13 @@ class TextSignalsTest {
   }
 
   @Test
+  void firesWithinThreeSecondsForManyWordsThatTheBaselineAlsoHas() {
+    Supplier<String> words = () -> "m" + random.nextInt(60) + " m" + random.nextInt(60);
+    sendAppendedWords(0.02, words, 180);
+    assertThat(sendAppendedWords(0.3, words, 3)).isNotEmpty();
+  }
+
+  @Test
   void firesWithinEightSecondsForHundredsOfNewWordsInSparseTexts() {
     textsPerInterval = 12;
     sendTopic("", 0, 180);
