@@ -15,6 +15,8 @@ final class TopicModel {
   private static final double HALF_WEIGHT_SCORE = 2.6;
   private static final double MAX_WEIGHT = 20;
   private static final double MIN_TOTAL_SCORE = 8;
+  // Keeps the test from relying on repeated tokens whose whole excess is about this share.
+  private static final double CHANCE_SCORE = 0.007;
   // A text whose repeated tokens have this likelihood ratio counts towards the topic's share.
   private static final double MIN_TOPIC_RATIO = 2.2;
   private static final int REFERENCE_SAMPLE_COUNT = 64;
@@ -67,6 +69,7 @@ final class TopicModel {
     }
     // An upper bound of the reference's mean score, even if none of its texts has a weight.
     referenceScore = score + Math.sqrt(variance) + MIN_TOTAL_SCORE * baselineTextShare;
+    referenceScore += subset == Subset.REPEATED_TOKENS ? CHANCE_SCORE : 0;
   }
 
   double computeScore(char[] features) {

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  *     ordinary times, that is added to the text thresholds; 0 adds nothing
  * @param warningShare share of a match's messages on a new topic at which a signal is strong
  * @param minWarningDuration time for which a text signal must stay near its peak if its alert is to
- *     last until {@code max_lead}; 0s treats every firing as a full warning
+ *     outlast it; 0s treats every firing as a full warning
  * @param maxSilence time after a text warning stops firing at which its alert ends. Unset by
  *     default, because a warning that fades before its burst would lose its hedge. Set it, to 10s
  *     for example, if recorded traffic shows that text warnings last until the onset: decoys then
