@@ -7,52 +7,72 @@ import dev.headstart.workload.trace.LineSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 
 /**
- * Draws the bursts, warnings and decoys of a night for final figures. It was written from the
- * requirements, without sight of the detectors: do not read this package when tuning them.
+ * A seeded night for final figures only, written without knowledge of the detectors: three matches,
+ * 10 to 12 warned bursts, and three decoys per burst. Immutable after construction.
+ *
+ * <p>A text warning has at least 5% of its match's messages from its start to the burst's onset.
  */
 public final class HeldOutNight {
   public static final int DURATION_S = 125 * 60;
-
-  static final int MATCH_COUNT = 3;
-  static final int PLAYER_COUNT = 22;
-  static final double BASELINE_RATE = 40_000;
   static final double CEILING_RATE = 600_000;
+  private static final double BASELINE_RATE = 40_000;
+  private static final double MIN_PEAK_RATE = 150_000;
+  private static final double MIN_WARNING_SHARE = 0.05;
 
-  private static final int MIN_LEAD_S = 30;
-  private static final int HALF_S = 47 * 60;
-  private static final int SECOND_HALF_OFFSET_S = 62 * 60;
-  private static final int MIN_PEAK_DISTANCE_S = 150;
-  private static final int DECOYS_PER_BURST = 3;
+  private enum Channel {
+    TEXT,
+    EVENT,
+    TEXT_AND_EVENT
+  }
 
-  private record Warning(Surge surge, String kind, int leadS) {}
+  private enum MinorDecoy {
+    NEAR_MISS,
+    SENTIMENT_DRIFT,
+    REPOST,
+    REVIEW,
+    SUBSTITUTION,
+    PROMOTION
+  }
+
+  /** A warning and the burst that it announces, which a false warning omits. */
+  private record Incident(
+      MatchModel match,
+      Channel channel,
+      MatchEventType type,
+      long warningMs,
+      long onsetMs,
+      long peakMs,
+      int variant) {}
 
   private final long seed;
+  private final long lineSeed;
   private final SplittableRandom random;
-  private final List<Surge> surges = new ArrayList<>();
-  private final List<Trend> trends = new ArrayList<>();
+  private final List<MatchModel> matches = new ArrayList<>();
+  private final List<Incident> burstIncidents = new ArrayList<>();
   private final List<EventLine> events = new ArrayList<>();
-  private final List<Warning> warnings = new ArrayList<>();
+  private final List<GroundTruth.Burst> bursts = new ArrayList<>();
   private final List<GroundTruth.Decoy> decoys = new ArrayList<>();
 
   public HeldOutNight(long seed) {
     this.seed = seed;
-    random = new SplittableRandom(seed);
-    for (int matchIndex = 0; matchIndex < MATCH_COUNT; matchIndex++) {
-      int kickoffS = getKickoffS(matchIndex);
-      addEvent(matchIndex, kickoffS, MatchEventType.KICKOFF);
-      addEvent(matchIndex, kickoffS + HALF_S, MatchEventType.HALF_TIME);
-      addEvent(matchIndex, kickoffS + SECOND_HALF_OFFSET_S, MatchEventType.SECOND_HALF);
-      addEvent(matchIndex, kickoffS + SECOND_HALF_OFFSET_S + HALF_S, MatchEventType.FULL_TIME);
-    }
-    int burstCount = random.nextInt(10, 15);
-    for (int index = 0; index < burstCount; index++) {
-      addBurst(index, index == burstCount - 1);
-    }
-    for (int index = 0; index < DECOYS_PER_BURST * burstCount; index++) {
-      addDecoy(index % DECOYS_PER_BURST == 0);
+    random = new SplittableRandom(seed).split();
+    lineSeed = random.nextLong();
+    addMatches();
+    int burstCount = random.nextInt(10, 13);
+    scheduleBursts(burstCount);
+    List<Incident> ceilingIncidents = List.copyOf(burstIncidents.subList(0, 2));
+    burstIncidents.forEach(this::addWarning);
+    addDecoys(3 * burstCount);
+    // A burst's amplitude depends on all signals and on the decay of earlier bursts.
+    burstIncidents.sort(Comparator.comparingLong(Incident::peakMs));
+    for (Incident incident : burstIncidents) {
+      boolean reachesCeiling = ceilingIncidents.contains(incident);
+      addBurst(
+          incident, reachesCeiling ? CEILING_RATE : drawLogUniform(MIN_PEAK_RATE, CEILING_RATE));
     }
     events.sort(Comparator.comparingLong(EventLine::timeMs));
     decoys.sort(Comparator.comparingLong(GroundTruth.Decoy::timeMs));
@@ -63,165 +83,215 @@ public final class HeldOutNight {
   }
 
   public GroundTruth getGroundTruth() {
-    List<GroundTruth.Burst> sorted =
-        warnings.stream()
-            .map(this::describeBurst)
-            .sorted(Comparator.comparingLong(GroundTruth.Burst::peakMs))
-            .toList();
     return new GroundTruth(
-        GroundTruth.VERSION, "held-out-night", seed, "background", sorted, List.copyOf(decoys));
+        GroundTruth.VERSION,
+        "held-out-night",
+        seed,
+        "background",
+        List.copyOf(bursts),
+        List.copyOf(decoys));
   }
 
+  /** Opens a stream of the night's lines. Streams with the same background are identical. */
   public LineSource openLines(BackgroundTexts background) {
-    return new HeldOutLines(surges, trends, events, background, new SplittableRandom(~seed));
+    return new HeldOutLines(matches, events, background, lineSeed);
   }
 
-  static String formatMatch(int matchIndex) {
-    return "m" + (matchIndex + 1);
-  }
-
-  static String formatPlayer(int playerIndex) {
-    return "p" + (playerIndex + 1);
-  }
-
-  /**
-   * Bursts 0 and 1 reach the ceiling with the minimum lead. An overlapping burst peaks in the decay
-   * of burst 2, in another match.
-   */
-  private void addBurst(int index, boolean isOverlapping) {
-    int matchIndex;
-    int peakS;
-    do {
-      matchIndex = random.nextInt(MATCH_COUNT);
-      peakS =
-          isOverlapping
-              ? (int) surges.get(2).peakS() + random.nextInt(15, 60)
-              : drawTimeInPlayS(matchIndex);
-    } while (isOverlapping
-        ? matchIndex == surges.get(2).matchIndex()
-        : isNearPeak(peakS, MIN_PEAK_DISTANCE_S));
-    boolean isHardest = index < 2;
-    int rampS = isHardest ? 10 + 10 * index : random.nextInt(10, 21);
-    int leadS = isHardest ? MIN_LEAD_S : drawLeadS();
-    double peakRate = isHardest ? CEILING_RATE : random.nextDouble(150_000, CEILING_RATE);
-    double addedRate = Math.max(peakRate - computeRate(peakS), 100_000);
-    Surge surge =
-        new Surge(
-            matchIndex,
-            random.nextInt(PLAYER_COUNT),
-            peakS,
-            rampS,
-            Math.exp(random.nextDouble(-0.4, 0.7)),
-            random.nextDouble(15, 30),
-            addedRate,
-            random.nextDouble(0.25, 0.8));
-    surges.add(surge);
-    String kind = addWarning(matchIndex, surge.playerIndex(), peakS, leadS, rampS);
-    warnings.add(new Warning(surge, kind, leadS));
-  }
-
-  private GroundTruth.Burst describeBurst(Warning warning) {
-    Surge surge = warning.surge();
-    return new GroundTruth.Burst(
-        formatMatch(surge.matchIndex()),
-        warning.kind(),
-        Math.round((surge.peakS() - warning.leadS()) * 1000),
-        Math.round((surge.peakS() - surge.rampS()) * 1000),
-        Math.round(surge.peakS() * 1000),
-        Math.min(CEILING_RATE, computeRate(surge.peakS())),
-        surge.hotKeyShare());
-  }
-
-  private double computeRate(double timeS) {
-    return BASELINE_RATE + surges.stream().mapToDouble(surge -> surge.computeRate(timeS)).sum();
-  }
-
-  /** Adds the signals that precede a peak at {@code peakS}, and returns their kind. */
-  private String addWarning(int matchIndex, int playerIndex, int peakS, int leadS, int rampS) {
-    String kind = drawElement(List.of("text", "text", "event", "text_and_event"));
-    int startS = peakS - leadS;
-    if (!kind.equals("event")) {
-      // A gradual warning is complete by the minimum lead, so that it can be noticed in time.
-      double riseS = random.nextBoolean() ? Math.max(2, leadS - MIN_LEAD_S) : 2;
-      trends.add(
-          new Trend(
-              matchIndex,
-              playerIndex,
-              drawElement(Theme.WARNINGS),
-              startS,
-              riseS,
-              peakS - rampS,
-              random.nextDouble(0.1, 0.35)));
-    }
-    if (!kind.equals("text")) {
-      int eventS = kind.equals("event") ? startS : random.nextInt(startS, peakS - MIN_LEAD_S + 1);
-      MatchEventType type = random.nextInt(4) == 0 ? MatchEventType.RED_CARD : MatchEventType.GOAL;
+  private void addMatches() {
+    double[] audiences = {drawLogUniform(1, 3), drawLogUniform(1, 3), drawLogUniform(1, 3)};
+    for (int index = 0; index < audiences.length; index++) {
+      double rate = BASELINE_RATE * audiences[index] / (audiences[0] + audiences[1] + audiences[2]);
+      long kickoffMs = random.nextLong(120_000, 660_000);
+      long secondHalfMs = kickoffMs + MatchModel.SECOND_HALF_OFFSET_MS;
+      String id = "m" + (index + 1);
+      matches.add(new MatchModel(id, kickoffMs, rate, random));
+      events.add(new EventLine(kickoffMs, id, "", MatchEventType.KICKOFF));
+      events.add(new EventLine(kickoffMs + MatchModel.HALF_MS, id, "", MatchEventType.HALF_TIME));
+      events.add(new EventLine(secondHalfMs, id, "", MatchEventType.SECOND_HALF));
       events.add(
-          new EventLine(eventS * 1000L, formatMatch(matchIndex), formatPlayer(playerIndex), type));
+          new EventLine(secondHalfMs + MatchModel.HALF_MS, id, "", MatchEventType.FULL_TIME));
     }
-    return kind;
   }
 
-  private void addDecoy(boolean isLookalike) {
-    int matchIndex = random.nextInt(MATCH_COUNT);
-    int playerIndex = random.nextInt(PLAYER_COUNT);
-    int startS;
-    do {
-      startS = drawTimeInPlayS(matchIndex);
-      // A decoy just before a burst would act as its warning.
-    } while (isNearPeak(startS + 70, 110));
-    String kind =
-        isLookalike ? "lookalike" : drawElement(List.of("spam", "off_topic", "wobble", "review"));
-    switch (kind) {
-      case "lookalike" -> {
-        int leadS = drawLeadS();
-        addWarning(matchIndex, playerIndex, startS + leadS, leadS, random.nextInt(10, 21));
+  /** The first two bursts have the minimum lead. The last overlaps a burst of another match. */
+  private void scheduleBursts(int burstCount) {
+    int channelOffset = random.nextInt(5);
+    while (burstIncidents.size() < burstCount) {
+      int index = burstIncidents.size();
+      Channel channel = selectChannel(channelOffset + index);
+      Incident incident =
+          index < 2 ? drawIncident(channel, 30_000, 10_000L * (index + 1)) : drawIncident(channel);
+      long gapMs = Long.MAX_VALUE;
+      for (Incident other : burstIncidents) {
+        gapMs = Math.min(gapMs, Math.abs(other.peakMs - incident.peakMs));
       }
-      case "spam" -> addDecoyTrend(matchIndex, Theme.GIVEAWAY, startS, 0.2);
-      case "off_topic" -> addDecoyTrend(matchIndex, Theme.OFF_TOPIC, startS, 0.12);
-      case "wobble" ->
-          addDecoyTrend(matchIndex, drawElement(List.of(Theme.HOPE, Theme.DREAD)), startS, 0.05);
-      default -> addEvent(matchIndex, startS, MatchEventType.VAR_REVIEW);
+      if (isSchedulable(incident) && gapMs > 20_000 && (index < burstCount - 1 || gapMs < 60_000)) {
+        burstIncidents.add(incident);
+      }
     }
-    decoys.add(new GroundTruth.Decoy(formatMatch(matchIndex), kind, startS * 1000L));
   }
 
-  private void addDecoyTrend(int matchIndex, Theme theme, int startS, double maxShare) {
-    double riseS = random.nextDouble(1, 20);
-    trends.add(
-        new Trend(
-            matchIndex,
-            random.nextInt(PLAYER_COUNT),
-            theme,
-            startS,
-            riseS,
-            startS + riseS + random.nextDouble(5, 40),
-            maxShare * random.nextDouble(0.4, 1)));
+  private static Channel selectChannel(int index) {
+    return switch (index % 5) {
+      case 0, 2 -> Channel.TEXT;
+      case 1, 3 -> Channel.TEXT_AND_EVENT;
+      default -> Channel.EVENT;
+    };
   }
 
-  private void addEvent(int matchIndex, int timeS, MatchEventType type) {
-    events.add(new EventLine(timeS * 1000L, formatMatch(matchIndex), "", type));
+  private Incident drawIncident(Channel channel) {
+    return drawIncident(channel, random.nextLong(30_000, 90_001), random.nextLong(10_000, 20_001));
   }
 
-  private boolean isNearPeak(int timeS, int distanceS) {
-    return surges.stream().anyMatch(surge -> Math.abs(surge.peakS() - timeS) < distanceS);
+  private Incident drawIncident(Channel channel, long leadMs, long rampMs) {
+    MatchModel match = matches.get(random.nextInt(matches.size()));
+    long peakMs = random.nextLong(DURATION_S * 1000L);
+    MatchEventType type =
+        switch (random.nextInt(12)) {
+          case 0, 1 -> MatchEventType.RED_CARD;
+          case 2, 3 -> MatchEventType.SCORE_CHANGE;
+          default -> MatchEventType.GOAL;
+        };
+    int variant = random.nextInt(1 << 20);
+    return new Incident(match, channel, type, peakMs - leadMs, peakMs - rampMs, peakMs, variant);
   }
 
-  private int drawLeadS() {
-    return random.nextInt(MIN_LEAD_S, 91);
+  /** Returns whether the incident is in play and at least 60 s from its match's bursts. */
+  private boolean isSchedulable(Incident incident) {
+    for (Incident other : burstIncidents) {
+      if (other.match.equals(incident.match)
+          && incident.warningMs < other.peakMs + 60_000
+          && other.warningMs < incident.peakMs + 60_000) {
+        return false;
+      }
+    }
+    return incident.match.isInPlay(incident.warningMs) && incident.match.isInPlay(incident.peakMs);
   }
 
-  private int drawTimeInPlayS(int matchIndex) {
-    return getKickoffS(matchIndex)
-        + random.nextInt(2) * SECOND_HALF_OFFSET_S
-        + random.nextInt(120, HALF_S - 90);
+  private void addWarning(Incident incident) {
+    if (incident.channel == Channel.EVENT) {
+      addEvent(incident, incident.warningMs, incident.type);
+      return;
+    }
+    if (incident.channel == Channel.TEXT_AND_EVENT) {
+      addEvent(
+          incident, random.nextLong(incident.warningMs, incident.peakMs - 29_999), incident.type);
+    }
+    PhraseSet play = random.nextInt(3) == 0 ? PhraseSet.SET_PIECE : PhraseSet.ATTACK;
+    PhraseSet keywords = incident.type == MatchEventType.RED_CARD ? PhraseSet.FOUL : play;
+    PhraseSet sentiment = drawSentiment();
+    // A second sentiment, if it differs, represents the opposing supporters.
+    List<PhraseSet> phraseSets =
+        switch (random.nextInt(4)) {
+          case 0 -> List.of(keywords);
+          case 1 -> List.of(sentiment, sentiment, sentiment, sentiment, drawSentiment());
+          case 2 -> List.of(keywords, sentiment);
+          default -> List.of(keywords, keywords, keywords, sentiment, drawSentiment());
+        };
+    addSignal(
+        incident, incident.onsetMs - incident.warningMs, drawLogUniform(0.12, 0.45), phraseSets);
   }
 
-  private static int getKickoffS(int matchIndex) {
-    return 120 + 300 * matchIndex;
+  private void addSignal(
+      Incident incident, long durationMs, double maxShare, List<PhraseSet> phraseSets) {
+    double minShare = Math.min(MIN_WARNING_SHARE, maxShare / 2);
+    incident.match.signals.add(
+        new TextSignal(
+            incident.warningMs,
+            (long) drawLogUniform(1500, 0.8 * durationMs),
+            incident.warningMs + durationMs,
+            minShare,
+            maxShare,
+            maxShare * random.nextDouble(0.5, 1),
+            random.nextInt(3) == 0 ? 0 : random.nextDouble(),
+            phraseSets,
+            incident.variant));
   }
 
-  private <T> T drawElement(List<T> elements) {
-    return elements.get(random.nextInt(elements.size()));
+  /** Every third decoy is a false warning; every fifth starts within 20 s of another decoy. */
+  private void addDecoys(int decoyCount) {
+    while (decoys.size() < decoyCount) {
+      Incident incident = drawIncident(selectChannel(random.nextInt(5)));
+      if (isSchedulable(incident) && (decoys.size() % 5 != 4 || hasConcurrentDecoy(incident))) {
+        String kind = decoys.size() % 3 == 0 ? addFalseWarning(incident) : addMinorDecoy(incident);
+        decoys.add(new GroundTruth.Decoy(incident.match.id, kind, incident.warningMs));
+      }
+    }
+  }
+
+  private boolean hasConcurrentDecoy(Incident incident) {
+    return decoys.stream()
+        .anyMatch(decoy -> Math.abs(decoy.timeMs() - incident.warningMs) < 20_000);
+  }
+
+  private String addFalseWarning(Incident incident) {
+    addWarning(incident);
+    if (incident.channel != Channel.TEXT && incident.type != MatchEventType.RED_CARD) {
+      addEvent(incident, incident.peakMs + random.nextLong(45_000), MatchEventType.GOAL_DISALLOWED);
+    }
+    return "false_warning";
+  }
+
+  private String addMinorDecoy(Incident incident) {
+    MinorDecoy kind = MinorDecoy.values()[random.nextInt(MinorDecoy.values().length)];
+    long durationMs = incident.peakMs - incident.warningMs;
+    double share = drawLogUniform(0.03, 0.15);
+    switch (kind) {
+      case NEAR_MISS ->
+          addSignal(incident, durationMs / 8, 3 * share, List.of(PhraseSet.MISS, drawSentiment()));
+      case SENTIMENT_DRIFT -> addSignal(incident, durationMs, share, List.of(drawSentiment()));
+      case REPOST -> addSignal(incident, durationMs, share, List.of());
+      case SUBSTITUTION ->
+          addSignal(incident, durationMs / 2, share, List.of(PhraseSet.SUBSTITUTION));
+      case PROMOTION -> addSignal(incident, durationMs / 3, share, List.of(PhraseSet.PROMOTION));
+      case REVIEW -> {
+        addEvent(incident, incident.warningMs, MatchEventType.VAR_REVIEW);
+        addSignal(incident, durationMs / 2, 2 * share, List.of(PhraseSet.REVIEW));
+      }
+    }
+    return kind.name().toLowerCase(Locale.ROOT);
+  }
+
+  private void addBurst(Incident incident, double targetRate) {
+    long peakMs = incident.peakMs;
+    double existingRate = matches.stream().mapToDouble(match -> match.getRate(peakMs)).sum();
+    double minRate = existingRate + MIN_PEAK_RATE - BASELINE_RATE;
+    double peakRate = Math.min(CEILING_RATE, Math.max(targetRate, minRate));
+    double hotKeyShare = random.nextDouble(0.25, 0.8);
+    incident.match.bursts.add(
+        new BurstCurve(
+            incident.onsetMs,
+            peakMs,
+            (peakRate - existingRate) / incident.match.getNoiseFactor(peakMs),
+            drawLogUniform(1, 2.2),
+            drawLogUniform(1, 2),
+            random.nextDouble(15_000, 30_000),
+            hotKeyShare,
+            incident.type == MatchEventType.RED_CARD ? PhraseSet.DISMISSAL : PhraseSet.GOAL,
+            incident.variant));
+    String warning = incident.channel.name().toLowerCase(Locale.ROOT);
+    bursts.add(
+        new GroundTruth.Burst(
+            incident.match.id,
+            warning,
+            incident.warningMs,
+            incident.onsetMs,
+            peakMs,
+            peakRate,
+            hotKeyShare));
+  }
+
+  private void addEvent(Incident incident, long timeMs, MatchEventType type) {
+    events.add(
+        new EventLine(
+            timeMs, incident.match.id, MatchModel.formatPlayerId(incident.variant), type));
+  }
+
+  private PhraseSet drawSentiment() {
+    return random.nextBoolean() ? PhraseSet.POSITIVE : PhraseSet.NEGATIVE;
+  }
+
+  private double drawLogUniform(double minimum, double maximum) {
+    return minimum * Math.pow(maximum / minimum, random.nextDouble());
   }
 }
