@@ -135,6 +135,9 @@ final class TopicModel {
     if (!subset.hasTokens()) {
       return 1;
     }
+    if (recent.getCount(feature) < 2) {
+      return 0;
+    }
     // A step shows first in the short window, and a weak or gradual rise in the long one.
     double share = computeShare(feature, omittedCount);
     return Math.max(

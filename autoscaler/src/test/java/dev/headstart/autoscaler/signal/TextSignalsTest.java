@@ -92,7 +92,7 @@ class TextSignalsTest {
   @Test
   void firesWithinThreeSecondsForManyWordsThatTheBaselineAlsoHas() {
     Supplier<String> words = () -> "m" + random.nextInt(60) + " m" + random.nextInt(60);
-    sendAppendedWords(0.02, words, 180);
+    assertThat(sendAppendedWords(0.02, words, 180)).isEmpty();
     assertThat(sendAppendedWords(0.3, words, 3)).isNotEmpty();
   }
 
