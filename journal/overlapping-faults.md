@@ -105,4 +105,5 @@ BROKER_COUNT=4 bin/fault-cluster system-tests/scenarios/limits.txt results
 
 It takes eight minutes, and exits with 1 after a violation or a miss. Only `limits.txt` and `partial-failures.txt` need four brokers;
 `controller-and-workers.txt` needs `WORKER_RATE=75 AGENT_SLOTS=14`. `bin/fault-node` runs one node on its own machine, whose disk it
-fills and whose clock it steps, so use disposable, isolated machines and apply the `external` lines yourself.
+fills and whose clock it steps, so use disposable, isolated machines and apply the `external` lines yourself. Without a shared output
+directory, check in the logs that all brokers named the same hot leader.
