@@ -4,6 +4,25 @@ The current figures are in [cost.md](../docs/cost.md). All are simulated, in % o
 
 ## Final figures of 0.3
 
+At dc8af4ee, on seeds from 9301 with the held-out vocabulary, after training on 9291 to 9293. Each ran once, after the detectors were frozen.
+
+| Target | Measured | Held | Missed seeds |
+|---|---|---|---|
+| Reference night, 40 | 41.63; worst 48.0 | 40 of 40 | |
+| Three tiers, 31 | 31.35 | 40 of 40 | |
+| Real traces, 35 | 43.91 | 8 of 8 | |
+| `real-shapes` with EC2's limits, calibrated, 60 | 59.3; worst 61.4 | 20 of 20 | |
+| `independent-night`, 95 held | 50.09 | 100 | |
+| `held-out-night`, 95 held | 41.30 | 99 | 9303, at 98.9% |
+| The first `held-out-night` (before dc8af4ee), by then a tuning set | 51.82 | **93** | 9316, 9318, 9352, 9368, 9372, 9392, 9396, at 89.6% to 98.8% |
+| The search, 2 of 1,000 | **14**, against the pooled test's 15 on other seeds | | |
+
+The first `held-out-night` has 100 texts a second per match, and half of its bursts are warned by text alone. The pooled test held 95 of its nights on other seeds, so the
+two detectors cannot be told apart there. In the search, five failures have drifting topics, whose noise floor can raise the share that confirms a warning to 24%.
+Six are in the minute of a small early rise; in each, the alert was open by the burst itself.
+
+### Before the minimum share of a token was deleted
+
 At 06e64630, on seeds 9101 to 9140 with the held-out vocabulary. Each night's detector readings were recorded once and replayed for each
 setting; on seed 1001 a replay gave the same bill as a direct run.
 

@@ -1,6 +1,6 @@
 # One pooled text detector
 
-All figures are simulated, with a failover in every burst. [Separate tests](separate-text-tests.md) have since replaced this detector.
+All figures are simulated, with a failover in every burst. [Separate tests](separate-text-tests.md) replaced this detector, and compare with it.
 
 ## Problem
 
