@@ -9,6 +9,7 @@ At dc8af4ee, on seeds from 9301 with the held-out vocabulary, after training on 
 | Target | Measured | Held | Missed seeds |
 |---|---|---|---|
 | Reference night, 40 | 41.63; worst 48.0 | 40 of 40 | |
+| Calibrated, 37 | 41.63: the same as the defaults. Other training seeds gave 38.52, below. | 40 of 40 | |
 | Three tiers, 31 | 31.35 | 40 of 40 | |
 | Real traces, 35 | 43.91 | 8 of 8 | |
 | `real-shapes` with EC2's limits, calibrated, 60 | 59.3; worst 61.4 | 20 of 20 | |
