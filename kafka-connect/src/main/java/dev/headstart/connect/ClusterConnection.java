@@ -1,5 +1,7 @@
 package dev.headstart.connect;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.headstart.client.ClientConfig;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.RequestRejectedException;
@@ -7,6 +9,7 @@ import dev.headstart.client.Role;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -131,5 +134,10 @@ final class ClusterConnection implements AutoCloseable {
     return config.withCredentials(
         Map.of(role, Files.readString(tokenFile).strip()),
         ClientConfig.createSslContext(Files.readAllBytes(directory.resolve("ca.pem"))));
+  }
+
+  /** Percent-encodes a path segment or a query value of a request's target. */
+  static String encodeComponent(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 }

@@ -1,10 +1,7 @@
 package dev.headstart.connect;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.headstart.client.RequestRejectedException;
 import dev.headstart.connect.PartitionBuffer.Entry;
-import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -193,7 +190,7 @@ final class MessageForwarder implements TaskThreads.Loop {
 
   static String formatTarget(String producerId, long sequence) {
     return "/v1/producers/"
-        + URLEncoder.encode(producerId, UTF_8).replace("+", "%20")
+        + ClusterConnection.encodeComponent(producerId)
         + "/batches/"
         + sequence;
   }

@@ -1,7 +1,5 @@
 package dev.headstart.connect;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -11,7 +9,6 @@ import dev.headstart.client.SeriesConsumer;
 import dev.headstart.client.SeriesSubscription;
 import dev.headstart.core.message.SeriesRow;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -155,7 +152,7 @@ final class SeriesReader {
       if (!page.hasNonNull("next")) {
         return matches;
       }
-      query = "?after=" + URLEncoder.encode(page.path("next").asText(), UTF_8).replace("+", "%20");
+      query = "?after=" + ClusterConnection.encodeComponent(page.path("next").asText());
     }
   }
 }
