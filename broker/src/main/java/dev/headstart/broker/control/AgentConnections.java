@@ -46,6 +46,9 @@ final class AgentConnections {
         && current.report().incarnation() != report.incarnation()
         && current.isLive(nowMs)) {
       lastConflict = new Conflict(report.agentId(), nowMs);
+      if (connection.isWritable()) {
+        connection.send(AgentMessages.AGENT_REFUSAL, new byte[0]);
+      }
       return false;
     }
     sessions.put(report.agentId(), new Session(connection, report, nowMs));

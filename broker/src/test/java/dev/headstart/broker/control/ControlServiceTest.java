@@ -77,6 +77,7 @@ class ControlServiceTest {
   private final ResourceStack resources = new ResourceStack();
   private final HttpRouter router = new HttpRouter();
   private final HttpClient client = HttpClient.newHttpClient();
+  private final List<Long> refusedIncarnations = new CopyOnWriteArrayList<>();
   private HttpServer server;
   private Transport transport;
   private PeerRpc rpc;
@@ -348,6 +349,8 @@ class ControlServiceTest {
     waitUntil(
         () -> control.getStatus().warnings().toString().contains("Two agents have the id a1"));
 
+    waitUntil(() -> refusedIncarnations.contains(2L));
+    assertThat(refusedIncarnations).containsOnly(2L);
     assertThat(secondCommands).isEmpty();
     assertThat(control.countReachableAgents()).isOne();
   }
@@ -480,6 +483,8 @@ class ControlServiceTest {
         AgentMessages.AGENT_COMMAND,
         AgentCommand.class,
         (sender, command) -> commands.add(command));
+    handlers.onMessage(
+        AgentMessages.AGENT_REFUSAL, (sender, payload) -> refusedIncarnations.add(incarnation));
     Connection connection =
         transport.connect(address.host(), address.getInternalPort(), handlers).join();
     transport

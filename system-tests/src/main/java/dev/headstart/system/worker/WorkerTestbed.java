@@ -192,6 +192,10 @@ public final class WorkerTestbed implements AutoCloseable {
       close();
       throw new IOException("the agent exited: " + Files.readString(agent.getLogFile()));
     }
+    // A controller, too, has a new agent accept its epoch before it assigns a worker.
+    if (getReport().epoch() == 0) {
+      sendCommand(1, 0, 0, WorkerTarget.HOT);
+    }
   }
 
   private synchronized boolean isAgentConnected() {

@@ -20,13 +20,13 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a {@link PodProvider} against an API server on loopback that has one fixed response. */
 class PodProviderTest {
@@ -81,9 +81,6 @@ class PodProviderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The CPU request is read from the first container",
-      withExceptions = AssertionError.class)
   void listsAPodWithASidecarBeforeTheWorker() {
     setListedContainers("{\"name\": \"proxy\"}, " + WORKER_CONTAINER);
 
@@ -102,13 +99,25 @@ class PodProviderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Every 409 counts as an existing pod",
-      withExceptions = AssertionError.class)
   void failsALaunchThatConflictsOnAResourceQuota() {
     setResponse(409, "{\"reason\": \"Conflict\", \"message\": \"the quota has been modified\"}");
 
     assertThatIOException().isThrownBy(() -> provider.launchInstances(List.of("a--w0")));
+  }
+
+  @Test
+  void reportsTheExitOfAWorkerBesideARunningSidecar() throws Exception {
+    setResponse(
+        200,
+        """
+        {"items": [{"metadata": {"name": "a--w0"}, "status": {"phase": "Running", "containerStatuses": [
+          {"name": "proxy", "state": {"running": {}}},
+          {"name": "worker", "state": {"terminated": {"exitCode": 3}}}]}}]}""");
+    provider.launchInstances(List.of("a--w0"));
+    List<Integer> exitCodes = new ArrayList<>();
+
+    assertThat(provider.listInstances((podName, exitCode) -> exitCodes.add(exitCode))).isEmpty();
+    assertThat(exitCodes).containsExactly(3);
   }
 
   private void setListedContainers(String containers) {

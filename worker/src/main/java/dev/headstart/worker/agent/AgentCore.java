@@ -31,6 +31,9 @@ public final class AgentCore {
   private static final long MIN_CHANGE_REPORT_INTERVAL_MS = 20;
   private static final long PAUSE_THRESHOLD_MS = 2_000;
 
+  /** A broker refuses each report of a duplicate agent, so a few reports without one clear it. */
+  private static final long REFUSAL_TIMEOUT_MS = 3 * AgentReport.INTERVAL.toMillis();
+
   private final AgentSettings settings;
   private final int slotCount;
   private final FenceStore fenceStore;
@@ -49,6 +52,16 @@ public final class AgentCore {
   private long nextChangeReportMs = Long.MIN_VALUE;
   private long lastEventMs;
 
+  /** Listed instances that this agent does not manage, from the latest listing. */
+  private Set<String> orphanIds;
+
+  /** Whether another agent may have this id, as far as this one knows. */
+  private boolean ownershipUnknown;
+
+  private long orphanHoldEndMs;
+  private long lastRefusalMs = Long.MIN_VALUE;
+  private boolean started;
+
   /** {@code allBrokers} sends a report to every connected broker. */
   public AgentCore(
       AgentSettings settings,
@@ -64,6 +77,8 @@ public final class AgentCore {
     this.allBrokers = allBrokers;
     this.history = history;
     this.inventory = new InventoryPoller(driver);
+    this.orphanIds = driver.getInitialWorkerIds();
+    this.ownershipUnknown = fenceStore.getFence().epoch() == 0;
   }
 
   /**
@@ -76,7 +91,12 @@ public final class AgentCore {
   /** Handles {@code command} as {@link AgentCommand} specifies, and replies to {@code sender}. */
   public void onCommand(AgentCommand command, Consumer<AgentReport> sender, long nowMs) {
     detectPause(nowMs);
-    LogPosition previousPosition = getFence().position();
+    // A controller assigns no worker before the agent has accepted its epoch, so the first command
+    // to an agent without a fence lists only instances that a lost data directory had launched.
+    LogPosition previousPosition =
+        getFence().epoch() == 0 && settings.machineId() == null
+            ? command.position()
+            : getFence().position();
     String rejection = advanceFence(command);
     long hotCount =
         command.workers().stream().filter(intent -> intent.target() == WorkerTarget.HOT).count();
@@ -91,6 +111,7 @@ public final class AgentCore {
             command.workers().size() - hotCount));
     if (rejection == null) {
       controller = sender;
+      ownershipUnknown = false;
       applyIntents(command, previousPosition, nowMs);
       advanceWorkers(nowMs);
       workersKnownToController = getWorkerReports();
@@ -98,6 +119,14 @@ public final class AgentCore {
       rejectedCommands++;
     }
     sender.accept(createReport(nowMs));
+  }
+
+  /** Records that a broker uses another agent with this id, whose workers are no orphans. */
+  void onRefusal(long nowMs) {
+    // The brokers do not all accept a successor at the same moment.
+    ownershipUnknown |= nowMs > lastRefusalMs + REFUSAL_TIMEOUT_MS;
+    lastRefusalMs = nowMs;
+    orphanHoldEndMs = nowMs + REFUSAL_TIMEOUT_MS;
   }
 
   public void onWorkerStatus(String workerId, WorkerStatus status, long nowMs) {
@@ -122,6 +151,7 @@ public final class AgentCore {
     inventory
         .pollInventory(workers.keySet(), nowMs)
         .ifPresent(result -> reconcileInventory(result, nowMs));
+    terminateOrphans(nowMs);
     advanceWorkers(nowMs);
     if (nowMs >= nextPeriodicReportMs) {
       nextPeriodicReportMs = nowMs + AgentReport.INTERVAL.toMillis();
@@ -197,6 +227,7 @@ public final class AgentCore {
       ManagedWorker worker = workers.get(intent.workerId());
       if (worker == null
           && intent.launchPosition().isAfter(previousPosition)
+          && !orphanIds.contains(intent.workerId())
           && workers.size() < slotCount) {
         worker = addWorker(intent.workerId());
         worker.launch(nowMs);
@@ -216,7 +247,18 @@ public final class AgentCore {
       workers.forEach(
           (workerId, worker) -> worker.listings.recordListing(listedIds.contains(workerId)));
     }
-    result.orphanIds().forEach(workerId -> addWorker(workerId).terminate("orphan", nowMs));
+    orphanIds = result.orphanIds();
+  }
+
+  /**
+   * Orphans may be the workers of another agent with this id. So a new or refused agent waits for a
+   * command, and any agent waits for a refusal after its start or a pause.
+   */
+  private void terminateOrphans(long nowMs) {
+    if (!ownershipUnknown && nowMs >= orphanHoldEndMs) {
+      orphanIds.forEach(workerId -> addWorker(workerId).terminate("orphan", nowMs));
+      orphanIds = Set.of();
+    }
   }
 
   private ManagedWorker addWorker(String workerId) {
@@ -226,10 +268,10 @@ public final class AgentCore {
   }
 
   private void advanceWorkers(long nowMs) {
-    List<ManagedWorker> hotWorkers =
-        workers.values().stream().filter(ManagedWorker::isHot).toList();
-    if (2 * hotWorkers.stream().filter(worker -> worker.isSilent(nowMs)).count()
-        > hotWorkers.size()) {
+    List<ManagedWorker> runningWorkers =
+        workers.values().stream().filter(ManagedWorker::isStatusExpected).toList();
+    if (2 * runningWorkers.stream().filter(worker -> worker.isSilent(nowMs)).count()
+        > runningWorkers.size()) {
       health.recordMajoritySilence(nowMs);
     }
     List<String> terminatedIds = new ArrayList<>();
@@ -246,8 +288,10 @@ public final class AgentCore {
   private void detectPause(long nowMs) {
     long gapMs = nowMs - lastEventMs;
     lastEventMs = nowMs;
-    if (gapMs > PAUSE_THRESHOLD_MS) {
+    if (gapMs > PAUSE_THRESHOLD_MS || !started) {
+      started = true;
       workers.values().forEach(worker -> worker.discountPause(gapMs));
+      orphanHoldEndMs = nowMs + REFUSAL_TIMEOUT_MS;
     }
   }
 

@@ -30,6 +30,10 @@ public final class AgentHandlers {
             AgentCommand.class,
             (connection, command) ->
                 events.submit(nowMs -> handlers.handleCommand(connection, command, nowMs)));
+    brokers
+        .getHandlers()
+        .onMessage(
+            AgentMessages.AGENT_REFUSAL, (connection, payload) -> events.submit(core::onRefusal));
     brokers.addConnectListener(
         connection -> {
           String connectedId = brokers.getClusterId();

@@ -12,12 +12,15 @@ final class AgentHealth {
 
   private LaunchFailures failures = LaunchFailures.NONE;
   private long lastFailureMs;
-  private long lastActivationMs = Long.MIN_VALUE;
+  private long lastEffectiveCallMs = Long.MIN_VALUE;
   private long lastMajoritySilenceMs;
 
-  /** Records that a launched or resumed worker has become hot. */
-  void recordActivation(long nowMs) {
-    lastActivationMs = nowMs;
+  /** Records that a worker has become hot through a call that returned at {@code returnedMs}. */
+  void recordEffectiveCall(long returnedMs) {
+    lastEffectiveCallMs = Math.max(lastEffectiveCallMs, returnedMs);
+  }
+
+  void clearLaunchFailures() {
     failures = LaunchFailures.NONE;
   }
 
@@ -30,15 +33,15 @@ final class AgentHealth {
     return nowMs - lastFailureMs < FAILURE_RETENTION_MS ? failures : LaunchFailures.NONE;
   }
 
-  boolean hasActivatedSince(long timeMs) {
-    return lastActivationMs > timeMs;
+  long getLastEffectiveCallMs() {
+    return lastEffectiveCallMs;
   }
 
   void recordMajoritySilence(long nowMs) {
     lastMajoritySilenceMs = nowMs;
   }
 
-  /** Returns the last time at which most hot workers were silent. */
+  /** Returns the last time at which most running workers were silent. */
   long getLastMajoritySilenceMs() {
     return lastMajoritySilenceMs;
   }

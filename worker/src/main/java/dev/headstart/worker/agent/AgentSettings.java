@@ -1,6 +1,7 @@
 package dev.headstart.worker.agent;
 
 import dev.headstart.core.config.AgentConfig;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param machineId the machine of all workers; null if each is remote, on its own machine
  * @param incarnation a random number that identifies this run of the agent
+ * @param defaultResume the expected resume delay in a cluster without {@code warm_pool.tiers}
  */
 public record AgentSettings(
-    String agentId, @Nullable String machineId, long incarnation, AgentConfig config) {}
+    String agentId,
+    @Nullable String machineId,
+    long incarnation,
+    AgentConfig config,
+    Duration defaultResume) {}

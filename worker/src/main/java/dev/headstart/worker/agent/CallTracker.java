@@ -48,6 +48,10 @@ final class CallTracker {
     return result != null;
   }
 
+  boolean isPending() {
+    return result != null && !result.isDone();
+  }
+
   long getAgeMs(long nowMs) {
     return nowMs - startMs;
   }
@@ -65,10 +69,6 @@ final class CallTracker {
 
   Optional<CallFailure> findAttemptFailure() {
     return Optional.ofNullable(attemptFailure);
-  }
-
-  long getFailingSinceMs() {
-    return failingSinceMs;
   }
 
   boolean hasFailedFor(long durationMs, long nowMs) {

@@ -35,6 +35,9 @@ final class ManagedWorker {
 
   private static final long TERMINATE_RETRY_MS = 1_000;
 
+  /** Half of what the controller's resume timeout adds to twice the resume delay. */
+  private static final long RESUME_CALL_MARGIN_MS = 5_000;
+
   final ListingHistory listings = new ListingHistory();
   private final String workerId;
   private final AgentSettings settings;
@@ -62,6 +65,14 @@ final class ManagedWorker {
   private boolean scored;
   private boolean unavailable;
 
+  /** Set from a resume call that has not returned in time until the worker is hot. */
+  private boolean resumeOverdue;
+
+  /** Whether another worker's call has taken effect since this worker entered its state. */
+  private boolean providerProven;
+
+  private long lastPendingCallMs;
+
   /** Set from a successful suspend call until the worker falls silent or a resume call succeeds. */
   private boolean mayBeStopping;
 
@@ -84,6 +95,7 @@ final class ManagedWorker {
     history.accept(new AgentEvent.Transition(workerId, null, state, "command"));
     beginActivation(settings.config().coldStartDelay(), nowMs);
     launchMs = nowMs;
+    stateSinceMs = nowMs;
     call.trackCall(driver.launch(workerId), nowMs);
   }
 
@@ -110,6 +122,11 @@ final class ManagedWorker {
 
   boolean isHot() {
     return state == WorkerState.HOT;
+  }
+
+  /** Returns whether the worker is hot, or is warm as an idle process. */
+  boolean isStatusExpected() {
+    return isHot() || (state == WorkerState.WARM && !driver.stopsSuspendedWorkers());
   }
 
   boolean isSilent(long nowMs) {
@@ -141,7 +158,7 @@ final class ManagedWorker {
 
   /** Discounts a pause of the agent itself, during which it could not read any status. */
   void discountPause(long pauseMs) {
-    if (state != WorkerState.WARM) {
+    if (state != WorkerState.WARM || isStatusExpected()) {
       lastStatusMs += pauseMs;
     }
     if (channel.isAssigned()) {
@@ -178,28 +195,39 @@ final class ManagedWorker {
         }
       }
     }
+    resumeOverdue |=
+        state == WorkerState.RESUMING
+            && call.isPending()
+            && call.getAgeMs(nowMs) >= 2 * getExpectedResumeMs() + RESUME_CALL_MARGIN_MS;
     unavailable =
-        (isSilent(nowMs) || mayBeStopping)
-            && (isHot()
-                || (state != WorkerState.STARTING
-                    && call.hasFailedFor(UNAVAILABLE_AFTER_MS, nowMs)));
+        resumeOverdue
+            || ((isSilent(nowMs) || mayBeStopping)
+                && (isStatusExpected()
+                    || (state != WorkerState.STARTING
+                        && call.hasFailedFor(UNAVAILABLE_AFTER_MS, nowMs))));
   }
 
   private void pollCallFailure(long nowMs) {
     call.pollAttemptFailure(nowMs);
+    if (call.isPending()) {
+      lastPendingCallMs = nowMs;
+    }
     // While the provider starts no machine at all, its failures do not count against this one.
-    if (call.findAttemptFailure().isPresent()
-        && state != WorkerState.STARTING
-        && !health.hasActivatedSince(call.getFailingSinceMs() + UNAVAILABLE_AFTER_MS)) {
-      unassignedSinceMs = nowMs;
+    if (call.findAttemptFailure().isPresent() && state != WorkerState.STARTING && !providerProven) {
+      long effectiveCallMs = health.getLastEffectiveCallMs();
+      providerProven = effectiveCallMs >= stateSinceMs;
+      unassignedSinceMs = providerProven ? Math.min(unassignedSinceMs, effectiveCallMs) : nowMs;
     }
   }
 
   private void advanceActivation(long nowMs) {
     mayBeStopping &= !isSilent(nowMs) && !call.hasSucceeded();
     if (channel.isAssigned()) {
+      if (call.hasSucceeded()) {
+        health.recordEffectiveCall(Math.max(stateSinceMs, lastPendingCallMs));
+      }
       enterState(WorkerState.HOT, "assigned", nowMs);
-      health.recordActivation(nowMs);
+      health.clearLaunchFailures();
     } else if (isAssignmentOverdue(nowMs) || hasLaunchFailed(nowMs)) {
       terminateAfterFailure(
           call.findAttemptFailure()
@@ -263,6 +291,10 @@ final class ManagedWorker {
   private void advanceWarm(long nowMs) {
     if (target == null) {
       terminate("command", nowMs);
+    } else if (isStatusExpected()
+        && (measureUnansweredMs(lastStatusMs, nowMs) >= STATUS_TIMEOUT_MS
+            || nowMs - lastStatusMs >= settings.config().assignmentTimeout().toMillis())) {
+      terminate("status_timeout", nowMs);
     } else if (target == WorkerTarget.HOT || !tier.name().equals(targetTier.name())) {
       resume(getEmulatedResumeDelay(), "command", nowMs);
     } else if (listings.isMissing()) {
@@ -284,6 +316,12 @@ final class ManagedWorker {
     beginActivation(delay, nowMs);
     call.trackCall(driver.resume(workerId, tier), nowMs);
     advanceActivation(nowMs);
+  }
+
+  private long getExpectedResumeMs() {
+    return tier.equals(TierSettings.DEFAULT)
+        ? settings.defaultResume().toMillis()
+        : tier.resumeMs();
   }
 
   private Duration getEmulatedResumeDelay() {
@@ -311,6 +349,8 @@ final class ManagedWorker {
     stateSinceMs = nowMs;
     call.cancelCall();
     unavailable = false;
+    resumeOverdue = false;
+    providerProven = false;
   }
 
   /** Excludes the silence of most remote workers, which may be the agent's own network failure. */

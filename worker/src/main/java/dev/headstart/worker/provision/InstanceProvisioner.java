@@ -44,6 +44,7 @@ public final class InstanceProvisioner implements WorkerDriver {
   private final CommandBatcher launches;
 
   private final CommandBatcher terminations;
+  private volatile Set<String> initialWorkerIds = Set.of();
   private final ExecutorService listings =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("list", true));
 
@@ -65,7 +66,7 @@ public final class InstanceProvisioner implements WorkerDriver {
     this.brokers = brokers;
     this.listener = listener;
     try {
-      listWorkers();
+      initialWorkerIds = listWorkers();
     } catch (ThrottledException e) {
       LOG.warn("{}", e.getMessage());
     } catch (IOException e) {
@@ -125,6 +126,11 @@ public final class InstanceProvisioner implements WorkerDriver {
   @Override
   public boolean cancelQueuedCall(String workerId) {
     return findRequest(workerId).map(CommandBatcher.Request::cancelIfQueued).orElse(false);
+  }
+
+  @Override
+  public Set<String> getInitialWorkerIds() {
+    return initialWorkerIds;
   }
 
   @Override

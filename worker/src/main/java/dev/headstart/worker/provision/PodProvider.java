@@ -2,6 +2,7 @@ package dev.headstart.worker.provision;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
@@ -37,8 +38,7 @@ public final class PodProvider implements InstanceProvider {
   private static final String AGENT_LABEL = "headstart.dev/agent";
   private static final String CPU_POINTER = "/spec/containers/0/resources/requests/cpu";
   private static final String CONTAINER_NAME_POINTER = "/spec/containers/0/name";
-  private static final String EXIT_CODE_POINTER =
-      "/status/containerStatuses/0/state/terminated/exitCode";
+
   private static final int EXIT_KILLED = 137;
 
   /** Limits the connections that one call opens. */
@@ -74,8 +74,7 @@ public final class PodProvider implements InstanceProvider {
           ObjectNode pod = template.deepCopy();
           pod.withObject("/metadata").put("name", podName);
           return api.sendRequest("POST", podsPath, pod, 409)
-              .thenRun(
-                  () -> expectedCpuByPod.putIfAbsent(podName, template.at(CPU_POINTER).asText()));
+              .thenCompose(response -> recordCreation(podName, response));
         });
   }
 
@@ -115,18 +114,22 @@ public final class PodProvider implements InstanceProvider {
     int deferredCount = 0;
     for (JsonNode pod : waitForResponse(api.sendRequest("GET", target, null)).path("items")) {
       String podName = pod.at("/metadata/name").asText();
-      String cpu = pod.at(CPU_POINTER).asText();
+
       if (pod.path("metadata").has("deletionTimestamp")) {
         continue;
       }
-      if (List.of("Succeeded", "Failed").contains(pod.at("/status/phase").asText())) {
+      // A sidecar keeps the phase Running after the worker has exited.
+      JsonNode exit =
+          findWorkerContainer(pod.at("/status/containerStatuses")).at("/state/terminated");
+      if (exit.isObject()
+          || List.of("Succeeded", "Failed").contains(pod.at("/status/phase").asText())) {
         exitedPods.add(podName);
-        exitCodesByPod.replace(podName, pod.at(EXIT_CODE_POINTER).asInt(EXIT_KILLED));
+        exitCodesByPod.replace(podName, exit.path("exitCode").asInt(EXIT_KILLED));
         continue;
       }
       livePods.add(podName);
       exitCodesByPod.remove(podName);
-      if (parseMillicores(expectedCpuByPod.getOrDefault(podName, cpu)) != parseMillicores(cpu)) {
+      if (warmCpu.isPresent() && hasUnexpectedCpu(podName, pod)) {
         missizedPods.add(podName);
       }
       if (pod.at("/status/conditions").findValuesAsText("type").contains("PodResizePending")) {
@@ -146,6 +149,33 @@ public final class PodProvider implements InstanceProvider {
   @Override
   public boolean stopsSuspendedWorkers() {
     return false;
+  }
+
+  /** A conflict on a ResourceQuota has the same status code as an existing pod. */
+  private CompletableFuture<Void> recordCreation(String podName, JsonNode response) {
+    if (response.has("reason") && !response.path("reason").asText().equals("AlreadyExists")) {
+      return CompletableFuture.failedFuture(
+          new IOException(
+              "POST " + podsPath + " returned 409: " + response.path("message").asText()));
+    }
+    expectedCpuByPod.putIfAbsent(podName, template.at(CPU_POINTER).asText());
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** An admission webhook may add containers at any index, and statuses are sorted by name. */
+  private JsonNode findWorkerContainer(JsonNode containers) {
+    return containers
+        .valueStream()
+        .filter(container -> container.path("name").equals(template.at(CONTAINER_NAME_POINTER)))
+        .findFirst()
+        .orElse(MissingNode.getInstance());
+  }
+
+  private boolean hasUnexpectedCpu(String podName, JsonNode pod) {
+    String cpu =
+        findWorkerContainer(pod.at("/spec/containers")).at("/resources/requests/cpu").asText();
+    return cpu.matches(KubernetesConfig.CPU_QUANTITY)
+        && parseMillicores(expectedCpuByPod.getOrDefault(podName, cpu)) != parseMillicores(cpu);
   }
 
   private void resizePods(List<String> podNames, String cpu)

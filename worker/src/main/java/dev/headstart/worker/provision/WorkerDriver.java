@@ -3,11 +3,17 @@ package dev.headstart.worker.provision;
 import dev.headstart.core.control.Provisioner;
 import dev.headstart.worker.process.WorkerDirective;
 import java.util.Optional;
+import java.util.Set;
 
 /** A {@link Provisioner} that also carries the agent's directives to its workers. */
 public interface WorkerDriver extends Provisioner {
   /** Sends {@code directive} without blocking. It may be lost. */
   void sendDirective(String workerId, WorkerDirective directive);
+
+  /** Returns the workers that existed when this driver was created. */
+  default Set<String> getInitialWorkerIds() {
+    return Set.of();
+  }
 
   /** Returns false if a suspended worker is an idle process that keeps sending its status. */
   default boolean stopsSuspendedWorkers() {

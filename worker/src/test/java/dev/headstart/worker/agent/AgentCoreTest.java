@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AgentCoreTest implements FenceStore {
   private final FakeDriver driver = new FakeDriver();
@@ -285,7 +284,7 @@ class AgentCoreTest implements FenceStore {
     startCloudWorkers(WARM, WARM);
     driver.retriedCalls.add("resume w0");
     sendCommand(1, 2, HOT, HOT);
-    assertStateAfter(126_000, WorkerState.HOT);
+    assertStateAfter(116_000, WorkerState.HOT);
   }
 
   @Test
@@ -372,9 +371,6 @@ class AgentCoreTest implements FenceStore {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Silence is ignored in the state warm, although a warm pod sends its status",
-      withExceptions = AssertionError.class)
   void stopsCountingASilentWarmWorkerThatWasNotStopped() {
     driver.stopsSuspendedWorkers = false;
     startCloudWorkers(HOT, WARM);
@@ -386,9 +382,6 @@ class AgentCoreTest implements FenceStore {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without a fence, every earlier intent counts as a new launch",
-      withExceptions = AssertionError.class)
   void launchesNoExistingInstanceAgainAfterLosingItsDataDirectory() {
     startCloudWorkers(HOT, WARM);
     fence = Fence.INITIAL;
@@ -400,9 +393,6 @@ class AgentCoreTest implements FenceStore {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Orphans are terminated before any broker has accepted the agent",
-      withExceptions = AssertionError.class)
   void unusedSecondAgentWithTheSameIdTerminatesNothing() {
     startCloudWorkers(HOT, WARM);
     fence = Fence.INITIAL;
@@ -414,9 +404,6 @@ class AgentCoreTest implements FenceStore {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A worker is unavailable only after its resume call has failed",
-      withExceptions = AssertionError.class)
   void reportsAHangingResumeCallBeforeTheControllersResumeTimeout() {
     startCloudWorkers(WARM, WARM);
     driver.retriedCalls.add("resume");
@@ -431,9 +418,6 @@ class AgentCoreTest implements FenceStore {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Activations in the first 3 s of a failing resume are not counted",
-      withExceptions = AssertionError.class)
   void terminatesAMachineThatCannotResumeWhileAnotherResumesAtOnce() {
     tiers = List.of(new TierSettings("frozen", WarmTier.Kind.FROZEN, 1000, 0, 0));
     tierName = "frozen";
@@ -443,6 +427,64 @@ class AgentCoreTest implements FenceStore {
     sendCommand(1, 2, HOT, HOT);
 
     assertStateAfter(120_000, WorkerState.HOT);
+  }
+
+  @Test
+  void keepsIdleWarmWorkersThroughASilenceOfAllUntilTheAssignmentTimeout() {
+    driver.stopsSuspendedWorkers = false;
+    startCloudWorkers(WARM, WARM);
+    driver.silentIds.addAll(List.of("w0", "w1"));
+
+    assertStateAfter(60_000, WorkerState.WARM, WorkerState.WARM);
+    assertThat(core.getWorkerReports()).allMatch(WorkerReport::unavailable);
+    assertStateAfter(56_000);
+  }
+
+  @Test
+  void terminatesExistingInstancesInsteadOfLaunchingThemWithAnOldDataDirectory() {
+    startCloudWorkers(HOT, WARM);
+    fence = new Fence(null, 1, new LogPosition(1, 0));
+    core = createCore(null);
+    sendCommand(1, 1, HOT, WARM);
+    advanceTime(5000);
+
+    assertThat(driver.calls).containsExactlyInAnyOrder("terminate w0", "terminate w1");
+  }
+
+  @Test
+  void reusesNoIdOfAnEndedInstanceAfterLosingItsDataDirectory() {
+    startCloudWorkers(HOT, WARM);
+    driver.workers.clear();
+    fence = Fence.INITIAL;
+    core = createCore(null);
+    sendCommand(1, 1, HOT, WARM);
+
+    assertThat(driver.calls).isEmpty();
+  }
+
+  @Test
+  void terminatesOrphansWithoutAControllerAfterARestart() {
+    startCloudWorkers(HOT);
+    core = createCore(null);
+    advanceTime(5000);
+
+    assertThat(driver.calls).containsExactly("terminate w0");
+  }
+
+  @Test
+  void refusedAgentTerminatesOrphansOnlyAfterACommand() {
+    startCloudWorkers(HOT);
+    core = createCore(null);
+    for (int second = 0; second < 30; second++) {
+      advanceTime(1000);
+      core.onRefusal(nowMs);
+    }
+    advanceTime(60_000);
+    assertThat(driver.calls).isEmpty();
+
+    sendCommand(1, 2);
+    advanceTime(100);
+    assertThat(driver.calls).containsExactly("terminate w0");
   }
 
   @Override
@@ -467,7 +509,7 @@ class AgentCoreTest implements FenceStore {
             Duration.ofSeconds(10),
             AgentConfig.DEFAULTS.assignmentTimeout());
     return new AgentCore(
-        new AgentSettings("a", machineId, 1, config),
+        new AgentSettings("a", machineId, 1, config, Duration.ofSeconds(10)),
         fenceStore,
         driver,
         report -> {},
@@ -480,6 +522,7 @@ class AgentCoreTest implements FenceStore {
 
   private void startCloudWorkers(WorkerTarget... targets) {
     core = createCore(null);
+    sendCommand(1, 0);
     sendCommand(1, 1, targets);
     advanceTime(70_000);
     driver.calls.clear();

@@ -73,6 +73,11 @@ final class FakeDriver implements WorkerDriver {
   }
 
   @Override
+  public Set<String> getInitialWorkerIds() {
+    return Set.copyOf(workers.keySet());
+  }
+
+  @Override
   public boolean stopsSuspendedWorkers() {
     return stopsSuspendedWorkers;
   }

@@ -46,6 +46,7 @@ final class AgentCommander {
   private final Map<String, Long> sentAtMs = new HashMap<>();
   private final Map<String, Long> outdatedSinceMs = new HashMap<>();
 
+  private final Map<String, Long> incarnations = new HashMap<>();
   private final List<CommandDelivery> deliveries = new ArrayList<>();
   private final CommandDelivery reconciliation;
   private Map<String, List<WorkerIntent>> intentsByAgent;
@@ -99,12 +100,18 @@ final class AgentCommander {
       reconciliation.acceptReport(report, nowMs);
       deliveries.forEach(delivery -> delivery.acceptReport(report, nowMs));
     }
+    Long previousIncarnation = incarnations.put(report.agentId(), report.incarnation());
+    if (previousIncarnation != null && previousIncarnation != report.incarnation()) {
+      // An agent that the brokers had refused terminates no orphan until it gets a command.
+      sendCommand(report.agentId(), nowMs);
+    }
     resendIfOutdated(report, nowMs);
   }
 
   /** Repeats unacknowledged commands, and records the deliveries that have finished. */
   void pollAgents(long nowMs) {
     requiredPositions.keySet().removeIf(agentId -> agents.getEntry(agentId) == null);
+    incarnations.keySet().retainAll(requiredPositions.keySet());
     outdatedSinceMs.keySet().removeIf(agentId -> !agents.isReachable(agentId, nowMs));
     sentAtMs.values().removeIf(timeMs -> nowMs - timeMs >= RESEND_INTERVAL_MS);
     agents.getReachableReports(nowMs).forEach(report -> resendIfOutdated(report, nowMs));

@@ -29,6 +29,11 @@ final class AgentTable {
     }
   }
 
+  /** One run of an agent. {@code restartMs} is null if no earlier run is known. */
+  private record Run(
+      long incarnation, @Nullable Long restartMs, boolean excused, long reportedMs) {}
+
+  private final Map<String, Run> runs = new HashMap<>();
   private final Map<String, Entry> entries = new LinkedHashMap<>();
   private final Map<String, Long> lastFailureMsByAgent = new HashMap<>();
 
@@ -40,18 +45,47 @@ final class AgentTable {
         && previous.report().sequence() >= report.sequence()) {
       return;
     }
+    recordRun(report, nowMs);
     Map<String, WorkerReport> workers = new HashMap<>();
     report.workers().forEach(worker -> workers.put(worker.workerId(), worker));
     entries.put(report.agentId(), new Entry(report, workers, nowMs));
   }
 
+  /** Workers end with their agent, which is no failure unless it restarts repeatedly. */
+  private void recordRun(AgentReport report, long nowMs) {
+    Run previous = runs.get(report.agentId());
+    if (previous == null) {
+      runs.put(report.agentId(), new Run(report.incarnation(), null, false, nowMs));
+    } else if (previous.incarnation() != report.incarnation()) {
+      Long previousRestartMs = previous.restartMs();
+      boolean excused = previousRestartMs == null || nowMs - previousRestartMs > FAILURE_BACKOFF_MS;
+      runs.put(report.agentId(), new Run(report.incarnation(), nowMs, excused, nowMs));
+      if (excused) {
+        lastFailureMsByAgent.remove(report.agentId());
+      }
+    } else {
+      runs.put(
+          report.agentId(),
+          new Run(previous.incarnation(), previous.restartMs(), previous.excused(), nowMs));
+    }
+  }
+
   void removeExpired(long nowMs) {
     entries.values().removeIf(entry -> nowMs - entry.receivedMs() > EXPIRY_MS);
     lastFailureMsByAgent.values().removeIf(timeMs -> nowMs - timeMs > FAILURE_BACKOFF_MS);
+    runs.entrySet()
+        .removeIf(
+            run ->
+                nowMs - run.getValue().reportedMs() > FAILURE_BACKOFF_MS
+                    && !lastFailureMsByAgent.containsKey(run.getKey()));
   }
 
   void recordWorkerFailure(String agentId, long nowMs) {
-    lastFailureMsByAgent.put(agentId, nowMs);
+    Run run = runs.get(agentId);
+    Long restartMs = run != null && run.excused() ? run.restartMs() : null;
+    if (restartMs == null || nowMs - restartMs > REPORT_TIMEOUT_MS) {
+      lastFailureMsByAgent.put(agentId, nowMs);
+    }
   }
 
   /**

@@ -50,7 +50,7 @@ public final class Controller {
   private final CostMeter cost;
   private final EventCursor eventCursor;
   private final AgentTable agents = new AgentTable();
-  private final FleetTracker fleetTracker = new FleetTracker(agents);
+  private final FleetTracker fleetTracker;
   private final WorkerHealth workerHealth = new WorkerHealth();
   private final LoadMeter load = new LoadMeter();
   private final List<LoadReport> newReports = new ArrayList<>();
@@ -70,6 +70,7 @@ public final class Controller {
     this.config = config;
     shardCount = config.cluster().shards();
     maxWorkers = config.autoscaler().maxWorkers();
+    fleetTracker = new FleetTracker(agents, maxWorkers);
     autoscaler = new Autoscaler(config, AutoscalerState.INITIAL);
     maxWaitMs = AdmissionGate.getMaxWaitMs(config.admission());
     tiers = config.listWarmTiers();
@@ -287,6 +288,7 @@ public final class Controller {
     if (nowMs - listeningSinceMs > AgentTable.EXPIRY_MS) {
       proposal.addExpiredWorkers(fleet, maxWorkers);
       recordFailures(fleet.expiredIds(), nowMs);
+      proposal.addLostWorkers(fleet, maxWorkers);
     }
     proposal.addExcessWorkers(fleet, maxWorkers);
     proposal.addRebalancingLaunches(fleet, maxWorkers);

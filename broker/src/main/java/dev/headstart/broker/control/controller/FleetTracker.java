@@ -25,11 +25,14 @@ final class FleetTracker {
   static final long REPLACEMENT_DELAY_MS = 12_000;
 
   private final AgentTable agents;
+  private final int maxWorkers;
   private Map<String, Long> previousUnusableSinceMs = Map.of();
+  private Map<String, Long> previousUnavailableSinceMs = Map.of();
   private Map<String, PoolWorker> previousWorkers = Map.of();
 
-  FleetTracker(AgentTable agents) {
+  FleetTracker(AgentTable agents, int maxWorkers) {
     this.agents = agents;
+    this.maxWorkers = maxWorkers;
   }
 
   /**
@@ -44,6 +47,9 @@ final class FleetTracker {
     List<String> exitedIds = new ArrayList<>();
     List<String> expiredIds = new ArrayList<>();
     Map<String, Long> unusableSinceMs = new HashMap<>();
+    Map<String, Long> unavailableSinceMs = new HashMap<>();
+    List<FleetView.LostWorker> lostWorkers = new ArrayList<>();
+    boolean severalRemoteAgents = FleetView.hasSeveralRemoteAgents(usableAgents);
     int existingCount = 0;
     for (WorkerAssignment assignment : intent.workers().values()) {
       String workerId = assignment.intent().workerId();
@@ -64,15 +70,25 @@ final class FleetTracker {
         }
         if (report == null || !report.unavailable()) {
           WorkerState state = report == null ? WorkerState.STARTING : report.state();
-          workers.put(
-              workerId, createPoolWorker(assignment.intent(), state, agent.report(), nowMs));
+          String machineId =
+              Objects.requireNonNullElse(
+                  agent.report().machineId(),
+                  severalRemoteAgents ? assignment.agentId() : workerId);
+          workers.put(workerId, createPoolWorker(assignment.intent(), state, machineId, nowMs));
           continue;
+        }
+        long sinceMs = previousUnavailableSinceMs.getOrDefault(workerId, nowMs);
+        unavailableSinceMs.put(workerId, sinceMs);
+        if (nowMs - sinceMs >= REPLACEMENT_DELAY_MS) {
+          boolean silent = report.state() == WorkerState.HOT || report.state() == WorkerState.WARM;
+          lostWorkers.add(new FleetView.LostWorker(workerId, silent, sinceMs));
         }
       }
       unusableSinceMs.put(workerId, previousUnusableSinceMs.getOrDefault(workerId, nowMs));
     }
     previousWorkers = workers;
     previousUnusableSinceMs = unusableSinceMs;
+    previousUnavailableSinceMs = unavailableSinceMs;
     return new FleetView(
         List.copyOf(workers.values()),
         usableAgents,
@@ -80,26 +96,26 @@ final class FleetTracker {
         unscoredIds,
         exitedIds,
         expiredIds,
+        lostWorkers,
         (int)
             unusableSinceMs.values().stream()
                 .filter(sinceMs -> nowMs - sinceMs < REPLACEMENT_DELAY_MS)
                 .count(),
-        existingCount);
+        existingCount - Math.min(lostWorkers.size(), maxWorkers));
   }
 
   private PoolWorker createPoolWorker(
-      WorkerIntent intent, WorkerState reported, AgentReport agent, long nowMs) {
+      WorkerIntent intent, WorkerState reported, String machineId, long nowMs) {
     String workerId = intent.workerId();
     PoolState state = getPoolState(intent.target(), reported);
     PoolWorker previous = previousWorkers.get(workerId);
-    return previous != null && previous.state() == state
+    if (previous == null || previous.state() != state) {
+      return new PoolWorker(
+          workerId, state, nowMs, state == PoolState.HOT ? "" : intent.tier(), machineId);
+    }
+    return previous.machineId().equals(machineId)
         ? previous
-        : new PoolWorker(
-            workerId,
-            state,
-            nowMs,
-            state == PoolState.HOT ? "" : intent.tier(),
-            Objects.requireNonNullElse(agent.machineId(), workerId));
+        : new PoolWorker(workerId, state, previous.stateSinceMs(), previous.tier(), machineId);
   }
 
   /** The planner sees a committed action as begun, whether or not the agent has received it. */

@@ -18,9 +18,12 @@ import java.util.Set;
  * @param unscoredIds workers that may not be suspended, because they have not scored a task yet
  * @param exitedIds intended workers that their agent no longer runs
  * @param expiredIds intended workers whose agent has not reported for {@link AgentTable#EXPIRY_MS}
+ * @param lostWorkers intended workers that their agent has reported unavailable for {@link
+ *     FleetTracker#REPLACEMENT_DELAY_MS}
  * @param uncertainCount intended workers that have only recently left {@code workers}, and may
  *     return
- * @param existingCount intended workers that one of {@code agents} runs or is launching
+ * @param existingCount intended workers that one of {@code agents} runs or is launching, less up to
+ *     {@code max_workers} of {@code lostWorkers}
  */
 record FleetView(
     List<PoolWorker> workers,
@@ -29,8 +32,21 @@ record FleetView(
     Set<String> unscoredIds,
     List<String> exitedIds,
     List<String> expiredIds,
+    List<LostWorker> lostWorkers,
     int uncertainCount,
     int existingCount) {
+  /** {@code silent} is false if it is a provisioner call that fails or hangs. */
+  record LostWorker(String id, boolean silent, long sinceMs) {}
+
+  /** Remote workers end with their agent, so it is a failure domain if another could replace it. */
+  static boolean hasSeveralRemoteAgents(List<AgentReport> agents) {
+    return agents.stream().filter(agent -> agent.machineId() == null).count() > 1;
+  }
+
+  /** Returns whether {@code decision} would launch more workers if it had the slots. */
+  static boolean isLaunchLimited(Decision decision) {
+    return decision.limits().contains("cold_slots") || decision.limits().contains("max_workers");
+  }
 
   int countFreeSlots() {
     return freeSlots.values().stream().mapToInt(Integer::intValue).sum();

@@ -28,10 +28,12 @@ final class LaunchPlacement {
 
     int workerCount;
     long failureRank;
-    boolean remote;
+
+    /** The planner could not trim the surplus that rebalancing leaves on this machine. */
+    boolean exempt;
 
     int countWorkersAtLevel(int level) {
-      return remote || failureRank > 0
+      return exempt || failureRank > 0
           ? workerCount
           : Math.min(level, workerCount + freeSlots.size());
     }
@@ -40,6 +42,7 @@ final class LaunchPlacement {
   private final Map<String, Machine> machines = new TreeMap<>();
 
   LaunchPlacement(FleetView fleet, AgentTable agents, long nowMs) {
+    boolean severalRemoteAgents = FleetView.hasSeveralRemoteAgents(fleet.agents());
     for (AgentReport agent : fleet.agents()) {
       Machine machine =
           machines.computeIfAbsent(
@@ -49,7 +52,7 @@ final class LaunchPlacement {
       machine.workerCount += agent.slots() - freeCount;
       machine.failureRank =
           Math.max(machine.failureRank, agents.getFailureRank(agent.agentId(), nowMs));
-      machine.remote = agent.machineId() == null;
+      machine.exempt = agent.machineId() == null && !severalRemoteAgents;
     }
   }
 

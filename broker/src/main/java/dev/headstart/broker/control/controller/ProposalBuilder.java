@@ -11,6 +11,7 @@ import dev.headstart.broker.control.state.FleetChange;
 import dev.headstart.core.Json;
 import dev.headstart.core.control.ScalingDecision;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,28 +62,65 @@ final class ProposalBuilder {
    * failure. At most {@code maxWorkers} are kept.
    */
   void addExpiredWorkers(FleetView fleet, int maxWorkers) {
-    boolean replaced =
-        !fleet.isGrowing(decision)
-            && (fleet.countFreeSlots() > 0 || fleet.existingCount() >= maxWorkers);
+
     List<String> expiredIds = fleet.expiredIds();
     addFailures(
-        replaced ? expiredIds : expiredIds.subList(0, Math.max(0, expiredIds.size() - maxWorkers)),
+        isFleetComplete(fleet, maxWorkers)
+            ? expiredIds
+            : expiredIds.subList(0, Math.max(0, expiredIds.size() - maxWorkers)),
         "the workers' agents have stopped reporting");
   }
 
-  /** Restores {@code maxWorkers} after replaced workers have returned. The newest idle ones go. */
+  /**
+   * Releases unavailable workers once the fleet is complete without them, and silent ones also if
+   * their replacements need their slots. A failing call counts against a worker only if another one
+   * has become hot since.
+   */
+  void addLostWorkers(FleetView fleet, int maxWorkers) {
+    boolean replaced = isFleetComplete(fleet, maxWorkers) && fleet.uncertainCount() == 0;
+    boolean slotsNeeded = fleet.countFreeSlots() == 0 && FleetView.isLaunchLimited(decision);
+    long lastActivationMs =
+        fleet.workers().stream()
+            .filter(worker -> worker.state() == PoolState.HOT)
+            .mapToLong(PoolWorker::stateSinceMs)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    addFailures(
+        fleet.lostWorkers().stream()
+            .filter(
+                worker ->
+                    worker.silent()
+                        ? replaced || slotsNeeded
+                        : replaced && lastActivationMs > worker.sinceMs())
+            .map(FleetView.LostWorker::id)
+            .toList(),
+        "the workers are silent or cannot be resumed");
+  }
+
+  private boolean isFleetComplete(FleetView fleet, int maxWorkers) {
+    return !fleet.isGrowing(decision)
+        && (fleet.countFreeSlots() > 0 || fleet.existingCount() >= maxWorkers);
+  }
+
+  /**
+   * Restores {@code maxWorkers} after replaced workers have returned. The newest idle ones go
+   * first.
+   */
   void addExcessWorkers(FleetView fleet, int maxWorkers) {
-    if (changesFleet() || fleet.existingCount() <= maxWorkers) {
+    int count = fleet.workers().size() - maxWorkers;
+    if (changesFleet() || count <= 0) {
       return;
     }
-    List<String> idleIds =
+    List<String> workerIds =
         fleet.workers().stream()
-            .filter(
-                worker -> worker.state() == PoolState.STARTING || worker.state() == PoolState.WARM)
+            .sorted(
+                Comparator.comparing(
+                    worker ->
+                        worker.state() == PoolState.STARTING || worker.state() == PoolState.WARM))
             .map(PoolWorker::id)
             .toList();
-    int count = Math.min(idleIds.size(), fleet.existingCount() - maxWorkers);
-    change.terminateIds().addAll(idleIds.subList(idleIds.size() - count, idleIds.size()));
+
+    change.terminateIds().addAll(workerIds.subList(maxWorkers, workerIds.size()));
     addExplanation(new ScalingDecision.Actions(0, 0, 0, count), "the fleet exceeds max_workers");
   }
 

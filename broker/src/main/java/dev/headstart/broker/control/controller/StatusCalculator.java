@@ -61,7 +61,9 @@ public final class StatusCalculator {
         (double) (fleet.workers().size() - fleet.countWorkers(PoolState.STARTING))
             * inputs.workerRate(),
         decision.idle(),
-        !decision.idle() && isReserveComplete(fleet, pools, decision, nowMs),
+        !decision.idle()
+            && isReserveComplete(fleet, pools, decision, nowMs)
+            && !isShortOfUsableWorkers(fleet, slotCount, decision),
         Math.min(slotCount, config.maxWorkers()) * inputs.workerRate() >= inputs.ceiling(),
         intent.coldStarts(),
         intent.resumes(),
@@ -134,6 +136,12 @@ public final class StatusCalculator {
     strengths.put(
         formatName(SignalKind.EVENT), match.alertSignals().contains(SignalKind.EVENT) ? 1.0 : 0.0);
     return strengths;
+  }
+
+  /** Returns whether unusable workers occupy slots that the reserve needs. */
+  private boolean isShortOfUsableWorkers(FleetView fleet, int slotCount, Decision decision) {
+    return FleetView.isLaunchLimited(decision)
+        && fleet.workers().size() < Math.min(slotCount, config.maxWorkers());
   }
 
   private boolean isReserveComplete(

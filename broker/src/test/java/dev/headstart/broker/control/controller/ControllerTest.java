@@ -465,9 +465,6 @@ class ControllerTest {
 
   /** With both flags set, readiness does not compare the capacity with the ceiling. */
   @Test
-  @ExpectedToFail(
-      value = "The reserve counts as complete whenever nothing is being launched",
-      withExceptions = AssertionError.class)
   void reportsAShortfallWhenMostWorkersHangAtMaxWorkers() {
     harness =
         new ControllerHarness(
@@ -479,13 +476,14 @@ class ControllerTest {
     harness.state.fleet().workers().keySet().stream()
         .limit(3)
         .forEach(harness.unavailableWorkers::add);
-    harness.advanceTime(40_000);
-
-    FleetStatus fleet = harness.update.fleet();
-    assertThat(
-            fleet.reserveComplete() && fleet.ceilingReachable() && fleet.reserveCapacity() < 3600)
-        .as("%s is complete below the ceiling", fleet)
-        .isFalse();
+    for (int second = 0; second < 40; second++) {
+      harness.advanceTime(1000);
+      FleetStatus fleet = harness.update.fleet();
+      assertThat(
+              fleet.reserveComplete() && fleet.ceilingReachable() && fleet.reserveCapacity() < 3600)
+          .as("%s is complete below the ceiling", fleet)
+          .isFalse();
+    }
   }
 
   @Test
@@ -520,9 +518,6 @@ class ControllerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Workers that end with their agent count as its failures",
-      withExceptions = AssertionError.class)
   void keepsTheFleetSpreadDuringARollingRestartOfTheAgents() {
     List<String> agentIds = List.of("a", "b", "c");
     harness.workersRemote = true;
@@ -540,9 +535,6 @@ class ControllerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Unavailable workers count against max_workers",
-      withExceptions = AssertionError.class)
   void replacesAFleetAtMaxWorkersWhoseInstancesHaveAllCrashed() {
     startFullyLoadedFleet(6);
 
@@ -553,9 +545,6 @@ class ControllerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only starting and warm workers are terminated as excess",
-      withExceptions = AssertionError.class)
   void restoresMaxWorkersUnderLoadWhenReplacedWorkersReturn() {
     startFullyLoadedFleet(6);
 
@@ -599,6 +588,51 @@ class ControllerTest {
     harness.advanceTime(10_000);
 
     assertThat(harness.state.fleet().coldStarts()).isEqualTo(coldStarts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8})
+  void releasesSilentWorkersForTheirReplacements(int slotCount) {
+    startFullyLoadedFleet(6);
+    harness.reportingAgents.forEach(agentId -> harness.slotCounts.put(agentId, slotCount));
+    harness.unavailableWorkers.addAll(harness.state.fleet().workers().keySet());
+    harness.advanceTime(FleetTracker.REPLACEMENT_DELAY_MS - 1000);
+    assertThat(harness.state.fleet().workers()).containsOnlyKeys(harness.unavailableWorkers);
+
+    harness.advanceTime(5000);
+    assertThat(harness.state.fleet().workers().keySet())
+        .hasSize(6)
+        .doesNotContainAnyElementsOf(harness.unavailableWorkers);
+  }
+
+  @Test
+  void rebalancesRemoteAgentsAfterALongRestart() {
+    harness.workersRemote = true;
+    long reserveSize = buildReserve();
+    harness.exitWorkers("a");
+    harness.reportingAgents.remove("a");
+    harness.advanceTime(60_000);
+    harness.incarnations.put("a", 2);
+    harness.reportingAgents.add("a");
+    harness.advanceTime(5000);
+    assertThat(harness.commands.get("a").workers()).hasSizeGreaterThanOrEqualTo(3);
+
+    harness.advanceTime(1_200_000);
+    assertThat(harness.commands.values())
+        .allSatisfy(command -> assertThat(command.workers()).hasSizeBetween(3, 5));
+    assertThat(harness.state.fleet().coldStarts()).isLessThan(2 * reserveSize);
+  }
+
+  @Test
+  void avoidsAnAgentThatKeepsRestarting() {
+    buildReserve();
+    for (int incarnation = 2; incarnation <= 3; incarnation++) {
+      harness.exitWorkers("a");
+      harness.incarnations.put("a", incarnation);
+      harness.advanceTime(20_000);
+    }
+
+    assertThat(harness.commands.get("a").workers()).isEmpty();
   }
 
   /** Starts {@code maxWorkers} workers under a load that keeps all of them hot. */
