@@ -5,7 +5,7 @@ package dev.headstart.scorer;
  * that no string is built. Folds ASCII case, drops apostrophes, and skips links and mentions.
  * Accepts invalid UTF-8. Not thread-safe.
  */
-final class TermScanner {
+final class TermScanner implements TextMarkup.CodeUnits {
   private static final long EXACT_SEED = 0x243F6A8885A308D3L;
   private static final long COLLAPSED_SEED = 0x13198A2E03707344L;
   private static final long EMOTICON_SEED = 0x452821E638D01377L;
@@ -58,19 +58,18 @@ final class TermScanner {
   /** Moves to the next token, and returns false at the end of the text. */
   boolean readToken() {
     clauseStart = false;
+    int boundary = start;
     while (position < end) {
       int current = getByte(position);
-      if (current > ' ' && (position == start || getByte(position - 1) <= ' ') && readEmoticon()) {
+      if (current > ' '
+          && (position == boundary || getByte(position - 1) <= ' ')
+          && readEmoticon()) {
         return true;
       }
-      if (current == '@') {
-        do {
-          position++;
-        } while (isWordByte(getByte(position)) || getByte(position) == '_');
-      } else if (current == 'h' && (startsWith("http://") || startsWith("https://"))) {
-        while (getByte(position) > ' ') {
-          position++;
-        }
+      int markupEnd = TextMarkup.findEnd(this, position);
+      if (markupEnd > position) {
+        position = markupEnd;
+        boundary = markupEnd;
       } else if (isWordByte(current)) {
         readWord();
         return true;
@@ -150,13 +149,15 @@ final class TermScanner {
     collapsedHash = hash;
   }
 
-  private boolean startsWith(String prefix) {
-    for (int index = 0; index < prefix.length(); index++) {
-      if (getByte(position + index) != prefix.charAt(index)) {
-        return false;
-      }
-    }
-    return true;
+  @Override
+  public int getUnit(int index) {
+    return index < start ? 0 : getByte(index);
+  }
+
+  @Override
+  public boolean isNonAsciiLetter(int index) {
+    int lead = getUnit((getUnit(index) & 0xC0) == 0x80 ? index - 1 : index);
+    return lead >= 0x80 && isWordByte(lead);
   }
 
   private int getByte(int index) {

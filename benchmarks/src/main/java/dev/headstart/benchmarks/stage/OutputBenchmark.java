@@ -115,7 +115,7 @@ public class OutputBenchmark implements ScoredCursor {
 
   @Override
   public String getModel() {
-    return "minilm:3";
+    return "minilm:4";
   }
 
   @Override

@@ -141,6 +141,7 @@ public final class HistoryRecorder {
     if (state != null) {
       events =
           listNewItems(state.events(), notedEventCount, RecordedEvent::timeMs).stream()
+              .filter(event -> !event.stale())
               .map(RecordedEvent::toStatus)
               .toList();
       decisions = listNewItems(state.decisions(), notedDecisionCount, ScalingDecision::timeMs);

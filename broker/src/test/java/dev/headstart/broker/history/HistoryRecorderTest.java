@@ -82,10 +82,7 @@ class HistoryRecorderTest implements HistoryStore {
 
   /** A recording takes its events from these notes. */
   @Test
-  @ExpectedToFail(
-      value = "The history drops an event's stale flag",
-      withExceptions = AssertionError.class)
-  void notesAStaleEventDifferentlyFromAFreshOne() {
+  void notesAFreshEventButNotAStaleOne() {
     MatchEvent goal = new MatchEvent("m1", "goal", null, null);
     ControlState state = ControlState.INITIAL;
     for (int index = 0; index < 2; index++) {
@@ -95,7 +92,7 @@ class HistoryRecorderTest implements HistoryStore {
     recorder.addRefusal(Refusal.Reason.CEILING, Map.of("m1", 1));
     finishInterval(Optional.of(state));
 
-    assertThat(records.get(0).get(0).events()).isNotEmpty().doesNotHaveDuplicates();
+    assertThat(records.get(0).get(0).events()).hasSize(1);
   }
 
   private void finishInterval(Optional<ControlState> state) {

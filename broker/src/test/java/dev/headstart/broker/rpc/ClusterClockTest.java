@@ -7,7 +7,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterClockTest {
   private static final long START_MS = 1_800_000_000_000L;
@@ -64,6 +63,14 @@ class ClusterClockTest {
   }
 
   @Test
+  void confirmsTheTimeWithOnePeerThatAgreesButNotAlone() {
+    assertThat(clock.isConfirmed()).isFalse();
+    clock.recordReading(1, new ClusterClock.Reading(START_MS + 100, null), 0);
+
+    assertThat(clock.isConfirmed()).isTrue();
+  }
+
+  @Test
   void takesTheEarlierTimeWhenTwoBrokersStartTogether() {
     localErrorMs = HOUR_MS;
     assertThat(clock.getTimeMs()).isEqualTo(START_MS + HOUR_MS);
@@ -72,9 +79,6 @@ class ClusterClockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A slow response replaces a peer's narrow bounds",
-      withExceptions = AssertionError.class)
   void ignoresAWrongLocalClockWhileOnePeerRespondsSlowly() {
     localErrorMs = HOUR_MS;
     pollPeer(1, 0, 4);
@@ -84,11 +88,13 @@ class ClusterClockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Two clocks that disagree have no majority, and the earlier one is used",
-      withExceptions = AssertionError.class)
   void ignoresAPeerClockThatIsBehindWhenTwoBrokersStartTogether() {
     clock.recordReading(1, new ClusterClock.Reading(START_MS - HOUR_MS, null), 0);
+    assertThat(clock.isConfirmed()).isFalse();
+    assertThat(clock.getReading().clusterTimeMs()).isNull();
+    clock.recordReading(2, new ClusterClock.Reading(START_MS, null), 0);
+
+    assertThat(clock.isConfirmed()).isTrue();
     assertThat(clock.getTimeMs()).isCloseTo(START_MS, within(4L));
   }
 

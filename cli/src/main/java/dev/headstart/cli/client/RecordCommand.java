@@ -55,11 +55,7 @@ public final class RecordCommand implements Callable<Integer> {
     if (duration.toMillis() <= 0 || duration.toMillis() > TraceReader.MAX_TIME_MS) {
       throw new InvalidInputException("--duration must be above 0 and at most 48h");
     }
-    OutputFiles.prepareOutput(file);
-    if (OutputFiles.hasContent(file)) {
-      throw new InvalidInputException(
-          "cannot write " + file + ": it exists, and may be an earlier recording");
-    }
+    OutputFiles.prepareRecording(file);
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
     CompletableFuture<Void> finished = new CompletableFuture<>();
     try (HeadstartClient client =

@@ -143,7 +143,7 @@ public final class GenerateCommand implements Callable<Integer> {
         System.out.println(output + " is up to date");
         return;
       }
-      if (GroundTruth.readBeside(output).isPresent()) {
+      if (OutputFiles.hasGroundTruthFile(output)) {
         if (!OutputFiles.isGeneratedTrace(output)) {
           throw OutputFiles.createOverwriteError(
               GroundTruth.getPathBeside(output), "the ground truth of " + output);

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationCommandsTest {
   @TempDir Path directory;
@@ -219,9 +218,6 @@ class SimulationCommandsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A ground truth is read for any trace with its stem",
-      withExceptions = AssertionError.class)
   void simulateIgnoresTheGroundTruthOfAReplacedTrace() throws IOException {
     runCommand("generate unwarned --output ~/night.jsonl.gz");
     writeRecording("night.jsonl.gz");

@@ -29,7 +29,7 @@ public final class KeyState {
 
   /**
    * Counts one message. The running score is the mean of the first 100. NaN, an error, leaves the
-   * running score unchanged.
+   * running score unchanged, so it counts in that mean with the running score of its time.
    */
   public void addScore(float messageScore) {
     sequence++;

@@ -1,11 +1,24 @@
 package dev.headstart.scorer.minilm;
 
+import dev.headstart.scorer.TextMarkup;
 import java.text.Normalizer;
 
 /** Reduces a message to the form that the tokenizer and the n-gram hasher read, in linear time. */
 final class TextNormalizer {
   /** {@link Normalizer} sorts each run of combining marks in quadratic time. */
   private static final int NORMALIZATION_CHUNK_CHARS = 64;
+
+  private record Characters(String text) implements TextMarkup.CodeUnits {
+    @Override
+    public int getUnit(int index) {
+      return index >= 0 && index < text.length() ? text.charAt(index) : 0;
+    }
+
+    @Override
+    public boolean isNonAsciiLetter(int index) {
+      return getUnit(index) >= 0xC0 && getUnit(index) <= 0x7FF;
+    }
+  }
 
   private TextNormalizer() {}
 
@@ -15,10 +28,11 @@ final class TextNormalizer {
    */
   static String normalizeText(String text) {
     String decomposed = decomposeText(text);
+    Characters characters = new Characters(decomposed);
     StringBuilder result = new StringBuilder(decomposed.length() + 8);
     boolean followsLowerCase = false;
     for (int index = 0; index < decomposed.length(); ) {
-      int markupEnd = findMarkupEnd(decomposed, index);
+      int markupEnd = findMarkupEnd(characters, index);
       int codePoint = markupEnd > index ? ' ' : decomposed.codePointAt(index);
       index = Math.max(markupEnd, index + Character.charCount(codePoint));
       int type = Character.getType(codePoint);
@@ -38,24 +52,15 @@ final class TextNormalizer {
   }
 
   /** Returns the end of the markup that starts at {@code start}, or {@code start} if none does. */
-  private static int findMarkupEnd(String text, int start) {
-    int end = start;
+  private static int findMarkupEnd(Characters characters, int start) {
+    String text = characters.text();
     char first = text.charAt(start);
-    if (first == 'h' && (text.startsWith("http://", start) || text.startsWith("https://", start))) {
-      while (end < text.length() && text.charAt(end) > ' ') {
-        end++;
-      }
-    } else if (first == 'R' && text.startsWith("RT @", start) && !isNameChar(text, start - 1)) {
-      end += 2;
-    } else if (first == '#' && isNameChar(text, start + 1)) {
-      end++;
-    } else if (first == '@' && isNameChar(text, start + 1)) {
-      do {
-        end++;
-      } while (isNameChar(text, end));
-      end += text.startsWith(":", end) ? 1 : 0;
+    if (first == 'R' && text.startsWith("RT @", start) && !isNameChar(text, start - 1)) {
+      return start + 2;
     }
-    return end;
+    return first == '#' && isNameChar(text, start + 1)
+        ? start + 1
+        : TextMarkup.findEnd(characters, start);
   }
 
   private static boolean isNameChar(String text, int index) {

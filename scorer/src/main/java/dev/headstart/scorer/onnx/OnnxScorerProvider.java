@@ -18,6 +18,7 @@ public final class OnnxScorerProvider implements ScorerProvider {
   private static final String TOKENIZER = "tokenizer";
   private static final String NAME = "name";
   private static final String MAX_TOKENS = "max_tokens";
+  private static final String TOKENIZER_FILE = "tokenizer.json";
 
   @Override
   public String getName() {
@@ -33,13 +34,14 @@ public final class OnnxScorerProvider implements ScorerProvider {
             List.of(MODEL, TOKENIZER, LabelMapping.LABELS, LabelMapping.OUTPUT, NAME, MAX_TOKENS));
     LabelMapping labels = new LabelMapping(options, List.of("logits", "probabilities"));
     int maxTokens = options.getInt(MAX_TOKENS, 128, 8, 512);
-    Path modelFile = resolveLinks(Path.of(options.getString(MODEL, "the path of an ONNX file")));
+    Path modelFile =
+        resolveModelFile(Path.of(options.getString(MODEL, "the path of an ONNX file")));
     Path tokenizerFile =
         resolveLinks(
             options
                 .findString(TOKENIZER)
                 .map(Path::of)
-                .orElse(modelFile.resolveSibling("tokenizer.json")));
+                .orElse(modelFile.resolveSibling(TOKENIZER_FILE)));
     String modelId =
         options.findString(NAME).orElse(getName())
             + ":"
@@ -54,6 +56,21 @@ public final class OnnxScorerProvider implements ScorerProvider {
         .map(suffix -> Path.of(modelFile + suffix))
         .filter(Files::exists)
         .toArray(Path[]::new);
+  }
+
+  /**
+   * Returns the path beside which the model's other files are. That is the target of a link, except
+   * in a store such as the Hugging Face cache, where each file is a link of its own to a blob.
+   */
+  private static Path resolveModelFile(Path file) {
+    Path target = resolveLinks(file);
+    Path link = resolveLinks(file.toAbsolutePath().resolveSibling(".")).resolve(file.getFileName());
+    return countRelatedFiles(link) > countRelatedFiles(target) ? link : target;
+  }
+
+  private static int countRelatedFiles(Path modelFile) {
+    return listModelFiles(modelFile).length
+        + (Files.exists(modelFile.resolveSibling(TOKENIZER_FILE)) ? 1 : 0);
   }
 
   /** Resolves once, so that switching a link cannot pair one model with another's version. */

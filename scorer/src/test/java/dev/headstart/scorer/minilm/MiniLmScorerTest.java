@@ -13,7 +13,6 @@ import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No whole text here is in the training set, but the lexicon terms in them are. */
 class MiniLmScorerTest {
@@ -149,9 +148,6 @@ class MiniLmScorerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Links need a lower-case scheme, and a mention ends at a dot or an accent",
-      withExceptions = AssertionError.class)
   void ignoresTheWordsInALinkOrMention() {
     assertThat(
             List.of(
@@ -170,9 +166,12 @@ class MiniLmScorerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A mention absorbs the colon that follows it",
-      withExceptions = AssertionError.class)
+  void readsWordsThatOnlyResembleALinkOrFollowAMention() {
+    assertThat(TextNormalizer.normalizeText("awww.so.good www.great @bob...awful @bob. bad"))
+        .isEqualTo("awww.so.good www.great  ...awful  . bad");
+  }
+
+  @Test
   void keepsASmileyDirectlyAfterAMention() {
     assertThat(scoreText("@bob:)")).isEqualTo(scoreText("@bob :)"));
   }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The model returns the logits 0, 0 and n ln 4 for a text with n times the token "PogChamp". */
 class OnnxScorerTest {
@@ -94,9 +93,6 @@ class OnnxScorerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The tokenizer is sought beside the target of the model's link",
-      withExceptions = AssertionError.class)
   void loadsFilesThatAreLinksIntoAnotherDirectory(@TempDir Path directory) throws IOException {
     Path model = directory.resolve("model.onnx");
     Files.createSymbolicLink(model, DIRECTORY.resolve("emote-counter.onnx").toAbsolutePath());

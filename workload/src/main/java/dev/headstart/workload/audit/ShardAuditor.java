@@ -5,6 +5,7 @@ import dev.headstart.core.message.ShardHash;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one shard's records in offset order. Records of other producers take part in the checks of
@@ -20,7 +21,10 @@ public final class ShardAuditor {
   private final boolean startedEmpty;
   private final SendLedger ledger;
   private final Findings findings;
-  private final Map<String, Map<String, KeyHistory>> keysByMatch = new HashMap<>();
+
+  /** An absent player, null, is another key than the empty one. */
+  private final Map<String, Map<@Nullable String, KeyHistory>> keysByMatch = new HashMap<>();
+
   private long nextOffset;
   private long lastArrivalUs;
   private long longestStallUs;
@@ -74,12 +78,12 @@ public final class ShardAuditor {
   }
 
   private KeyHistory findKey(ScoredMessage message, String player) {
-    Map<String, KeyHistory> keys =
+    Map<@Nullable String, KeyHistory> keys =
         keysByMatch.computeIfAbsent(message.match(), match -> new HashMap<>());
-    KeyHistory key = keys.get(player);
+    KeyHistory key = keys.get(message.player());
     if (key == null) {
       key = new KeyHistory(startedEmpty);
-      keys.put(player, key);
+      keys.put(message.player(), key);
       if (ShardHash.getShard(message.match(), player, shardCount) != shard) {
         findings.addViolation(Violation.WRONG_SHARD, message, "the key belongs to another shard");
       }

@@ -36,13 +36,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TrafficRecorder {
   /**
-   * A second is written this much later, when its notes and scores have arrived even after a
+   * A second is written at least this much later, when its notes have arrived even after a
    * failover.
    */
   private static final long WRITE_DELAY_MS = 10_000;
 
   /** The same for the last seconds, for which the user waits. */
   private static final long FINAL_DELAY_MS = 1500;
+
+  /** After its end, the recording fails if the output makes no progress for this long. */
+  private static final long STALL_TIMEOUT_MS = 30_000;
 
   private static final long POLL_INTERVAL_MS = 250;
 
@@ -97,17 +100,24 @@ public final class TrafficRecorder {
     TaskGroup tasks = new TaskGroup();
     Throwable failure = null;
     try (TraceWriter writer = TraceWriter.create(file)) {
-      client
-          .fetchEndOffsets()
-          .forEach(
-              (shard, offset) ->
-                  tasks.startLoop("read-" + shard, () -> sampleShard(shard, offset, sampler)));
+      Map<Integer, Long> startOffsets = client.fetchEndOffsets();
+      OutputProgress progress = new OutputProgress(startSecond, startOffsets);
+      startOffsets.forEach(
+          (shard, offset) ->
+              tasks.startLoop(
+                  "read-" + shard, () -> sampleShard(shard, offset, sampler, progress)));
       startListener.run();
-      while (openSecond < endSecond) {
+      long previousReadCount = 0;
+      long progressTimeMs = statusTimeMs;
+      while (openSecond < endSecond && failure == null) {
         Thread.sleep(POLL_INTERVAL_MS);
         long nowMs = statusTimeMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
         try {
           readNotes(openSecond, sampler);
+          long scoredSecond = history.readLatencies(progress.getScoredSecond()).nextSecond();
+          if (scoredSecond > progress.getScoredSecond()) {
+            progress.addTarget(scoredSecond, client.fetchEndOffsets());
+          }
           failure = tasks.getFailure();
         } catch (IOException e) {
           failure = e;
@@ -116,11 +126,22 @@ public final class TrafficRecorder {
           endSecond = Math.min(endSecond, nowMs / 1000 + 1);
         }
         boolean isFinished = failure != null || nowMs >= endSecond * 1000 + FINAL_DELAY_MS;
-        for (;
-            openSecond
-                < (isFinished ? endSecond : Math.min(endSecond, (nowMs - WRITE_DELAY_MS) / 1000));
-            openSecond++) {
+        long notedSecond =
+            isFinished ? endSecond : Math.min(endSecond, (nowMs - WRITE_DELAY_MS) / 1000);
+        for (; openSecond < Math.min(notedSecond, progress.getReadSecond()); openSecond++) {
           writeSecond(writer, sampler, openSecond, startSecond);
+        }
+        long readCount = progress.getReadCount();
+        if (!isFinished || readCount > previousReadCount) {
+          previousReadCount = readCount;
+          progressTimeMs = nowMs;
+        } else if (failure == null
+            && openSecond < endSecond
+            && nowMs - progressTimeMs >= STALL_TIMEOUT_MS) {
+          failure =
+              new IOException(
+                  "the last %d s have unscored messages, and none was scored for %d s"
+                      .formatted(endSecond - openSecond, STALL_TIMEOUT_MS / 1000));
         }
       }
     } finally {
@@ -189,10 +210,12 @@ public final class TrafficRecorder {
     lineCount += lines.size();
   }
 
-  private void sampleShard(int shard, long offset, WindowSampler sampler) throws IOException {
+  private void sampleShard(int shard, long offset, WindowSampler sampler, OutputProgress progress)
+      throws IOException {
     try (ScoreConsumer consumer = client.openConsumer(Subscription.startShardAt(shard, offset))) {
       while (!consumer.isFinished()) {
         sampler.addMessages(consumer.pollMessages());
+        progress.recordOffsets(consumer.getNextOffsets());
       }
     }
   }

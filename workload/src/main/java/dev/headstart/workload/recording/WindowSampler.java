@@ -37,8 +37,11 @@ final class WindowSampler {
 
   synchronized void addMessages(List<ScoredMessage> messages) {
     for (ScoredMessage message : messages) {
-      Reservoir reservoir =
-          getReservoir(Objects.requireNonNullElse(message.receivedMs(), 0L), message.match());
+      long receivedMs = Objects.requireNonNullElse(message.receivedMs(), 0L);
+      if (receivedMs < startSecond * 1000) {
+        continue; // It was in the backlog when the recording started.
+      }
+      Reservoir reservoir = getReservoir(receivedMs, message.match());
       long index = random.nextLong(++reservoir.seenCount);
       if (reservoir.sample.size() < sampleSize) {
         reservoir.sample.add(message);

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ public record GroundTruth(
     List<Decoy> decoys) {
   public static final int VERSION = 2;
 
-  /** Since version 2, the file has the SHA-256 of its trace's bytes in this field. */
+  /** Since version 2, the file has the SHA-256 of its trace's decompressed bytes in this field. */
   private static final String TRACE_HASH_FIELD = "trace_sha256";
 
   /**
@@ -63,7 +64,7 @@ public record GroundTruth(
     return trace.resolveSibling(stem + ".truth.json");
   }
 
-  /** Reads the ground truth beside {@code trace}, if that file exists. */
+  /** Reads the ground truth beside {@code trace}, unless it has another trace's hash. */
   public static Optional<GroundTruth> readBeside(Path trace) {
     Path file = getPathBeside(trace);
     if (!Files.exists(file)) {
@@ -86,7 +87,9 @@ public record GroundTruth(
             "%s has headstart_truth_version %d, expected 1 to %d"
                 .formatted(file, truth.headstartTruthVersion, VERSION));
       }
-      return Optional.of(truth);
+      return tree.has(TRACE_HASH_FIELD) && !hasHashOf(tree, trace)
+          ? Optional.empty()
+          : Optional.of(truth);
     } catch (IOException e) {
       throw new InvalidInputException(
           "cannot read ground truth " + file + ": " + e.getMessage(), e);
@@ -106,17 +109,26 @@ public record GroundTruth(
   /** Returns whether the ground truth file beside {@code trace} has that trace's hash. */
   static boolean matchesTrace(Path trace) throws IOException {
     try {
-      JsonNode hash = Json.MAPPER.readTree(getPathBeside(trace).toFile()).path(TRACE_HASH_FIELD);
-      return hash.isTextual() && hash.textValue().equals(computeHash(trace));
+      return hasHashOf(Json.MAPPER.readTree(getPathBeside(trace).toFile()), trace);
     } catch (JsonProcessingException e) {
       return false;
     }
   }
 
-  private static String computeHash(Path trace) throws IOException {
+  private static boolean hasHashOf(JsonNode truth, Path trace) {
     try {
+      return Files.isRegularFile(trace)
+          && computeHash(trace).equals(truth.path(TRACE_HASH_FIELD).textValue());
+    } catch (IOException e) {
+      // The reader of the trace reports the damage.
+      return false;
+    }
+  }
+
+  private static String computeHash(Path trace) throws IOException {
+    try (InputStream input = TraceReader.openDecompressed(trace)) {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      Files.copy(trace, new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+      input.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
       return HexFormat.of().formatHex(digest.digest());
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JVM has SHA-256", e);

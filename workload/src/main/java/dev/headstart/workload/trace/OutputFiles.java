@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
@@ -69,15 +70,48 @@ public final class OutputFiles {
     if (hasContent(trace) && !isGeneratedTrace(trace) && !hasSameLines(trace, newLines.get())) {
       throw createOverwriteError(trace, "a generated trace with its ground truth");
     }
+    for (Path other : listTracesWithSameStem(trace)) {
+      if (isGeneratedTrace(other) && !hasSameLines(other, newLines.get())) {
+        throw new InvalidInputException(
+            "cannot write %s: %s is the ground truth of %s; choose another name"
+                .formatted(trace, GroundTruth.getPathBeside(trace), other));
+      }
+    }
+  }
+
+  private static List<Path> listTracesWithSameStem(Path trace) throws IOException {
+    Path absolute = trace.toAbsolutePath();
+    Path truth = GroundTruth.getPathBeside(absolute);
+    try (Stream<Path> files = Files.list(absolute.resolveSibling(""))) {
+      return files
+          .filter(file -> !file.equals(absolute) && GroundTruth.getPathBeside(file).equals(truth))
+          .toList();
+    }
+  }
+
+  /** Prepares a recording, unless it would replace a file or inherit a ground truth. */
+  public static void prepareRecording(Path trace) throws IOException {
+    prepareOutput(trace);
+    if (hasContent(trace)) {
+      throw new InvalidInputException(
+          "cannot write " + trace + ": it exists, and may be an earlier recording");
+    }
+    if (GroundTruth.readBeside(trace).isPresent()) {
+      throw new InvalidInputException(
+          "cannot write %s: it would be judged by %s; delete that or choose another name"
+              .formatted(trace, GroundTruth.getPathBeside(trace)));
+    }
   }
 
   /** Traces with one stem share a ground truth file, so only its hash identifies the trace. */
   public static boolean isGeneratedTrace(Path trace) throws IOException {
+    return hasContent(trace) && hasGroundTruthFile(trace) && GroundTruth.matchesTrace(trace);
+  }
+
+  /** Returns whether this or another trace's ground truth has the stem of {@code trace}. */
+  public static boolean hasGroundTruthFile(Path trace) throws IOException {
     Path truth = GroundTruth.getPathBeside(trace);
-    return hasContent(trace)
-        && hasContent(truth)
-        && isOfKind(truth, Kind.GROUND_TRUTH)
-        && GroundTruth.matchesTrace(trace);
+    return hasContent(truth) && isOfKind(truth, Kind.GROUND_TRUTH);
   }
 
   /** Returns whether writing {@code lines} to {@code trace} would leave its bytes unchanged. */

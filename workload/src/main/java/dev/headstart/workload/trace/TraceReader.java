@@ -56,7 +56,7 @@ public final class TraceReader implements LineSource {
     }
   }
 
-  private static InputStream openDecompressed(Path file) throws IOException {
+  static InputStream openDecompressed(Path file) throws IOException {
     InputStream input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES);
     try {
       input.mark(2);

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plants each kind of fault, and expects exactly its violation. */
 class AuditorTest {
@@ -170,9 +169,6 @@ class AuditorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An absent player shares the key history of the empty player",
-      withExceptions = AssertionError.class)
   void keepsAnEmptyPlayerApartFromAnAbsentOne() {
     emitRecord(new ScoredMessage(0, 0, "m", "", null, null, "", 0.5f, null, 1, 0.5));
     emitRecord(new ScoredMessage(0, 1, "m", null, null, null, "", -0.5f, null, 1, -0.5));

@@ -124,6 +124,7 @@ class GeneratorTest {
             burst ->
                 burst.warningMs() > 0 && burst.peakMs() + 30_000 <= plan.getDurationS() * 1000L);
     plan.getTruth().writeBeside(Files.createFile(directory.resolve("trace.jsonl.gz")));
+    Files.createFile(directory.resolve("trace.jsonl"));
     assertThat(GroundTruth.readBeside(directory.resolve("trace.jsonl"))).contains(plan.getTruth());
   }
 

@@ -20,7 +20,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records from a stub broker, whose only message is scored after 20 polls of its history. */
 class TrafficRecorderTest {
@@ -29,9 +28,6 @@ class TrafficRecorderTest {
   private final CountDownLatch remainingPolls = new CountDownLatch(20);
 
   @Test
-  @ExpectedToFail(
-      value = "A second is closed by the clock, not by the output's progress",
-      withExceptions = AssertionError.class)
   void waitsForTheScoreOfAMessageInTheBacklog(@TempDir Path directory) throws Exception {
     ExecutorService executor = Executors.newCachedThreadPool();
     HttpServer server =
@@ -66,7 +62,9 @@ class TrafficRecorderTest {
   }
 
   private void streamScores(HttpExchange exchange) throws IOException {
-    exchange.getResponseHeaders().add("Headstart-Offsets", "0:0");
+    exchange
+        .getResponseHeaders()
+        .add("Headstart-Offsets", remainingPolls.getCount() == 0 ? "0:1" : "0:0");
     exchange.sendResponseHeaders(200, 0);
     String record =
         """

@@ -30,6 +30,14 @@ class WindowSamplerTest {
   }
 
   @Test
+  void omitsMessagesThatWereReceivedBeforeTheRecording() {
+    WindowSampler sampler = new WindowSampler(1, 101);
+    sampler.addMessages(createMessages("backlog", 9));
+
+    assertThat(sampler.closeSecond()).isEmpty();
+  }
+
+  @Test
   void samplesEarlyAndLateMessagesAlike() {
     WindowSampler sampler = new WindowSampler(400, 100);
     sampler.addMessages(createMessages("early", 30_000));

@@ -38,6 +38,8 @@ final class EntryBatcher implements AutoCloseable {
   static final int MAX_ENTRIES_IN_FLIGHT = 4;
   private static final int TARGET_ENTRY_BYTES = 2 << 20;
   private static final long MAX_QUEUED_BYTES = 64L << 20;
+  private static final long CLOCK_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private record Submission(
@@ -140,6 +142,9 @@ final class EntryBatcher implements AutoCloseable {
   private synchronized long getDelayNs(long nowNs) {
     if (entriesInFlight >= MAX_ENTRIES_IN_FLIGHT) {
       return IDLE_INTERVAL_NS;
+    }
+    if (!clock.canCreateEntry()) {
+      return CLOCK_POLL_INTERVAL_NS;
     }
     long delayNs = pacer.getDelayNs(nowNs);
     isIdle = delayNs == 0 && !hasWork();

@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.leader;
 
+import dev.headstart.broker.rpc.ClusterTimeSource;
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import java.util.List;
@@ -31,7 +32,7 @@ final class LeaderClock {
   private long previousEntryMs;
   private long nextSampleMs;
   private boolean areAllShardsCommitting;
-  private final LongSupplier clusterTimeMs;
+  private final ClusterTimeSource clusterTimeMs;
   private long previousTimeMs;
   private long timeMs;
   private long timeSetAtMs;
@@ -50,7 +51,7 @@ final class LeaderClock {
       long producerClockMs,
       LongSupplier oldestCommitAgeMs,
       long timeMs,
-      LongSupplier clusterTimeMs,
+      ClusterTimeSource clusterTimeMs,
       LogEntry.Settings settings) {
     this.timeMs = timeMs;
     this.clusterTimeMs = clusterTimeMs;
@@ -61,6 +62,11 @@ final class LeaderClock {
     previousEntryMs = logClockMs.getAsLong();
     timeSetAtMs = previousEntryMs;
     this.outageMs = outageMs + computeOutageMs(previousEntryMs - lastEntryMs);
+  }
+
+  /** Returns false while an entry could get a wrong Unix time. */
+  boolean canCreateEntry() {
+    return clusterTimeMs.isConfirmed();
   }
 
   synchronized LogEntry createEntry(List<ShardCommand> commands) {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.leader;
 
+import dev.headstart.broker.rpc.ClusterTimeSource;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.Registration;
@@ -26,7 +27,7 @@ public final class ShardLeader implements AutoCloseable {
   private final ShardState state;
   private final StorageConfig config;
   private final LongSupplier clockMs;
-  private final LongSupplier clusterTimeMs;
+  private final ClusterTimeSource clusterTimeMs;
   private final LatencyTracker latency;
   private final KeyReservations reservations;
   private final EntryBatcher batcher;
@@ -48,7 +49,7 @@ public final class ShardLeader implements AutoCloseable {
       ShardScorer scorer,
       LatencyTracker latency,
       LongSupplier oldestCommitAgeMs,
-      LongSupplier clusterTimeMs,
+      ClusterTimeSource clusterTimeMs,
       long lastApplyNs) {
     this.group = group;
     this.state = state;

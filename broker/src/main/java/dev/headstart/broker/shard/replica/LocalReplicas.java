@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.replica;
 
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.rpc.ClusterTimeSource;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.leader.LatencyMeters;
 import dev.headstart.broker.shard.leader.ShardLeader;
@@ -42,7 +43,7 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
       Dispatcher dispatcher,
       ShardPeers peers,
       LongSupplier oldestCommitAgeMs,
-      LongSupplier clusterTimeMs) {
+      ClusterTimeSource clusterTimeMs) {
     StorageConfig config = context.config().storage();
     meters = context.meters();
     shardCount = context.config().cluster().shards();

@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.replica;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.rpc.ClusterTimeSource;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
@@ -60,7 +61,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
       ReadExecutors executors,
       LatencyMeters latencyMeters,
       LongSupplier oldestCommitAgeMs,
-      LongSupplier clusterTimeMs) {}
+      ClusterTimeSource clusterTimeMs) {}
 
   ShardReplica(
       ReplicatedGroup group,

@@ -84,7 +84,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
                 ShardPeers.create(
                     context.rpc(), replication, config.replication().electionTimeout()),
                 this::getOldestCommitAgeMs,
-                clock::getTimeMs));
+                clock));
     leaders = resources.add(new ShardClient(context, replication));
     series = new SeriesRouter(leaders, clock, shardCount);
     this.reports = reports;

@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.leader;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.broker.rpc.ClusterTimeSource;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardBlock;
@@ -57,6 +58,39 @@ class EntryBatcherTest {
   @AfterEach
   void closeBatcher() {
     batcher.close();
+  }
+
+  @Test
+  void createsNoEntryUntilTheClusterTimeIsConfirmed() throws Exception {
+    AtomicLong checkCount = new AtomicLong();
+    ClusterTimeSource time =
+        new ClusterTimeSource() {
+          @Override
+          public boolean isConfirmed() {
+            return checkCount.incrementAndGet() > 3;
+          }
+
+          @Override
+          public long getAsLong() {
+            return checkCount.get() > 3 ? 5000 : 3_600_000;
+          }
+        };
+    CompletableFuture<LogEntry> firstEntry = new CompletableFuture<>();
+    try (EntryBatcher waiting =
+        new EntryBatcher(
+            GroupId.ofShard(1),
+            entry -> {
+              firstEntry.complete(entry);
+              return new CompletableFuture<>();
+            },
+            StorageConfig.DEFAULTS,
+            new LeaderClock(
+                () -> 0, 0, 0, 0, () -> 0, 0, time, LogEntry.Settings.from(StorageConfig.DEFAULTS)),
+            () -> 0)) {
+      waiting.addScores(0, new float[] {1}, new String[] {""});
+
+      assertThat(firstEntry.get(30, TimeUnit.SECONDS).timeMs()).isEqualTo(5000);
+    }
   }
 
   @Test
