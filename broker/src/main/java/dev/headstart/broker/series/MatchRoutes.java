@@ -27,7 +27,8 @@ public final class MatchRoutes {
   private record ListedMatch(String match) {}
 
   /** {@code next} is the value of {@code after} for the next page, if there is one. */
-  private record MatchList(List<ListedMatch> matches, @Nullable String next) {}
+  private record MatchList(
+      List<ListedMatch> matches, @Nullable String next, @Nullable Boolean incomplete) {}
 
   private record MatchSummary(String match, List<PlayerSummary> players, @Nullable String next) {}
 
@@ -81,8 +82,12 @@ public final class MatchRoutes {
             matches ->
                 ApiResponse.ofJson(
                     new MatchList(
-                        matches.stream().limit(page.limit() - 1L).map(ListedMatch::new).toList(),
-                        findNext(page, matches, match -> match))));
+                        matches.names().stream()
+                            .limit(page.limit() - 1L)
+                            .map(ListedMatch::new)
+                            .toList(),
+                        findNext(page, matches.names(), match -> match),
+                        matches.incomplete() ? true : null)));
   }
 
   private CompletableFuture<ApiResponse> getMatch(ApiRequest request) {

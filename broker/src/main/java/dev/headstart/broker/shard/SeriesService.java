@@ -1,6 +1,5 @@
 package dev.headstart.broker.shard;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -17,5 +16,5 @@ public interface SeriesService {
   CompletableFuture<SeriesPage> readSeries(SeriesQuery query);
 
   /** Returns the matches that have a series or key state, in order of name. */
-  CompletableFuture<List<String>> listMatches(NamePage page);
+  CompletableFuture<MatchNames> listMatches(NamePage page);
 }

@@ -10,6 +10,7 @@ import dev.headstart.broker.http.InMemoryShards;
 import dev.headstart.broker.http.RawConnection;
 import dev.headstart.broker.http.TestServer;
 import dev.headstart.broker.output.OutputRoutes;
+import dev.headstart.broker.shard.MatchNames;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
@@ -82,8 +83,11 @@ class MatchRoutesTest {
     }
 
     @Override
-    public CompletableFuture<List<String>> listMatches(NamePage page) {
-      return completedFuture(page.selectElements(Stream.of("m3", "m1", "m2"), match -> match));
+    public CompletableFuture<MatchNames> listMatches(NamePage page) {
+      return completedFuture(
+          new MatchNames(
+              page.selectElements(Stream.of("m3", "m1", "m2"), match -> match),
+              /* incomplete= */ false));
     }
   }
 

@@ -29,6 +29,7 @@ final class LeaderClock {
   private final LogEntry.Settings settings;
   private long producerClockMs;
   private long outageMs;
+  private long firstEntryMs = Long.MAX_VALUE;
   private long previousEntryMs;
   private long nextSampleMs;
   private boolean areAllShardsCommitting;
@@ -81,7 +82,11 @@ final class LeaderClock {
     outageMs += computeOutageMs(nowMs - previousEntryMs);
     previousEntryMs = nowMs;
     previousTimeMs = advanceTime(nowMs);
-    return new LogEntry(nowMs, producerClockMs, outageMs, previousTimeMs, settings, commands);
+    firstEntryMs = Math.min(firstEntryMs, nowMs);
+    // The first entries of a term can fail to reach the log.
+    boolean isNewTerm = nowMs - firstEntryMs <= MAX_COMMIT_AGE_MS;
+    return new LogEntry(
+        nowMs, producerClockMs, outageMs, isNewTerm, previousTimeMs, settings, commands);
   }
 
   /** Returns the time until the Unix second after that of the previous entry. */

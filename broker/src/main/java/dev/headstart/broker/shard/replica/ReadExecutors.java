@@ -20,6 +20,9 @@ final class ReadExecutors implements AutoCloseable {
   private final ThreadPoolExecutor catchUpExecutor =
       createExecutor("shard-catch-up-read", CATCH_UP_THREAD_COUNT);
   private final ThreadPoolExecutor seriesExecutor = createExecutor("shard-series-read", 1);
+  private final ThreadPoolExecutor listingThreads = createExecutor("shard-listing", 1);
+  private final ListingExecutor listingExecutor =
+      new ListingExecutor(listingThreads, System::nanoTime);
   private final ThreadPoolExecutor wakeUpExecutor = createExecutor("shard-tail-read", 1);
 
   ReadExecutors() {
@@ -42,6 +45,10 @@ final class ReadExecutors implements AutoCloseable {
     return seriesExecutor;
   }
 
+  ListingExecutor getListingExecutor() {
+    return listingExecutor;
+  }
+
   Executor getWakeUpExecutor() {
     return wakeUpExecutor;
   }
@@ -51,6 +58,7 @@ final class ReadExecutors implements AutoCloseable {
     diskExecutor.shutdown();
     catchUpExecutor.shutdown();
     seriesExecutor.shutdown();
+    listingThreads.shutdown();
     wakeUpExecutor.shutdown();
   }
 

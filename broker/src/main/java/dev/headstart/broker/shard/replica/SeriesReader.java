@@ -3,6 +3,8 @@ package dev.headstart.broker.shard.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.shard.HistoryStore;
+import dev.headstart.broker.shard.KeySummary;
+import dev.headstart.broker.shard.MatchNames;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PositionCheck;
@@ -26,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Answers the queries about time from one replica. Thread-safe; no method blocks. */
 public final class SeriesReader {
@@ -84,18 +85,25 @@ public final class SeriesReader {
             unused -> runRead(() -> scanNotes(query)), selectExecutor(query.fromMs() / 1000));
   }
 
-  public CompletableFuture<List<String>> listMatches(NamePage page) {
+  public CompletableFuture<MatchNames> listMatches(NamePage page) {
+    return runListing(
+        () ->
+            MatchNames.mergePages(
+                List.of(
+                    new MatchNames(state.getKeys().listMatches(), /* incomplete= */ false),
+                    state.getSeries().listMatches(page.after(), page.limit())),
+                page));
+  }
+
+  public CompletableFuture<List<KeySummary>> summarizeMatch(String match, NamePage page) {
+    return runListing(() -> KeySummary.selectPage(state.getKeys().summarizeMatch(match), page));
+  }
+
+  private <T> CompletableFuture<T> runListing(DiskRead<T> listing) {
     return readBarrier
         .get()
-        .thenApplyAsync(
-            unused ->
-                page.selectElements(
-                    Stream.concat(
-                            state.getKeys().listMatches().stream(),
-                            state.getSeries().listMatches(page.after(), page.limit()).stream())
-                        .distinct(),
-                    match -> match),
-            executors.getCatchUpExecutor());
+        .thenCompose(
+            unused -> executors.getListingExecutor().submitListing(() -> runRead(listing)));
   }
 
   public CompletableFuture<Long> findOffset(long timeMs) {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.replica;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.headstart.broker.dispatch.Dispatcher;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * it. The getters are thread-safe.
  */
 public final class ShardReplica implements ReplicatedStateMachine {
+  /** Twice the interval of an idle shard's entries. */
+  private static final long MAX_ENTRY_AGE_MS = 2000;
+
   private final ReplicatedGroup group;
   private final Dependencies dependencies;
   private final FileRepairer repairer;
@@ -178,8 +182,15 @@ public final class ShardReplica implements ReplicatedStateMachine {
     ProducerTable table = isHome ? state.getRegisteredBatches() : state.getAppendedBatches();
     return getCommittedOffsets()
         .thenCompose(
-            ignored -> table.findLatestBatch(producer, dependencies.executors().getDiskExecutor()))
-        .thenApply(latest -> latest.isEmpty() && state.mayHaveExpired(ageMs - getEntryAgeMs()));
+            ignored ->
+                // In this order, because a block enters the table before it loses its row.
+                !isHome && state.hasIncompleteBlock(producer)
+                    ? completedFuture(false)
+                    : table
+                        .findLatestBatch(producer, dependencies.executors().getDiskExecutor())
+                        .thenApply(
+                            latest ->
+                                latest.isEmpty() && state.mayHaveExpired(ageMs - getEntryAgeMs())));
   }
 
   /**
@@ -192,11 +203,17 @@ public final class ShardReplica implements ReplicatedStateMachine {
         : Optional.empty();
   }
 
+  /** An older entry means downtime or a step of the clocks, and only the next entry tells which. */
   private long getEntryAgeMs() {
     long entryTimeMs = state.getTimeMs();
-    return entryTimeMs == SegmentRecord.NO_TIME
-        ? 0
-        : Math.max(0, dependencies.clusterTimeMs().getAsLong() - entryTimeMs);
+    long ageMs =
+        entryTimeMs == SegmentRecord.NO_TIME
+            ? 0
+            : Math.max(0, dependencies.clusterTimeMs().getAsLong() - entryTimeMs);
+    if (ageMs > MAX_ENTRY_AGE_MS) {
+      throw new ShardUnavailableException(group.getId() + " has no entry from the last 2 s");
+    }
+    return ageMs;
   }
 
   boolean isOpen() {

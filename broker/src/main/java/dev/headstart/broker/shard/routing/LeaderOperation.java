@@ -7,6 +7,7 @@ import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.KeySummary;
+import dev.headstart.broker.shard.MatchNames;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetGap;
@@ -141,13 +142,7 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           SummaryRequest.class,
           new Codec<>(Json::encode, json -> List.of(Json.decode(json, KeySummary[].class))),
           (replica, leader, request) ->
-              replica
-                  .getCommittedOffsets()
-                  .thenApplyAsync(
-                      ignored ->
-                          KeySummary.selectPage(
-                              replica.getState().getKeys().summarizeMatch(request.match()),
-                              request.page())));
+              replica.getSeriesReader().summarizeMatch(request.match(), request.page()));
 
   static final LeaderOperation<SeriesQuery, SeriesPage> READ_SERIES =
       declareQuery(
@@ -173,12 +168,12 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           Codec.ofJson(NotePage.class),
           (replica, leader, query) -> replica.getSeriesReader().readNotes(query));
 
-  static final LeaderOperation<NamePage, List<String>> LIST_MATCHES =
+  static final LeaderOperation<NamePage, MatchNames> LIST_MATCHES =
       declareQuery(
           231,
           "shard-list-matches",
           NamePage.class,
-          new Codec<>(Json::encode, json -> List.of(Json.decode(json, String[].class))),
+          Codec.ofJson(MatchNames.class),
           (replica, leader, page) -> replica.getSeriesReader().listMatches(page));
 
   static final LeaderOperation<Long, Long> FIND_OFFSET =

@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.routing;
 
 import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.shard.HistoryStore;
+import dev.headstart.broker.shard.MatchNames;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
@@ -99,12 +100,9 @@ final class SeriesRouter implements SeriesService, HistoryStore {
   }
 
   @Override
-  public CompletableFuture<List<String>> listMatches(NamePage page) {
+  public CompletableFuture<MatchNames> listMatches(NamePage page) {
     return leaders
         .callShards(LeaderOperation.LIST_MATCHES, IntStream.range(0, shardCount), page, 0)
-        .thenApply(
-            lists ->
-                page.selectElements(
-                    lists.stream().flatMap(List::stream).distinct(), match -> match));
+        .thenApply(lists -> MatchNames.mergePages(lists, page));
   }
 }

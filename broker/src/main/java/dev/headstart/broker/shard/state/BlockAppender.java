@@ -13,7 +13,7 @@ import java.util.Map;
 
 /**
  * Appends each message of a batch's block once, whether the block arrives whole or in parts.
- * Confined to the apply thread.
+ * Confined to the apply thread, except for {@link #hasRow}.
  *
  * <p>A batch enters the {@link ProducerTable} with its last message, so a row there always means a
  * whole block. Until then it has a row here.
@@ -65,7 +65,7 @@ final class BlockAppender {
       if (result.outcome() != Registration.Outcome.NEW) {
         return result;
       }
-      rowsByProducer.remove(batch.producer());
+      removeRow(batch.producer());
     } else {
       result =
           new Registration(
@@ -80,12 +80,20 @@ final class BlockAppender {
     return result;
   }
 
-  void putRow(Row row) {
+  synchronized boolean hasRow(String producer) {
+    return rowsByProducer.containsKey(producer);
+  }
+
+  private synchronized void removeRow(String producer) {
+    rowsByProducer.remove(producer);
+  }
+
+  synchronized void putRow(Row row) {
     rowsByProducer.remove(row.batch().producer());
     rowsByProducer.put(row.batch().producer(), row);
   }
 
-  void expireRows(long throughClockMs) {
+  synchronized void expireRows(long throughClockMs) {
     Iterator<Row> iterator = rowsByProducer.values().iterator();
     while (iterator.hasNext() && iterator.next().clockMs() <= throughClockMs) {
       iterator.remove();

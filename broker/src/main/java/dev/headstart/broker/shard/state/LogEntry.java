@@ -18,6 +18,8 @@ import java.util.List;
  * @param outageMs the part of the log clock during which this shard committed nothing, which does
  *     not count against the retention. It is {@link #NO_OUTAGE_TOTAL} before version 5, and such an
  *     entry expires data as the release that wrote it did.
+ * @param isNewTerm whether its leader has only just started. Only then can the log clock have
+ *     missed time, so any other jump of the Unix time is a step of the brokers' clocks.
  * @param timeMs the Unix time, or {@link SegmentRecord#NO_TIME} before version 4. Such an entry
  *     gives the records of the release that wrote it, so replicas that upgrade from different
  *     snapshots write equal files.
@@ -26,6 +28,7 @@ public record LogEntry(
     long clockMs,
     long producerClockMs,
     long outageMs,
+    boolean isNewTerm,
     long timeMs,
     Settings settings,
     List<ShardCommand> commands) {
@@ -33,7 +36,7 @@ public record LogEntry(
 
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 5;
-  private static final int HEADER_BYTES = Byte.BYTES + 7 * Long.BYTES + 4 * Integer.BYTES;
+  private static final int HEADER_BYTES = 2 * Byte.BYTES + 7 * Long.BYTES + 4 * Integer.BYTES;
 
   /** The leader's values of the {@link StorageConfig} keys that affect replicated state. */
   public record Settings(
@@ -63,7 +66,7 @@ public record LogEntry(
       long timeMs,
       Settings settings,
       List<ShardCommand> commands) {
-    this(clockMs, producerClockMs, 0, timeMs, settings, commands);
+    this(clockMs, producerClockMs, 0, /* isNewTerm= */ false, timeMs, settings, commands);
   }
 
   public static LogEntry decode(ByteBuffer bytes) {
@@ -76,6 +79,7 @@ public record LogEntry(
         clockMs,
         version == 2 ? clockMs : reader.readLong(),
         version < 5 ? NO_OUTAGE_TOTAL : reader.readLong(),
+        version >= 5 && reader.readByte() != 0,
         version < 4 ? SegmentRecord.NO_TIME : reader.readLong(),
         new Settings(
             reader.readLong(),
@@ -95,6 +99,7 @@ public record LogEntry(
     writer.writeLong(clockMs);
     writer.writeLong(producerClockMs);
     writer.writeLong(outageMs);
+    writer.writeByte(isNewTerm ? 1 : 0);
     writer.writeLong(timeMs);
     writer.writeLong(settings.retentionMs());
     writer.writeLong(settings.minStateRetentionMs());

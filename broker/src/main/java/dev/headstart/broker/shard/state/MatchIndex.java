@@ -99,6 +99,10 @@ final class MatchIndex {
     }
   }
 
+  synchronized long getIndexedFromOffset() {
+    return indexedFromOffset;
+  }
+
   synchronized List<String> listMatches(String after, int limit) {
     return rangesByMatch.tailMap(after, false).keySet().stream().limit(limit).toList();
   }

@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.shard.MatchNames;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.SeriesPage;
@@ -9,6 +10,7 @@ import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
@@ -17,6 +19,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,7 @@ public final class SeriesLog {
   private static final int MAX_PAGE_ROWS = 128;
 
   private static final int MAX_LATENCY_PAGE_ROWS = 2048;
+  private static final int MAX_LISTING_BYTES = 64 << 20;
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
   /** A key's totals in the open second, and the latencies of its match. */
@@ -69,10 +74,30 @@ public final class SeriesLog {
 
   /**
    * Returns the first {@code limit} matches with a final row, in order of name, after {@code
-   * after}.
+   * after}. It blocks on the disk for those that the index has dropped.
    */
-  public List<String> listMatches(String after, int limit) {
-    return index.listMatches(after, limit);
+  public MatchNames listMatches(String after, int limit) throws IOException {
+    NavigableSet<String> names = new TreeSet<>(index.listMatches(after, limit));
+    long endSecond = Math.min(index.getIndexedFromOffset(), log.getEndOffset());
+    long second = log.getFirstOffset();
+    for (long readBytes = 0; second < endSecond && readBytes < MAX_LISTING_BYTES; ) {
+      for (SegmentRecord record : log.read(second, endSecond, MAX_PAGE_BYTES)) {
+        second = record.getEndOffset();
+        readBytes += record.getBytes().length;
+        readSections(
+            record.openPayload(),
+            second - 1,
+            null,
+            (unused, match, section) -> {
+              String name = Identifiers.normalize(match);
+              if (name.compareTo(after) > 0 && names.add(name) && names.size() > limit) {
+                names.pollLast();
+              }
+            });
+      }
+      second = Math.max(second, log.getFirstOffset());
+    }
+    return new MatchNames(List.copyOf(names), second < endSecond);
   }
 
   /** Reads final rows. It blocks on the disk for old ones. */

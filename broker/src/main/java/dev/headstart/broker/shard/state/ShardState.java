@@ -178,6 +178,11 @@ public final class ShardState {
     return Math.max(0, clockMs - Math.max(0, ageMs - downtimeMs)) <= forgottenThroughMs;
   }
 
+  /** Returns whether a block of {@code producer} is partly saved. Any thread may call it. */
+  public boolean hasIncompleteBlock(String producer) {
+    return appender.hasRow(producer);
+  }
+
   public KeyTable getKeys() {
     return keys;
   }
@@ -262,7 +267,7 @@ public final class ShardState {
     long missedMs = timeMs == SegmentRecord.NO_TIME ? 0 : entry.timeMs() - timeMs - stepMs;
     timeMs = Math.max(timeMs, entry.timeMs());
     if (entry.outageMs() != LogEntry.NO_OUTAGE_TOTAL) {
-      if (missedMs > MIN_DOWNTIME_MS) {
+      if (entry.isNewTerm() && missedMs > MIN_DOWNTIME_MS) {
         downtimeClockMs = downtimeMs == 0 ? clockMs : downtimeClockMs;
         downtimeMs = Math.addExact(downtimeMs, missedMs);
       }

@@ -78,6 +78,8 @@ class BlockAppenderTest {
     Registration result = appendPart(batch, firstIndex, endIndex);
 
     assertThat(result.isAccepted()).isEqualTo(batch.savedCount == totalCount);
+    assertThat(replica.getState().hasIncompleteBlock(batch.id.producer()))
+        .isNotEqualTo(result.isAccepted());
     assertThat(result.isAccepted() ? totalCount : result.savedCount()).isEqualTo(batch.savedCount);
     assertThat(scoreNewMessages())
         .isEqualTo(batch.messages.subList(previousCount, batch.savedCount));

@@ -80,7 +80,14 @@ class ProducerArchiveTest {
 
     assertThat(
             replica.apply(
-                new LogEntry(1, 1, LogEntry.NO_OUTAGE_TOTAL, 1, settings, current.commands())))
+                new LogEntry(
+                    1,
+                    1,
+                    LogEntry.NO_OUTAGE_TOTAL,
+                    /* isNewTerm= */ false,
+                    1,
+                    settings,
+                    current.commands())))
         .map(Registration::outcome)
         .containsOnly(Registration.Outcome.PRODUCER_LIMIT);
     assertThat(replica.apply(current))

@@ -27,7 +27,6 @@ import net.jqwik.api.lifecycle.AfterTry;
 import net.jqwik.api.lifecycle.BeforeTry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeriesLogTest {
   private static final long DAY_MS = 86_400_000;
@@ -107,18 +106,15 @@ class SeriesLogTest {
     applyEntry(29 * DAY_MS, 0, 0, new Random(1));
     assertThat(replica.getState().getOffsets().earliest()).isEqualTo(20);
     assertThat(series.readPage(query).rows()).hasSize(1);
-    assertThat(series.listMatches("", 10)).containsExactly("m0", "m1");
+    assertThat(series.listMatches("", 10).names()).containsExactly("m0", "m1");
 
     applyEntry(DAY_MS, 0, 0, new Random(1));
     assertThat(series.readPage(query))
         .isEqualTo(new SeriesPage(receivedTimesMs.get(0) / 1000 + 1, timeMs / 1000, List.of()));
-    assertThat(series.listMatches("", 10)).isEmpty();
+    assertThat(series.listMatches("", 10).names()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The index drops the older half of its matches beyond 100,000",
-      withExceptions = AssertionError.class)
   void listsEveryMatchWithinTheSeriesRetention(@TempDir Path replicaDirectory) throws IOException {
     replica = new TestReplica(replicaDirectory, 2048);
     int batchSize = 1000;
@@ -140,7 +136,7 @@ class SeriesLogTest {
     applyEntry(1000, 0, 0, new Random(1));
     applyEntry(1000, 0, 0, new Random(1));
 
-    assertThat(replica.getState().getSeries().listMatches("", matchCount).size())
+    assertThat(replica.getState().getSeries().listMatches("", matchCount).names().size())
         .isEqualTo(matchCount);
   }
 

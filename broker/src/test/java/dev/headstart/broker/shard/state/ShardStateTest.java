@@ -40,6 +40,7 @@ class ShardStateTest {
   private long outageMs;
   private long ownOutageMs;
   private long downtimeMs;
+  private boolean isNewTerm = true;
 
   @BeforeEach
   void openReplica() throws IOException {
@@ -151,6 +152,16 @@ class ShardStateTest {
 
     assertThat(replica.getState().mayHaveExpired(2 * MIN_STATE_RETENTION_MS)).isTrue();
     assertThat(replica.getState().mayHaveExpired(2 * MIN_STATE_RETENTION_MS - 1)).isFalse();
+  }
+
+  @Test
+  void aStepOfTheClocksDoesNotHideThatAttemptsHaveExpired() throws IOException {
+    apply(10 * MIN_STATE_RETENTION_MS);
+    isNewTerm = false;
+    downtimeMs = 100 * MIN_STATE_RETENTION_MS;
+    apply(10 * MIN_STATE_RETENTION_MS + 1000);
+
+    assertThat(replica.getState().mayHaveExpired(2 * MIN_STATE_RETENTION_MS)).isTrue();
   }
 
   @Test
@@ -410,6 +421,7 @@ class ShardStateTest {
             clockMs,
             clockMs - outageMs,
             ownOutageMs,
+            isNewTerm,
             clockMs + downtimeMs,
             new LogEntry.Settings(
                 RETENTION_MS, MIN_STATE_RETENTION_MS, 1 << 20, maxProducers, 1000, 0),
