@@ -10,7 +10,7 @@ version that it does not know, and names both versions.
 | Segment record | 3; 2 is read | CRC-32C of each record | `SegmentRecord` |
 | Log entry | 5; 2 to 4 are read | by the Raft log | `LogEntry` |
 | Checkpoint | 5; 2 to 4 are read | by the snapshot file | `Checkpoint` |
-| History record | 1 | as a segment record | `NoteCodec` |
+| History record | 2 | as a segment record | `NoteCodec` |
 
 ## Segment files
 

@@ -14,25 +14,39 @@ const player = settings.get("player");
 let rows = [];
 let nextMs = Date.now() - WINDOW_MS;
 let brokerIndex = -1;
-let source;
+let connection;
 let reconnectTimer;
 
 // Rows are final and equal on every broker, so the next broker continues where this one stopped.
-function connectToNextBroker() {
-  source?.close();
+async function connectToNextBroker() {
+  connection?.abort();
+  connection = new AbortController();
+  const { signal } = connection;
   brokerIndex = (brokerIndex + 1) % brokerUrls.length;
   const url = new URL(`/v1/matches/${encodeURIComponent(match)}/series`, brokerUrls[brokerIndex]);
   url.searchParams.set("from_ms", nextMs);
   if (player !== null) url.searchParams.set("player", player);
   if (settings.has("token")) url.searchParams.set("access_token", settings.get("token"));
-  source = new EventSource(url);
-  source.onmessage = (event) => addRow(JSON.parse(event.data));
-  source.onerror = () => {
-    source.close();
-    scheduleReconnect(RECONNECT_DELAY_MS);
-  };
   // A frozen or partitioned broker causes no error.
   scheduleReconnect(SILENCE_TIMEOUT_MS);
+  await readRows(url, signal).catch(console.warn);
+  if (!signal.aborted) scheduleReconnect(RECONNECT_DELAY_MS);
+}
+
+// An EventSource would hide the keep-alives, which tell a quiet match from a frozen broker.
+async function readRows(url, signal) {
+  const response = await fetch(url, { signal, cache: "no-store" });
+  if (!response.ok) throw new Error(`${url.origin} returned ${response.status}`);
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let partialLine = "";
+  for (let chunk = await reader.read(); !chunk.done && !signal.aborted; chunk = await reader.read()) {
+    scheduleReconnect(SILENCE_TIMEOUT_MS);
+    document.querySelector("main").dataset.live = "true";
+    const lines = (partialLine + chunk.value).split("\n");
+    partialLine = lines.pop();
+    lines.filter(Boolean).forEach((line) => addRow(JSON.parse(line)));
+    renderRows();
+  }
 }
 
 function scheduleReconnect(delayMs) {
@@ -44,16 +58,21 @@ function scheduleReconnect(delayMs) {
 }
 
 function addRow(row) {
-  scheduleReconnect(SILENCE_TIMEOUT_MS);
   nextMs = row.start_ms + 1000;
-  rows = [...rows.filter((older) => older.start_ms >= row.start_ms - WINDOW_MS), row];
-  const count = rows.reduce((sum, each) => sum + each.count, 0);
-  document.querySelector("main").dataset.live = "true";
-  document.getElementById("share").textContent = `${Math.round((100 * row.positive_count) / row.count)}%`;
+  rows.push(row);
+  renderRows();
+}
+
+function renderRows() {
+  const endMs = Math.max(Date.now(), nextMs);
+  rows = rows.filter((row) => row.start_ms >= endMs - WINDOW_MS);
+  const sumField = (field) => rows.reduce((sum, row) => sum + row[field], 0);
+  const count = sumField("count");
+  document.getElementById("share").textContent = count ? `${Math.round((100 * sumField("positive_count")) / count)}%` : "–";
   document.getElementById("detail").textContent = `${count.toLocaleString("en")} messages in two minutes`;
   document.getElementById("curve").setAttribute(
     "points",
-    rows.map((each) => `${(each.start_ms - row.start_ms) / 1000},${-each.mean_score}`).join(" "),
+    rows.filter((row) => row.mean_score != null).map((row) => `${(row.start_ms - endMs) / 1000},${-row.mean_score}`).join(" "),
   );
 }
 

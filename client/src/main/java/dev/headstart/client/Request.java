@@ -18,8 +18,8 @@ record Request(
     String target,
     @Nullable HttpEntity body,
     @Nullable Long batchStartMs) {
-  /** No cluster forgets a producer sooner, unless it is configured for a test. */
-  private static final long MIN_REPORTED_AGE_MS = 10_000;
+  /** Below the deadline, so that reports know of a wait at another broker. */
+  private static final long MIN_REPORTED_AGE_MS = 1000;
 
   Request(Role role, String method, String target, @Nullable HttpEntity body) {
     this(role, method, target, body, null);

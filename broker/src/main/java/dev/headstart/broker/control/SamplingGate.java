@@ -3,10 +3,11 @@ package dev.headstart.broker.control;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.admission.AdmissionNotice;
 import dev.headstart.autoscaler.signal.TrafficSampler;
-import dev.headstart.broker.history.HistoryRecorder;
+import dev.headstart.broker.history.BatchHistory;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.ingress.IngressGate;
 import dev.headstart.broker.ingress.OfferedBatch;
+import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.message.MessageCursor;
@@ -65,7 +66,7 @@ final class SamplingGate implements IngressGate {
 
   private final TrafficSampler sampler;
   private final AdmissionGate admission;
-  private final HistoryRecorder history;
+  private final BatchHistory history;
   private final Consumer<AdmissionNotice> noticeSender;
   private final BooleanSupplier isMember;
   private final AcknowledgementMonitor acknowledgements = new AcknowledgementMonitor();
@@ -73,7 +74,7 @@ final class SamplingGate implements IngressGate {
   SamplingGate(
       TrafficSampler sampler,
       AdmissionGate admission,
-      HistoryRecorder history,
+      BatchHistory history,
       Consumer<AdmissionNotice> noticeSender,
       BooleanSupplier isMember) {
     this.isMember = isMember;
@@ -147,14 +148,22 @@ final class SamplingGate implements IngressGate {
   }
 
   @Override
-  public void recordFirstRefusal(
-      Refusal.Reason reason, Map<String, ? extends Number> countsByMatch) {
-    history.addRefusal(reason, countsByMatch);
+  public CompletableFuture<Void> noteRefusal(
+      String producer,
+      long sequence,
+      Refusal.Reason reason,
+      Map<String, ? extends Number> countsByMatch) {
+    return history.recordRefusal(producer, sequence, reason, countsByMatch);
   }
 
   @Override
-  public void recordSave(Map<String, Integer> countsByMatch, boolean wasRefused, long waitMs) {
-    history.addSave(countsByMatch, wasRefused, waitMs);
+  public void recordRetry(BatchId id, Map<String, Integer> countsByMatch, long ageMs) {
+    history.recordRetry(id.producer(), id.sequence(), countsByMatch, ageMs);
+  }
+
+  @Override
+  public void recordSave(BatchId id, Map<String, Integer> countsByMatch, long waitMs) {
+    history.recordSave(id.producer(), id.sequence(), countsByMatch, waitMs);
   }
 
   @Override

@@ -15,24 +15,35 @@ import dev.headstart.core.history.HistoryNote;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes this broker's notes to the cluster's history. Notes wait in memory while it is
- * unavailable, so a broker that fails loses its unsaved ones: normally the refusals of one
- * interval. Thread-safe; no method blocks.
+ * unavailable, so a broker that fails loses its unsaved ones: normally the counts of one interval,
+ * except those of {@link #flushCounts}. Thread-safe; no method blocks.
  */
 public final class HistoryRecorder {
   /** The others are counted together, as in a digest. */
   private static final int MAX_MATCHES_PER_NOTE = 256;
 
-  private static final long MIN_NOTED_WAIT_MS = 300;
+  static final long MIN_NOTED_WAIT_MS = 300;
+  private static final long MIN_FLUSH_INTERVAL_MS = 50;
+
+  /** A longer time between two intervals means that this process was paused. */
+  private static final long MAX_INTERVAL_MS = 1000;
+
   private static final int MAX_NOTES_PER_RECORD = 64;
 
   /** A record ends with the note that takes its JSON beyond this size. */
@@ -41,23 +52,56 @@ public final class HistoryRecorder {
   private static final class Counts {
     final Map<Refusal.Reason, Long> refused = new EnumMap<>(Refusal.Reason.class);
     final Map<Long, Long> countsByWaitMs = new TreeMap<>();
+    final Map<Long, Long> countsByRetryAgeMs = new TreeMap<>();
     double offered;
     long readmitted;
+
+    boolean isUrgent() {
+      return !refused.isEmpty()
+          || readmitted > 0
+          || !countsByWaitMs.isEmpty()
+          || !countsByRetryAgeMs.isEmpty();
+    }
   }
 
   private final int brokerId;
   private final HistoryStore store;
   private final Map<String, Counts> countsByMatch = new TreeMap<>();
   private final Deque<HistoryNote> unsavedNotes = new ArrayDeque<>();
+  private final Executor flushExecutor;
+
+  /** Each completes when its note, which is in {@code unsavedNotes}, is stored. */
+  private final IdentityHashMap<HistoryNote, CompletableFuture<Void>> savesByNote =
+      new IdentityHashMap<>();
+
+  /** Completes when the note of the current counts is stored. */
+  private CompletableFuture<Void> nextSave = new CompletableFuture<>();
+
+  private boolean isFlushScheduled;
+  private long lastFlushMs;
+  private long lastIntervalMs;
+  private long pauseStartMs;
+  private long pauseEndMs;
+  private @Nullable Long simulatedLatencyMs;
   private long startMs;
   private long notedEventCount = -1;
   private long notedDecisionCount = -1;
   private boolean isSaving;
 
   public HistoryRecorder(int brokerId, HistoryStore store) {
+    this(
+        brokerId,
+        store,
+        CompletableFuture.delayedExecutor(MIN_FLUSH_INTERVAL_MS, TimeUnit.MILLISECONDS));
+  }
+
+  /** {@code flushExecutor} delays each task by {@link #MIN_FLUSH_INTERVAL_MS}. */
+  HistoryRecorder(int brokerId, HistoryStore store, Executor flushExecutor) {
+    this.flushExecutor = flushExecutor;
     this.brokerId = brokerId;
     this.store = store;
     startMs = store.getTimeMs();
+    lastIntervalMs = startMs;
   }
 
   public synchronized void addRefusal(
@@ -69,23 +113,95 @@ public final class HistoryRecorder {
 
   /** Notes an acknowledgement that came after a refusal, or after a long wait. */
   public void addSave(Map<String, Integer> messageCountsByMatch, boolean wasRefused, long waitMs) {
-    if (wasRefused || waitMs >= MIN_NOTED_WAIT_MS) {
+    if (wasRefused) {
       synchronized (this) {
-        messageCountsByMatch.forEach(
-            (match, count) -> {
-              if (wasRefused) {
-                getCounts(match).readmitted += count;
-              } else {
-                getCounts(match).countsByWaitMs.merge(waitMs / 100 * 100, (long) count, Long::sum);
-              }
-            });
+        messageCountsByMatch.forEach((match, count) -> getCounts(match).readmitted += count);
       }
+    } else {
+      addWait(messageCountsByMatch, waitMs, counts -> counts.countsByWaitMs);
     }
   }
 
+  /** Notes an attempt that began {@code ageMs} after the batch's first one. */
+  void addRetry(Map<String, Integer> messageCountsByMatch, long ageMs) {
+    addWait(
+        messageCountsByMatch,
+        Math.min(ageMs, HistoryStore.MAX_NOTE_DELAY_MS),
+        counts -> counts.countsByRetryAgeMs);
+  }
+
+  private void addWait(
+      Map<String, Integer> messageCountsByMatch,
+      long waitMs,
+      Function<Counts, Map<Long, Long>> selectCounts) {
+    if (waitMs < MIN_NOTED_WAIT_MS) {
+      return;
+    }
+    long nowMs = store.getTimeMs();
+    synchronized (this) {
+      detectPause(nowMs);
+      // The producer has left a paused broker, and the next one notes how long it waited.
+      long notedMs = waitMs - Math.max(0, pauseEndMs - Math.max(pauseStartMs, nowMs - waitMs));
+      if (notedMs < MIN_NOTED_WAIT_MS) {
+        return;
+      }
+      messageCountsByMatch.forEach(
+          (match, count) ->
+              selectCounts
+                  .apply(getCounts(match))
+                  .merge(notedMs / 100 * 100, (long) count, Long::sum));
+    }
+    var unused = flushCounts();
+  }
+
+  private void detectPause(long nowMs) {
+    if (nowMs - lastIntervalMs > MAX_INTERVAL_MS) {
+      pauseStartMs = lastIntervalMs;
+      pauseEndMs = nowMs;
+      lastIntervalMs = nowMs;
+    }
+  }
+
+  /** Completes when the counts so far are stored, and never if their note is discarded. */
+  CompletableFuture<Void> flushCounts() {
+    long nowMs = store.getTimeMs();
+    CompletableFuture<Void> save;
+    synchronized (this) {
+      save = countsByMatch.isEmpty() ? findLastSave() : nextSave;
+      // A note's time identifies it, and only finishInterval begins a new second.
+      long nextStartMs = Math.max(startMs + 1, nowMs);
+      if (Math.abs(nowMs - lastFlushMs) >= MIN_FLUSH_INTERVAL_MS
+          && nextStartMs / 1000 == startMs / 1000
+          && unsavedNotes.size() < MAX_NOTES_PER_RECORD) {
+        addNote(null, List.of(), List.of());
+        startMs = nextStartMs;
+        lastFlushMs = nowMs;
+      } else if (!isFlushScheduled && !countsByMatch.isEmpty()) {
+        isFlushScheduled = true;
+        flushExecutor.execute(this::runScheduledFlush);
+      }
+    }
+    saveNotes();
+    return save.copy();
+  }
+
+  private CompletableFuture<Void> findLastSave() {
+    return savesByNote.getOrDefault(unsavedNotes.peekLast(), completedFuture(null));
+  }
+
+  private void runScheduledFlush() {
+    synchronized (this) {
+      isFlushScheduled = false;
+      if (countsByMatch.values().stream().noneMatch(Counts::isUrgent)) {
+        return;
+      }
+    }
+    var unused = flushCounts();
+  }
+
   /**
-   * Ends a digest interval. It writes a note at the end of each second, and at once after a
-   * refusal.
+   * Ends a digest interval. It writes a note at the end of each second, and at once after a refusal
+   * or a wait.
    *
    * @param controlState present on the controller's broker
    * @param simulatedLatencyMs null unless this is a shadow cluster
@@ -106,23 +222,26 @@ public final class HistoryRecorder {
             .map(current -> HistoryNote.Sample.of(current, nowMs))
             .orElse(null);
     synchronized (this) {
+      this.simulatedLatencyMs = simulatedLatencyMs;
+      detectPause(nowMs);
+      lastIntervalMs = nowMs;
       digest.matches().stream()
           .filter(match -> match.messageCount() > 0)
           .forEach(match -> getCounts(match.match()).offered += match.messageCount());
-      if (endsSecond
-          || countsByMatch.values().stream().anyMatch(counts -> !counts.refused.isEmpty())) {
-        addNote(sample, controlState.orElse(null), simulatedLatencyMs);
-        startMs = nowMs;
+      if (endsSecond || countsByMatch.values().stream().anyMatch(Counts::isUrgent)) {
+        addControlNote(sample, controlState.orElse(null));
+        startMs = nowMs == startMs ? nowMs + 1 : nowMs;
       }
       unsavedNotes.removeIf(note -> nowMs - note.timeMs() > HistoryStore.MAX_NOTE_DELAY_MS);
+      savesByNote.keySet().removeIf(note -> nowMs - note.timeMs() > HistoryStore.MAX_NOTE_DELAY_MS);
     }
     saveNotes();
   }
 
   private void addNote(
       HistoryNote.@Nullable Sample sample,
-      @Nullable ControlState state,
-      @Nullable Long simulatedLatencyMs) {
+      List<ClusterStatus.Event> events,
+      List<ScalingDecision> decisions) {
     List<HistoryNote.Traffic> traffic =
         countsByMatch.entrySet().stream()
             .map(
@@ -133,9 +252,19 @@ public final class HistoryRecorder {
                         entry.getValue().refused,
                         entry.getValue().readmitted,
                         entry.getValue().countsByWaitMs,
+                        entry.getValue().countsByRetryAgeMs,
                         simulatedLatencyMs))
             .toList();
     countsByMatch.clear();
+    if (sample != null || !traffic.isEmpty() || !events.isEmpty() || !decisions.isEmpty()) {
+      HistoryNote note = new HistoryNote(startMs, brokerId, traffic, sample, events, decisions);
+      unsavedNotes.add(note);
+      savesByNote.put(note, nextSave);
+      nextSave = new CompletableFuture<>();
+    }
+  }
+
+  private void addControlNote(HistoryNote.@Nullable Sample sample, @Nullable ControlState state) {
     List<ClusterStatus.Event> events = List.of();
     List<ScalingDecision> decisions = List.of();
     if (state != null) {
@@ -148,9 +277,7 @@ public final class HistoryRecorder {
     }
     notedEventCount = state == null ? -1 : state.events().totalCount();
     notedDecisionCount = state == null ? -1 : state.decisions().totalCount();
-    if (sample != null || !traffic.isEmpty() || !events.isEmpty() || !decisions.isEmpty()) {
-      unsavedNotes.add(new HistoryNote(startMs, brokerId, traffic, sample, events, decisions));
-    }
+    addNote(sample, events, decisions);
   }
 
   /** A new controller repeats the items whose notes its predecessor may not have saved. */
@@ -187,15 +314,21 @@ public final class HistoryRecorder {
     var unused =
         completedFuture(notes)
             .thenCompose(store::addNotes)
-            .whenComplete(
-                (result, failure) -> {
-                  synchronized (this) {
-                    isSaving = false;
-                    if (failure == null) {
-                      notes.forEach(unsavedNotes::remove);
-                    }
-                  }
-                });
+            .whenComplete((result, failure) -> finishSave(failure == null ? notes : List.of()));
+  }
+
+  /** After a failure, {@code savedNotes} is empty, and the next interval or flush tries again. */
+  private void finishSave(List<HistoryNote> savedNotes) {
+    List<CompletableFuture<Void>> saves;
+    synchronized (this) {
+      isSaving = false;
+      savedNotes.forEach(unsavedNotes::remove);
+      saves = savedNotes.stream().map(savesByNote::remove).filter(Objects::nonNull).toList();
+    }
+    saves.forEach(save -> save.complete(null));
+    if (!savedNotes.isEmpty()) {
+      saveNotes();
+    }
   }
 
   private Counts getCounts(String match) {

@@ -57,27 +57,31 @@ final class BatchWriter {
       String producer, long sequence, Map<String, Double> countsByMatch, ApiResponse refusal) {
     return shards
         .findLatestBatch(producer)
-        .thenApply(
+        .thenCompose(
             latest -> {
               if (isSequenceUsed(sequence, latest)) {
-                return ApiResponse.ofUnavailable(
-                    "sequence "
-                        + sequence
-                        + " is registered, but this broker has reached limits.max_in_flight_size; retry");
+                return CompletableFuture.completedFuture(
+                    ApiResponse.ofUnavailable(
+                        "sequence "
+                            + sequence
+                            + " is registered, but this broker has reached limits.max_in_flight_size; retry"));
               }
               if (recentBatches.recordAttempt(producer, sequence)) {
                 countsByMatch.forEach(gate::sampleCount);
               }
-              refusals.countRefusal(producer, sequence, Refusal.Reason.CAPACITY, countsByMatch);
-              return refusal;
+              return refusals
+                  .countRefusal(producer, sequence, Refusal.Reason.CAPACITY, countsByMatch)
+                  .thenApply(unused -> refusal);
             });
   }
 
   /**
    * Completes when every message of {@code batch} is on the disks of two replicas. With {@code
-   * isReported}, the detectors already know the batch through {@link DemandRoute}.
+   * isReported}, the detectors already know the batch through {@link DemandRoute}. {@code ageMs} is
+   * the time since the first attempt, by the producer's account.
    */
-  CompletableFuture<Void> saveBatch(BatchId id, ParsedBatch batch, boolean isReported) {
+  CompletableFuture<Void> saveBatch(BatchId id, ParsedBatch batch, boolean isReported, long ageMs) {
+    gate.recordRetry(id, batch.getMessageCountsByMatch(), Math.max(ageMs, measureWaitMs(id)));
     return admitAndSave(id, batch, isReported).thenRun(() -> countSave(id, batch));
   }
 
@@ -97,12 +101,20 @@ final class BatchWriter {
   }
 
   private void countSave(BatchId id, ParsedBatch batch) {
-    long waitMs =
-        TimeUnit.NANOSECONDS.toMillis(
-            System.nanoTime() - recentBatches.getArrivalNs(id.producer(), id.sequence()));
+    // A producer that has sent a later batch got its acknowledgement from another broker.
+    boolean isSuperseded =
+        shards
+            .findLatestBatchLocally(id.producer())
+            .filter(latest -> latest.sequence() > id.sequence())
+            .isPresent();
     if (recentBatches.recordSave(id.producer(), id.sequence())) {
-      gate.recordSave(batch.getMessageCountsByMatch(), refusals.removeRefusal(id), waitMs);
+      gate.recordSave(id, batch.getMessageCountsByMatch(), isSuperseded ? 0 : measureWaitMs(id));
     }
+  }
+
+  private long measureWaitMs(BatchId id) {
+    long arrivalNs = recentBatches.getArrivalNs(id.producer(), id.sequence());
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNs);
   }
 
   private CompletableFuture<Void> admitAndSave(BatchId id, ParsedBatch batch, boolean isReported) {
@@ -138,14 +150,15 @@ final class BatchWriter {
       if (!isReported) {
         gate.sampleBatch(batch);
       }
-      gate.admitBatch(batch)
-          .ifPresent(
-              refusal ->
-                  refusals.countRefusal(
-                      id.producer(),
-                      id.sequence(),
-                      refusal.reason(),
-                      batch.getMessageCountsByMatch()));
+      var unused =
+          gate.admitBatch(batch)
+              .map(
+                  refusal ->
+                      refusals.countRefusal(
+                          id.producer(),
+                          id.sequence(),
+                          refusal.reason(),
+                          batch.getMessageCountsByMatch()));
     }
   }
 
@@ -174,7 +187,10 @@ final class BatchWriter {
                 limit.isEmpty()
                     ? CompletableFuture.completedFuture(null)
                     : CompletableFuture.supplyAsync(() -> createKeyLimitError(limit.get(), batch))
-                        .thenCompose(error -> refuseUnlessRegistered(id, () -> error)))
+                        .thenCompose(
+                            error ->
+                                refuseUnlessRegistered(
+                                    id, () -> CompletableFuture.completedFuture(error))))
         .thenCompose(
             unused ->
                 isLarge ? registerAndAppend(id, blocks, true) : saveWithHomeBlock(id, blocks));
@@ -196,15 +212,15 @@ final class BatchWriter {
         blocks.stream().filter(block -> block.shard() != homeShard).toList());
   }
 
-  private CompletableFuture<Void> refuseUnlessRegistered(BatchId id, Supplier<ApiException> error) {
+  private CompletableFuture<Void> refuseUnlessRegistered(
+      BatchId id, Supplier<CompletableFuture<ApiException>> error) {
     return shards
         .findLatestBatch(id.producer())
-        .thenAccept(
-            latest -> {
-              if (!isSequenceUsed(id.sequence(), latest)) {
-                throw error.get();
-              }
-            });
+        .thenCompose(
+            latest ->
+                isSequenceUsed(id.sequence(), latest)
+                    ? CompletableFuture.completedFuture(null)
+                    : error.get().thenCompose(CompletableFuture::<Void>failedFuture));
   }
 
   private CompletableFuture<Void> registerAndAppend(
@@ -229,16 +245,18 @@ final class BatchWriter {
     return save;
   }
 
-  private ApiException countRefusal(BatchId id, ParsedBatch batch, Refusal refusal) {
-    refusals.countRefusal(
-        id.producer(), id.sequence(), refusal.reason(), batch.getMessageCountsByMatch());
+  private CompletableFuture<ApiException> countRefusal(
+      BatchId id, ParsedBatch batch, Refusal refusal) {
     String detail =
         switch (refusal.reason()) {
           case CEILING -> "the offered rate is above the cluster's ceiling";
           case CAPACITY -> "the workers could not score this batch within the deadline";
           case DISK -> "a broker has less free disk space than storage.min_free_disk";
         };
-    return ApiException.ofRefusal(refusal, detail);
+    return refusals
+        .countRefusal(
+            id.producer(), id.sequence(), refusal.reason(), batch.getMessageCountsByMatch())
+        .thenApply(unused -> ApiException.ofRefusal(refusal, detail));
   }
 
   private static boolean isSequenceUsed(long sequence, Optional<BatchId> latest) {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.ingress;
 
+import dev.headstart.broker.shard.BatchId;
 import dev.headstart.core.control.Refusal;
 import java.util.Map;
 import java.util.Optional;
@@ -37,11 +38,18 @@ public interface IngressGate {
   /** Called once for every 429, whichever check caused it. */
   void recordRefusal(Refusal.Reason reason, double messageCount);
 
-  /** Called once for each batch that is refused, however often it is retried at this broker. */
-  void recordFirstRefusal(Refusal.Reason reason, Map<String, ? extends Number> countsByMatch);
+  /** Notes a refused attempt in the history, and completes when its 429 may be sent. */
+  CompletableFuture<Void> noteRefusal(
+      String producer,
+      long sequence,
+      Refusal.Reason reason,
+      Map<String, ? extends Number> countsByMatch);
+
+  /** Called for each attempt that begins {@code ageMs} after the first one, at any broker. */
+  void recordRetry(BatchId id, Map<String, Integer> countsByMatch, long ageMs);
 
   /** Called for each acknowledgement, {@code waitMs} after the batch first reached this broker. */
-  void recordSave(Map<String, Integer> countsByMatch, boolean wasRefused, long waitMs);
+  void recordSave(BatchId id, Map<String, Integer> countsByMatch, long waitMs);
 
   /** Observes a batch from its registration until {@code save} completes. */
   void observeSave(CompletableFuture<?> save);

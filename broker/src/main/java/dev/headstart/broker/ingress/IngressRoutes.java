@@ -84,8 +84,8 @@ public final class IngressRoutes implements RouteHandler {
         ageMs > storage.minStateRetention().toMillis()
             ? writer
                 .requireDeduplication(producer, ageMs, batch)
-                .thenComposeAsync(unused -> writer.saveBatch(id, batch, isReported))
-            : writer.saveBatch(id, batch, isReported);
+                .thenComposeAsync(unused -> writer.saveBatch(id, batch, isReported, ageMs))
+            : writer.saveBatch(id, batch, isReported, ageMs);
     return save.thenApply(saved -> acknowledgement);
   }
 

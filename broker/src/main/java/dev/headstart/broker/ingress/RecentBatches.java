@@ -35,12 +35,6 @@ final class RecentBatches {
     return attempt == null || !attempt.isSaved().getAndSet(true);
   }
 
-  /** Forgets the attempt, and returns whether it was the producer's previous one. */
-  boolean removeAttempt(String producer, long sequence) {
-    FirstAttempt attempt = findAttempt(producer, sequence);
-    return attempt != null && attempts.compareAndSet(getSlot(producer), attempt, null);
-  }
-
   /** Returns the {@link System#nanoTime} of the batch's first attempt, or now if it is unknown. */
   long getArrivalNs(String producer, long sequence) {
     FirstAttempt attempt = findAttempt(producer, sequence);

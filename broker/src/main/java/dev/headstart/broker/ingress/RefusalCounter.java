@@ -1,6 +1,5 @@
 package dev.headstart.broker.ingress;
 
-import dev.headstart.broker.shard.BatchId;
 import dev.headstart.core.control.Refusal;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -8,6 +7,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Counts the messages of every 429, for the metrics, the status, the history and the autoscaler.
@@ -15,7 +15,6 @@ import java.util.Objects;
  */
 final class RefusalCounter {
   private final IngressGate gate;
-  private final RecentBatches refusedBatches = new RecentBatches();
   private final Map<Refusal.Reason, Counter> counters = new EnumMap<>(Refusal.Reason.class);
 
   RefusalCounter(IngressGate gate, MeterRegistry meters) {
@@ -30,21 +29,15 @@ final class RefusalCounter {
     }
   }
 
-  void countRefusal(
+  /** Completes when the 429 may be sent. */
+  CompletableFuture<Void> countRefusal(
       String producer,
       long sequence,
       Refusal.Reason reason,
       Map<String, ? extends Number> countsByMatch) {
     double messageCount = countsByMatch.values().stream().mapToDouble(Number::doubleValue).sum();
-    if (refusedBatches.recordAttempt(producer, sequence)) {
-      gate.recordFirstRefusal(reason, countsByMatch);
-    }
     Objects.requireNonNull(counters.get(reason)).increment(messageCount);
     gate.recordRefusal(reason, messageCount);
-  }
-
-  /** Forgets the batch, and returns whether it was refused. */
-  boolean removeRefusal(BatchId id) {
-    return refusedBatches.removeAttempt(id.producer(), id.sequence());
+    return gate.noteRefusal(producer, sequence, reason, countsByMatch);
   }
 }

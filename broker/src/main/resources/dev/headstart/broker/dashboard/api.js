@@ -3,6 +3,7 @@ const TOKEN_KEY = "headstart.token";
 const REQUEST_TIMEOUT_MS = 4000;
 const SERIES_WAIT_MS = 2500;
 const REPORT_TIMEOUT_MS = 60_000;
+const PAGE_SIZE = 10_000;
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
@@ -26,15 +27,40 @@ export async function fetchJson(path) {
   return (await fetchResponse(path)).json();
 }
 
-/** Returns the named players of `match`, which has none until one of its messages is scored. */
-export async function fetchPlayers(match) {
+/** Yields the `field` of each page of the list at `path`. */
+async function* fetchPages(path, field) {
+  let after;
+  do {
+    const page = await fetchJson(`${path}?${new URLSearchParams({ limit: PAGE_SIZE, ...(after != null && { after }) })}`);
+    yield page[field];
+    after = page.next;
+  } while (after != null);
+}
+
+export async function fetchMatchNames() {
+  const names = [];
+  for await (const matches of fetchPages("v1/matches", "matches")) names.push(...matches.map(({ match }) => match));
+  return names;
+}
+
+/** A browser removes these two names from a URL's path, even if they are percent-encoded. */
+export const isAddressable = (match) => match !== "." && match !== "..";
+
+export function selectTopPlayers(players, count) {
+  return players.sort((left, right) => right.count - left.count).slice(0, count);
+}
+
+/** Returns the `count` named players of `match` with the most scored messages. */
+export async function fetchTopPlayers(match, count) {
+  let top = [];
   try {
-    const { players } = await fetchJson(`v1/matches/${encodeURIComponent(match)}?limit=10000`);
-    return players.filter(({ player }) => player).map((entry) => ({ ...entry, match }));
+    for await (const players of fetchPages(`v1/matches/${encodeURIComponent(match)}`, "players")) {
+      top = selectTopPlayers([...top, ...players.filter(({ player }) => player)], count);
+    }
   } catch (error) {
-    if (error.status === 404) return [];
-    throw error;
+    if (error.status !== 404) throw error;
   }
+  return top.map((entry) => ({ ...entry, match }));
 }
 
 /** Under a backlog the response waits for the current second, so this returns the rows that are final. */

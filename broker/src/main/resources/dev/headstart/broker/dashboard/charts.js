@@ -2,6 +2,7 @@
 import { UNKNOWN, formatCompact, formatName, formatTime } from "./format.js";
 
 const MAX_SIGNAL_LEVEL = 5;
+const MAX_ROW_GAP_MS = 30_000;
 const MAX_SAMPLE_GAP_MS = 5000;
 const MAX_LABEL_LENGTH = 28;
 const TIME_STEPS_MS = [1, 2, 5, 10, 15, 20, 30, 40, 60, 90, 120, 180, 300, 600, 900, 1800, 3600, 7200, 21_600, 86_400, 604_800]
@@ -141,18 +142,26 @@ export function renderCharts(status, samples, match) {
   }
 }
 
-/** Each curve has a `label` and the `rows` of a series. */
-export function renderSentiment(curves) {
+/** Inserts an empty row into each long pause, across which no line is drawn. */
+function markPauses(rows, intervalMs) {
+  return rows.flatMap((row, index) =>
+    index > 0 && row.start_ms - rows[index - 1].start_ms > Math.max(MAX_ROW_GAP_MS, intervalMs)
+      ? [{ start_ms: rows[index - 1].start_ms + intervalMs }, row]
+      : [row]);
+}
+
+/** Each curve has a `label` and the `rows` of a series with intervals of `intervalMs`. */
+export function renderSentiment(curves, intervalMs) {
   const labels = curves.map(({ label }) => label);
   if (JSON.stringify(labels) !== JSON.stringify(sentimentChart?.series.map(({ label }) => label))) {
     sentimentChart?.resizeObserver.disconnect();
     sentimentChart?.plot.destroy();
     sentimentChart = createChart("sentiment-chart",
-      labels.map((label, index) => ({ ...createSeries(label, CURVE_COLORS[index]), spanGaps: true })),
+      labels.map((label, index) => createSeries(label, CURVE_COLORS[index])),
       { height: 200, range: [-1, 1] });
   }
   if (curves.length > 0) {
-    sentimentChart.plot.setData(uPlot.join(curves.map(({ rows }) =>
-      [rows.map((row) => row.start_ms), rows.map((row) => row.mean_score)])));
+    sentimentChart.plot.setData(uPlot.join(curves.map(({ rows }) => markPauses(rows, intervalMs)).map((rows) =>
+      [rows.map((row) => row.start_ms), rows.map((row) => row.mean_score ?? null)])));
   }
 }

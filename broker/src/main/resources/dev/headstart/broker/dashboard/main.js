@@ -1,5 +1,7 @@
 // Polls the broker, and sets the page's state: live, stale or unauthorized.
-import { downloadReport, fetchJson, fetchPlayers, fetchSeries, getToken, removeToken, setToken } from "./api.js";
+import {
+  downloadReport, fetchJson, fetchMatchNames, fetchSeries, fetchTopPlayers, getToken, isAddressable, removeToken, selectTopPlayers, setToken,
+} from "./api.js";
 import { renderCharts, renderSentiment } from "./charts.js";
 import { formatName, formatTime } from "./format.js";
 import { renderDecisions, renderPlayers, renderStatus } from "./panels.js";
@@ -10,15 +12,14 @@ const DECISION_COUNT = 1000;
 const CURVE_COUNT = 6;
 const TOP_PLAYER_COUNT = 5;
 const MAX_REPORT_MS = 12 * 3_600_000;
+/** A match's refusals can lie before its first scored message, and after its last one. */
+const REPORT_MARGIN_MS = 3_600_000;
 const STATE_LABELS = { live: "Live", stale: "Stale", unauthorized: "Signed out" };
 
 const getElement = (id) => document.getElementById(id);
 let status = null;
 let samples = [];
 let storedMatches = [];
-
-/** The first and last row of the selected match, if it has ended. */
-let curveRangeMs = [];
 
 function setState(state, staleReason = "") {
   document.body.dataset.state = state;
@@ -90,32 +91,40 @@ async function refreshDecisions() {
 async function refreshSentiment() {
   const selected = getElement("match").value;
   const liveMatches = status.matches.map(({ match }) => match);
-  const matches = selected ? [selected] : liveMatches;
-  const players = (await Promise.all(matches.map(fetchPlayers))).flat()
-    .sort((left, right) => right.count - left.count).slice(0, TOP_PLAYER_COUNT);
+  const requested = selected ? [selected] : liveMatches;
+  const matches = requested.filter(isAddressable);
+  const players = selectTopPlayers(
+    (await Promise.all(matches.map((match) => fetchTopPlayers(match, TOP_PLAYER_COUNT)))).flat(), TOP_PLAYER_COUNT);
   const windowS = Number(getElement("time-window").value);
   const isLive = matches.every((match) => liveMatches.includes(match));
-  const range = isLive ? { interval: `${windowS / 60}s`, from_ms: status.time_ms - 1000 * windowS } : { interval: "10s" };
+  const intervalS = isLive ? windowS / 60 : 10;
+  const range = { interval: `${intervalS}s`, ...(isLive && { from_ms: status.time_ms - 1000 * windowS }) };
   const curves = await Promise.all(
     [...matches.map((match) => ({ match })), ...(selected ? players : [])].slice(0, CURVE_COUNT)
       .map(async ({ match, player }) => ({
         label: player ?? match,
         rows: await fetchSeries(match, { ...range, ...(player && { player }) }),
       })));
-  storedMatches = (await fetchJson("v1/matches")).matches.map(({ match }) => match);
+  storedMatches = await fetchMatchNames();
   if (selected === getElement("match").value) {
-    curveRangeMs = isLive || curves[0].rows.length === 0 ? [] : [curves[0].rows[0].start_ms, curves[0].rows.at(-1).start_ms];
-    renderPlayers(players);
-    renderSentiment(curves);
+    const shownCount = Math.min(matches.length, CURVE_COUNT);
+    getElement("sentiment-note").textContent = [
+      ...(shownCount < requested.length && !selected ? [`Showing ${shownCount} of ${requested.length} live matches.`] : []),
+      ...(matches.length < requested.length ? ["A browser cannot request the scores of a match named . or .."] : []),
+    ].join(" ");
+    renderPlayers(players, matches.length > 0 ? "No scored message names a player." : "Select a match to see its players.");
+    renderSentiment(curves, 1000 * intervalS);
   }
 }
 
-/** Reports the last three hours, or the last twelve of a selected match that has ended. */
-function requestReport() {
+/** Reports the last three hours, or up to twelve around a selected match that has ended. */
+async function requestReport() {
   const match = getElement("match").value;
-  const [firstMs, lastMs] = curveRangeMs;
-  const toMs = lastMs + 10_000;
-  return downloadReport({ ...(match && { match }), ...(lastMs && { from_ms: Math.max(firstMs, toMs - MAX_REPORT_MS), to_ms: toMs }) });
+  const hasEnded = match && isAddressable(match) && !status.matches.some((live) => live.match === match);
+  const rows = hasEnded ? await fetchSeries(match, { interval: "60s" }) : [];
+  if (rows.length === 0) return downloadReport(match ? { match } : {});
+  const toMs = Math.min(status.time_ms, rows.at(-1).start_ms + REPORT_MARGIN_MS);
+  return downloadReport({ match, from_ms: Math.max(rows[0].start_ms - REPORT_MARGIN_MS, toMs - MAX_REPORT_MS), to_ms: toMs });
 }
 
 /** Calls `refresh` with pauses of `intervalMs` while the page is authorized and `isEnabled()` holds. */

@@ -22,7 +22,7 @@ function createBadge(text, kind = text) {
   return createElement("span", { className: `badge ${kind}` }, text);
 }
 
-/** Keeps equal content in the DOM, so that a refresh clears no selection and closes no details. */
+/** Keeps equal content in the DOM, so that a refresh clears no selection, closes no details and keeps the focus. */
 function updateChildren(id, children) {
   const parent = document.getElementById(id);
   const openNames = [...parent.querySelectorAll("details[open]")].map((details) => details.id);
@@ -30,7 +30,11 @@ function updateChildren(id, children) {
     .forEach((details) => { details.open = openNames.includes(details.id); });
   const isUnchanged = children.length === parent.children.length
     && children.every((child, index) => child.isEqualNode(parent.children[index]));
-  if (!isUnchanged) parent.replaceChildren(...children);
+  if (isUnchanged) return;
+  const focusedId = parent.contains(document.activeElement) && document.activeElement.closest("details, a")?.id;
+  parent.replaceChildren(...children);
+  const focused = focusedId && document.getElementById(focusedId);
+  if (focused) (focused.querySelector("summary") ?? focused).focus({ preventScroll: true });
 }
 
 /** Each column is its heading, a function from a row to a string or a node, and a CSS class. */
@@ -101,7 +105,7 @@ function renderBrokers({ brokers, shards, controller }) {
     ...shards.filter(({ leader }) => leader === id).map((shard) => `shard ${shard.id}`),
   ];
   renderTable("brokers", brokers, "No broker is known.", [
-    ["Broker", ({ id, url }) => createElement("a", { href: url }, `broker ${id}`)],
+    ["Broker", ({ id, url }) => createElement("a", { href: url, id: `broker-link-${id}` }, `broker ${id}`)],
     ["Health", ({ healthy }) => createBadge(healthy ? "healthy" : "unreachable")],
     ["Leader of", ({ id }) => listRoles(id).join(", ") || UNKNOWN, "prose"],
   ]);
@@ -130,13 +134,16 @@ function listVerbs({ actions }) {
   return Object.keys(actions).filter((verb) => actions[verb] > 0);
 }
 
-/** Joins each run of decisions that differ only in their numbers, and keeps the first one's reason. */
+/**
+ * Joins each run of decisions that differ only in their numbers, and keeps the first one's reason.
+ * The digits before a reason's last colon belong to match ids.
+ */
 function groupDecisions(decisions) {
-  const describeKind = (decision) => `${decision.phase} ${listVerbs(decision)} ${decision.reason.replaceAll(/[\d,.]+/g, "")}`;
+  const describeKind = (decision) => `${decision.phase} ${listVerbs(decision)} ${decision.reason.replace(/: [^:]*$/, (text) => text.replaceAll(/[\d,.]+/g, ""))}`;
   const groups = [];
   for (const decision of decisions) {
-    const group = groups.slice(-2).find((candidate) => candidate.kind === describeKind(decision));
-    if (group && decision.time_ms - group.lastMs < MAX_GROUP_GAP_MS) {
+    const group = groups.at(-1);
+    if (group?.kind === describeKind(decision) && decision.time_ms - group.lastMs < MAX_GROUP_GAP_MS) {
       listVerbs(decision).forEach((verb) => { group.actions[verb] += decision.actions[verb]; });
       Object.assign(group, { stepCount: group.stepCount + 1, lastMs: decision.time_ms });
     } else {
@@ -163,8 +170,8 @@ export function renderDecisions(decisions) {
   ]);
 }
 
-export function renderPlayers(players) {
-  renderTable("players", players, "No scored message names a player.", [
+export function renderPlayers(players, emptyText) {
+  renderTable("players", players, emptyText, [
     createNameColumn("Player", "player"),
     createNameColumn("Match", "match"),
     ["Messages", ({ count }) => formatNumber(count), "number"],

@@ -1,5 +1,6 @@
 package dev.headstart.broker.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.autoscaler.signal.TrafficDigest;
@@ -7,13 +8,17 @@ import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.broker.shard.HistoryStore;
+import dev.headstart.broker.shard.state.NoteCodec;
 import dev.headstart.core.Json;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.LatencyPage;
 import dev.headstart.core.history.NotePage;
 import dev.headstart.core.message.MatchEvent;
+import dev.headstart.core.message.ZstdBlocks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +26,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryRecorderTest implements HistoryStore {
   private static final long TIME_MS = 1_800_000_000_000L;
 
   private final List<List<HistoryNote>> records = new ArrayList<>();
+  private long timeMs = TIME_MS;
   private final HistoryRecorder recorder = new HistoryRecorder(0, this);
   private boolean isAvailable = true;
 
@@ -66,11 +71,10 @@ class HistoryRecorderTest implements HistoryStore {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A refusal is only in memory until the end of its interval",
-      withExceptions = AssertionError.class)
   void refusalSurvivesARestartOfItsBroker() {
-    recorder.addRefusal(Refusal.Reason.CAPACITY, Map.of("m1", 100));
+    new BatchHistory(recorder, notice -> {})
+        .recordRefusal("p", 1, Refusal.Reason.CAPACITY, Map.of("m1", 100))
+        .join();
 
     new HistoryRecorder(0, this)
         .finishInterval(new TrafficDigest("0", 250, List.of()), () -> null, Optional.empty(), null);
@@ -78,6 +82,35 @@ class HistoryRecorderTest implements HistoryStore {
     assertThat(records.stream().flatMap(List::stream).flatMap(note -> note.traffic().stream()))
         .extracting(HistoryNote.Traffic::countRefused)
         .containsExactly(100L);
+  }
+
+  @Test
+  void omitsItsOwnPauseFromAWait() {
+    timeMs += 10_000;
+    recorder.addSave(Map.of("m1", 100), false, 10_500);
+    finishInterval(Optional.empty());
+
+    assertThat(records.get(0).get(0).traffic().get(0).countsByWaitMs()).containsOnlyKeys(500L);
+  }
+
+  @Test
+  void readsTheTrafficOfFormat1() {
+    byte[] json =
+        """
+        [{"time_ms": 1, "broker_id": 0, "events": [], "decisions": [], "traffic": [{"match": "m1",
+          "offered": 5, "refused": {"disk": 5}, "readmitted": 0, "counts_by_wait_ms": {}}]}]"""
+            .getBytes(UTF_8);
+    BinaryWriter writer = new BinaryWriter(json.length);
+    writer.writeByte(1);
+    writer.writeBytes(ZstdBlocks.compress(json, 0, json.length));
+
+    List<HistoryNote> notes =
+        NoteCodec.decodeNotes(NoteCodec.decompressNotes(new BinaryReader(writer.toByteArray())));
+
+    assertThat(notes.get(0).traffic())
+        .containsExactly(
+            new HistoryNote.Traffic(
+                "m1", 5, Map.of(Refusal.Reason.DISK, 5L), 0, Map.of(), Map.of(), null));
   }
 
   /** A recording takes its events from these notes. */
@@ -101,7 +134,7 @@ class HistoryRecorderTest implements HistoryStore {
 
   @Override
   public long getTimeMs() {
-    return TIME_MS;
+    return timeMs;
   }
 
   @Override

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IngressRoutesTest implements IngressGate {
   private static final String ACCEPTED = "{\"accepted\":20}\n";
@@ -47,7 +46,9 @@ class IngressRoutesTest implements IngressGate {
   private final AtomicInteger observedSaveCount = new AtomicInteger();
   private final Map<Refusal.Reason, Double> refusedCounts = new ConcurrentHashMap<>();
   private final List<Long> waitsMs = new CopyOnWriteArrayList<>();
-  private final AtomicInteger firstRefusalCount = new AtomicInteger();
+  private final List<Long> retryAgesMs = new CopyOnWriteArrayList<>();
+  private final AtomicInteger notedRefusalCount = new AtomicInteger();
+  private volatile CompletableFuture<Void> refusalNote = CompletableFuture.completedFuture(null);
   private final AtomicInteger partRoom = new AtomicInteger();
   private final AtomicInteger refundedCount = new AtomicInteger();
   private volatile Optional<Refusal> refusal = Optional.empty();
@@ -93,13 +94,22 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Override
-  public void recordFirstRefusal(
-      Refusal.Reason reason, Map<String, ? extends Number> countsByMatch) {
-    firstRefusalCount.incrementAndGet();
+  public CompletableFuture<Void> noteRefusal(
+      String producer,
+      long sequence,
+      Refusal.Reason reason,
+      Map<String, ? extends Number> countsByMatch) {
+    notedRefusalCount.incrementAndGet();
+    return refusalNote;
   }
 
   @Override
-  public void recordSave(Map<String, Integer> countsByMatch, boolean wasRefused, long waitMs) {
+  public void recordRetry(BatchId id, Map<String, Integer> countsByMatch, long ageMs) {
+    retryAgesMs.add(ageMs);
+  }
+
+  @Override
+  public void recordSave(BatchId id, Map<String, Integer> countsByMatch, long waitMs) {
     waitsMs.add(waitMs);
   }
 
@@ -381,20 +391,24 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A broker does not know that another one has refused the batch",
-      withExceptions = AssertionError.class)
-  void notesABatchThatTwoBrokersRefusedOnceInTheHistory() throws Exception {
+  void refusesABatchOnlyAfterTheHistoryHasNotedIt() throws Exception {
     refusal = Optional.of(new Refusal(Refusal.Reason.CAPACITY, 100));
-    String body = "{\"match\":\"m1\",\"text\":\"goal\"}";
-    try (TestServer other = new TestServer(HeadstartConfig.DEFAULTS)) {
-      IngressRoutes.registerRoutes(
-          other.router, HeadstartConfig.DEFAULTS, shards, this, other.meters);
-      putBatch(1, body);
-      other.sendPut(
-          "/v1/producers/p/batches/1", body.getBytes(UTF_8), "Content-Type", "text/plain");
-    }
+    refusalNote = new CompletableFuture<>();
+    FutureTask<Integer> statusCode = new FutureTask<>(() -> putBatch(1, BODY).statusCode());
+    new Thread(statusCode).start();
+    TestServer.waitUntil(() -> refusalNote.getNumberOfDependents() > 0);
+    assertThat(statusCode).isNotDone();
 
-    assertThat(firstRefusalCount).hasValue(1);
+    refusalNote.complete(null);
+
+    assertThat(statusCode.get()).isEqualTo(429);
+    assertThat(notedRefusalCount).hasValue(1);
+  }
+
+  @Test
+  void recordsTheAgeOfARetryFromAnotherBroker() throws Exception {
+    server.sendPut("/v1/producers/p/batches/1?age_ms=2500", BODY.getBytes(UTF_8));
+
+    assertThat(retryAgesMs).containsExactly(2500L);
   }
 }

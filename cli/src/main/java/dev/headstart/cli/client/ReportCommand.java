@@ -90,17 +90,16 @@ public final class ReportCommand implements Callable<Integer> {
           Locale.ROOT,
           "Match %s %s: %,d offered, %,d refused, %,d on time%n",
           verdict.match().replaceAll("\\p{Cc}", "?"),
-          verdict.held() ? "held" : "MISSED",
+          ReportSummary.formatVerdict(verdict.held(), verdict.unknown()),
           verdict.offered(),
           verdict.refused(),
           verdict.onTime());
     }
     if (statement == null) {
       writer.println(ReportSummary.formatSummary(report));
+    } else {
+      ReportSummary.formatFailedWindows(statement.windows()).forEach(writer::println);
     }
-    return (statement == null ? report.contractHeld() : statement.verdict().held())
-            && !parameters.containsKey("ended_early")
-        ? 0
-        : 1;
+    return (statement == null ? report.contractHeld() : statement.verdict().held()) ? 0 : 1;
   }
 }

@@ -9,6 +9,7 @@ import dev.headstart.core.control.ScalingDecision;
 import dev.headstart.core.control.TierStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ public record HistoryNote(
    * @param refused the messages of the batches whose first attempt got 429
    * @param readmitted the messages of the batches that were saved after such an attempt
    * @param countsByWaitMs the other messages whose acknowledgement took at least 300 ms
+   * @param countsByRetryAgeMs the messages of retries, by the time since their first attempt at any
+   *     broker, if that is at least 300 ms and the batch was not refused above the ceiling. Format
+   *     1 lacks it.
    * @param simulatedLatencyMs in a shadow cluster, that of the messages that were not refused
    */
   public record Traffic(
@@ -45,7 +49,12 @@ public record HistoryNote(
       Map<Refusal.Reason, Long> refused,
       long readmitted,
       Map<Long, Long> countsByWaitMs,
+      Map<Long, Long> countsByRetryAgeMs,
       @Nullable Long simulatedLatencyMs) {
+    public Traffic {
+      countsByRetryAgeMs = Objects.requireNonNullElse(countsByRetryAgeMs, Map.of());
+    }
+
     public long countRefused() {
       return refused.values().stream().mapToLong(Long::longValue).sum();
     }

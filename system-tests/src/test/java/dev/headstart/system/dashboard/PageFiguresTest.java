@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The figures of the dashboard, a statement and examples/on-air for given data, in a real browser.
@@ -58,9 +57,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Decisions are grouped without the digits of their match ids",
-      withExceptions = AssertionError.class)
   void creditsEachAlertToItsOwnMatch() {
     openUrl("/index.html");
     renderDecisions(createDecision(0, "alert on m1"), createDecision(27, "alert on m2"));
@@ -69,9 +65,28 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The report's range ends with the match's last scored message",
-      withExceptions = AssertionError.class)
+  void joinsOnlyConsecutiveDecisionsOfOneMatch() {
+    openUrl("/index.html");
+    renderDecisions(
+        createDecision(0, "alert on 7 (event): 100/s"),
+        createDecision(1, "alert on 7 (event): 200/s"),
+        createDecision(2, "alert on 8 (event): 200/s"),
+        createDecision(3, "alert on 7 (event): 200/s"));
+
+    assertThat(readText("#decisions")).containsOnlyOnce("steps").contains("in 2 steps", "on 8");
+  }
+
+  @Test
+  void statementOfAnOutageSaysUnknownAndWhy() throws IOException {
+    openStatement(
+        new MatchVerdict("m1", false, true, 0, 0, 0),
+        new ContractWindow("minute", "m1", 0, 60, 0, 0, 0, 0, false, true, "An outage."));
+
+    assertThat(readText(".tile strong")).isEqualTo("Unknown");
+    assertThat(readText("main")).contains("An outage.").doesNotContain("Held", "100%", "NaN");
+  }
+
+  @Test
   void reportIncludesTheRefusalsAfterTheLastScoredMessage() throws Exception {
     openDashboard();
     selectEndedMatch("m1");
@@ -81,9 +96,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The previous match's range stays until the new curve has loaded",
-      withExceptions = AssertionError.class)
   void reportDoesNotUseTheRangeOfThePreviousMatch() throws Exception {
     long startMs = FIRST_ROW_MS - 3_600_000;
     putSeries("m2", startMs);
@@ -100,9 +112,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The browser normalizes the match's path, and one failed request stops both panels",
-      withExceptions = AssertionError.class)
   void showsOtherMatchesWhileAMatchNamedWithDotsIsLive() throws Exception {
     openDashboard("..", "m1");
     waitForScript("document.querySelector('#players.stale, #players > *') !== null");
@@ -111,9 +120,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The dashboard reads only the first page of players",
-      withExceptions = AssertionError.class)
   void findsTheTopPlayerOnALaterPage() throws Exception {
     putJson("/v1/matches/m1", Map.of("players", List.of(describePlayer("p1", 1)), "next", "p1"));
     putJson("/v1/matches/m1?after", Map.of("players", List.of(describePlayer("p2", 500))));
@@ -124,9 +130,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The dashboard reads only the first page of matches",
-      withExceptions = AssertionError.class)
   void offersAMatchOfALaterPage() throws Exception {
     putJson("/v1/matches", Map.of("matches", describeMatches("m1"), "next", "m1"));
     putJson("/v1/matches?after", Map.of("matches", describeMatches("m2")));
@@ -137,9 +140,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The empty table has the same caption without a live match",
-      withExceptions = AssertionError.class)
   void doesNotDenyThePlayersOfEndedMatches() throws Exception {
     openDashboard();
     waitForScript("document.querySelector('#players > *') !== null");
@@ -148,9 +148,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Curves beyond the sixth are dropped without a note",
-      withExceptions = AssertionError.class)
   void drawsEveryLiveMatchOrSaysHowManyItOmits() throws Exception {
     String[] matches =
         IntStream.rangeClosed(1, 7).mapToObj(index -> "m" + index).toArray(String[]::new);
@@ -162,7 +159,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A sentiment curve spans its gaps", withExceptions = AssertionError.class)
   void drawsNoSentimentAcrossMinutesWithoutMessages() {
     openUrl("/index.html");
     Object hasGap =
@@ -171,16 +167,13 @@ class PageFiguresTest {
             let plot;
             uPlot = new Proxy(uPlot, { construct: (type, parameters) => (plot = new type(...parameters)) });
             const rows = [0, 5, 240, 245].map(second => ({ start_ms: 1000 * second, mean_score: 0.5 }));
-            (await import("/assets/charts.js")).renderSentiment([{ label: "m1", rows }]);
+            (await import("/assets/charts.js")).renderSentiment([{ label: "m1", rows }], 5000);
             return !plot.series[1].spanGaps && plot.data[1].includes(null);""");
 
     assertThat(hasGap).as("the curve has a gap").isEqualTo(true);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new decision replaces every row of the table",
-      withExceptions = AssertionError.class)
   void keepsTheKeyboardFocusWhenADecisionArrives() {
     openUrl("/index.html");
     ScalingDecision first = createDecision(0, "alert on m1");
@@ -192,9 +185,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The decisions table is wider than a phone's screen",
-      withExceptions = AssertionError.class)
   void showsTheReasonOfADecisionOnAPhone() {
     browser
         .driver()
@@ -216,19 +206,14 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The tile divides by the offered messages, and the windows by the required ones",
-      withExceptions = AssertionError.class)
   void statementOfAnOverloadHasOneOnTimeShare() throws IOException {
     openStatement("m1", 400);
 
     assertThat(readText(".tile:nth-child(3) strong")).isEqualTo(readText("td:nth-child(6)"));
+    assertThat(readText("main")).contains("The load exceeded the ceiling");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The name * also marks the windows over all matches",
-      withExceptions = AssertionError.class)
   void statementNamesAMatchThatIsNamedWithAnAsterisk() throws IOException {
     openStatement("*", 0);
 
@@ -236,9 +221,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The share is that of the last row",
-      withExceptions = AssertionError.class)
   void graphicShowsThePositiveShareOfItsTwoMinutes() throws IOException {
     openGraphic();
     runScript(
@@ -250,9 +232,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The window includes both of its ends",
-      withExceptions = AssertionError.class)
   void graphicCountsAtMost120Seconds() throws IOException {
     openGraphic();
     Object rowCount =
@@ -268,7 +247,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only a new row removes old rows", withExceptions = AssertionError.class)
   void graphicDropsMessagesOlderThanTwoMinutes() throws IOException {
     openGraphic();
     runScript(
@@ -280,9 +258,6 @@ class PageFiguresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A keep-alive does not reset the silence timer",
-      withExceptions = AssertionError.class)
   void graphicStaysLiveWhileItsBrokerSendsKeepAlives() throws IOException {
     openGraphic();
     Object isLive =
@@ -315,8 +290,22 @@ class PageFiguresTest {
     long onTimeCount = 1000 - refusedCount;
     ContractWindow window =
         new ContractWindow(
-            "minute", match, 0, 60, 1000, refusedCount, onTimeCount, onTimeCount, true, null);
-    MatchVerdict verdict = new MatchVerdict(match, true, 1000, refusedCount, onTimeCount);
+            "minute",
+            match,
+            0,
+            60,
+            1000,
+            refusedCount,
+            onTimeCount,
+            onTimeCount,
+            true,
+            false,
+            null);
+    MatchVerdict verdict = new MatchVerdict(match, true, false, 1000, refusedCount, onTimeCount);
+    openStatement(verdict, window);
+  }
+
+  private void openStatement(MatchVerdict verdict, ContractWindow window) throws IOException {
     MatchStatement statement =
         new MatchStatement("live", NOW_MS, 60, 2000, verdict, List.of(window));
     server.bodiesByPath.put(

@@ -68,7 +68,7 @@ final class PageServer implements AutoCloseable {
     }
     String body = bodiesByPath.get(query.contains("after=") ? path + "?after" : path);
     try (exchange) {
-      if ("text/event-stream".equals(exchange.getRequestHeaders().getFirst("Accept"))) {
+      if (path.endsWith("/series") && !query.contains("follow=false")) {
         sendKeepAlives(exchange);
       } else if (body == null) {
         exchange.sendResponseHeaders(404, -1);
@@ -87,10 +87,10 @@ final class PageServer implements AutoCloseable {
 
   private static void sendKeepAlives(HttpExchange exchange)
       throws IOException, InterruptedException {
-    exchange.getResponseHeaders().set("Content-Type", "text/event-stream");
+    exchange.getResponseHeaders().set("Content-Type", "application/x-ndjson");
     exchange.sendResponseHeaders(200, 0);
     while (true) {
-      exchange.getResponseBody().write(":\n\n".getBytes(UTF_8));
+      exchange.getResponseBody().write("\n".getBytes(UTF_8));
       exchange.getResponseBody().flush();
       Thread.sleep(500);
     }

@@ -10,8 +10,8 @@ import java.util.function.Function;
 /**
  * Finds bursts in a trace that has no ground truth, for signal statistics and simulated failovers:
  * the contract of such a trace is judged by minutes. A burst is at least 10 consecutive seconds at
- * twice the match's median rate of the previous five minutes. Its warning may lie in the 90 s
- * before its onset.
+ * twice the match's median rate in the seconds with messages of the previous five minutes. Its
+ * warning may lie in the 90 s before its onset.
  */
 public final class BurstFinder {
   private static final int BASELINE_S = 300;
@@ -71,15 +71,22 @@ public final class BurstFinder {
    */
   private static boolean exceedsBaseline(long[] rates, int second) {
     int historyS = rates[second] == 0 ? 0 : Math.min(second, BASELINE_S);
+    int activeCount = 0;
     int lowerCount = 0;
     for (int age = 1; age <= historyS; age++) {
-      lowerCount += rates[second] >= BURST_RATIO * rates[second - age] ? 1 : 0;
+      if (rates[second - age] > 0) {
+        activeCount++;
+        lowerCount += rates[second] >= BURST_RATIO * rates[second - age] ? 1 : 0;
+      }
     }
-    return lowerCount > historyS / 2;
+    return activeCount >= MIN_HISTORY_S && lowerCount > activeCount / 2;
   }
 
   private static long computeBaseline(long[] rates, int second) {
-    long[] history = Arrays.copyOfRange(rates, Math.max(0, second - BASELINE_S), second);
+    long[] history =
+        Arrays.stream(rates, Math.max(0, second - BASELINE_S), second)
+            .filter(rate -> rate > 0)
+            .toArray();
     Arrays.sort(history);
     return history[history.length / 2];
   }

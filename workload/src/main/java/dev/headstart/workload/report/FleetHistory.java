@@ -22,6 +22,9 @@ import java.util.stream.IntStream;
 final class FleetHistory {
   private static final FleetSample NO_FLEET = new FleetSample(0, 0, 0, 0, 0);
 
+  /** The status shows a problem some seconds after it begins, and its backlog outlasts it. */
+  private static final int MAX_PROBLEM_DISTANCE_S = 5;
+
   private final NavigableMap<Integer, FleetSample> samplesBySecond = new TreeMap<>();
   private final Map<String, BitSet> alertSecondsByMatch = new HashMap<>();
   private final Map<String, BitSet> secondsByProblem = new TreeMap<>();
@@ -112,11 +115,17 @@ final class FleetHistory {
     return parts;
   }
 
-  /** Returns what went wrong in a failed window, and what was recorded during it. */
-  String describeMiss(ContractWindow window, long[] offeredRates) {
+  /**
+   * Returns why a window is not held, and what was recorded in its {@code affectedSeconds}, in
+   * which its messages were late, refused or unobserved.
+   */
+  String describeMiss(
+      ContractWindow window, long refusedCount, BitSet affectedSeconds, long[] offeredRates) {
     List<String> sentences = new ArrayList<>();
-    long refusedCount = window.refused() - (window.offered() - window.required());
     long lateCount = window.required() - window.onTime() - refusedCount;
+    if (window.unknown()) {
+      sentences.add("The brokers cannot know how many messages waited in their producers.");
+    }
     if (refusedCount > 0) {
       sentences.add(
           String.format(Locale.ROOT, "%,d messages were refused below the ceiling.", refusedCount));
@@ -128,7 +137,7 @@ final class FleetHistory {
     if (window.kind().equals("overload") && window.computeOnTimeShare() >= 0.99) {
       sentences.add("Above the ceiling, less than 95% of the ceiling was admitted.");
     }
-    IntStream.range(window.startS(), window.endS())
+    affectedSeconds.stream()
         .boxed()
         .filter(
             second ->
@@ -147,10 +156,16 @@ final class FleetHistory {
                         getSample(second).capacityPerSecond())));
     secondsByProblem.forEach(
         (description, seconds) -> {
-          if (!seconds.get(window.startS(), window.endS()).isEmpty()) {
+          if (affectedSeconds.stream().anyMatch(second -> isNear(seconds, second))) {
             sentences.add(description);
           }
         });
     return String.join(" ", sentences);
+  }
+
+  private static boolean isNear(BitSet problemSeconds, int second) {
+    return !problemSeconds
+        .get(Math.max(0, second - MAX_PROBLEM_DISTANCE_S), second + MAX_PROBLEM_DISTANCE_S + 1)
+        .isEmpty();
   }
 }

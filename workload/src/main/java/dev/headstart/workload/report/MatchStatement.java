@@ -30,6 +30,14 @@ public record MatchStatement(
         report.timeline().size(),
         report.contract().deadlineMs(),
         verdict,
-        ContractEvaluator.selectWindows(report.windows(), name));
+        ContractEvaluator.selectWindows(
+            report.windows(),
+            name,
+            second ->
+                report
+                    .timeline()
+                    .get(second)
+                    .matches()
+                    .getOrDefault(name, new MatchCounts(0, 0, 0))));
   }
 }

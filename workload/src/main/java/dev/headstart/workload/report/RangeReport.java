@@ -2,7 +2,6 @@ package dev.headstart.workload.report;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.control.ClusterStatus;
-import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.MatchStatus;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.control.ScalingDecision;
@@ -24,12 +23,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,17 +35,16 @@ import org.jspecify.annotations.Nullable;
  * Builds the report of a time range from a cluster's history.
  *
  * <p>A message counts in the second in which a broker first saw it, with the time from then to its
- * score. A refused message is late, even if a retry saved it. While the cluster cannot take
- * messages they wait unseen in the producers, so a match is assumed to have continued at its
- * previous rate, and that many of its next messages are moved back to the outage. A batch that is
- * refused below the ceiling, or saved slowly, blocks its producer likewise.
+ * score. A message that is refused below the ceiling is late, even if a retry saved it. Only
+ * observed messages are counted: a window whose verdict depends on {@link ObservationGaps} is
+ * unknown.
  */
 public final class RangeReport {
   /** The name of the parameter that holds the Unix time of the first second. */
   static final String START_PARAMETER = "start_ms";
 
-  private static final int RATE_WINDOW_S = 10;
-  private static final int MAX_CATCH_UP_S = 60;
+  /** How far before its acknowledgement a readmitted batch is sought: a large one takes minutes. */
+  private static final int MAX_SAVE_S = 600;
 
   /** The history that is read on each side of the range, for the outages that cross its ends. */
   private static final int MARGIN_S = 15 * 60;
@@ -60,7 +57,8 @@ public final class RangeReport {
   private static final int MAP_ENTRY_BYTES = 144;
   private static final int ITEM_BYTES = 1024;
 
-  private static final String OUTAGE = "The cluster could not take messages.";
+  private static final String UNSCORED =
+      "the messages that were received from then on are not all scored yet";
   private static final Map<String, String> PROBLEMS =
       Map.of(
           "shard_unavailable", "A shard was unavailable.",
@@ -99,8 +97,10 @@ public final class RangeReport {
   private static final class CohortTable {
     final Map<String, NavigableMap<Integer, List<Cohort>>> cohortsByMatch = new HashMap<>();
     final ReportBudget budget;
+    final ObservationGaps gaps;
 
-    CohortTable(ReportBudget budget) {
+    CohortTable(ReportBudget budget, ObservationGaps gaps) {
+      this.gaps = gaps;
       this.budget = budget;
     }
 
@@ -119,7 +119,9 @@ public final class RangeReport {
         budget.chargeMatch(match, second);
         NavigableMap<Integer, List<Cohort>> cohorts =
             cohortsByMatch.computeIfAbsent(match, key -> new TreeMap<>());
-        budget.chargeBytes(COHORT_BYTES + (cohorts.containsKey(second) ? 0 : MAP_ENTRY_BYTES));
+        budget.chargeBytes(
+            COHORT_BYTES + (cohorts.containsKey(second) ? 0 : 3 * MAP_ENTRY_BYTES / 2));
+        gaps.addReceipts(match, second, count);
         cohorts
             .computeIfAbsent(second, key -> new ArrayList<>())
             .add(new Cohort(second, latencyMs, count));
@@ -132,17 +134,23 @@ public final class RangeReport {
   private final ReportBuilder report;
   private final CohortTable table;
   private final ReportBudget budget;
-  private final NavigableSet<Integer> availableSeconds = new TreeSet<>();
-
-  /** The seconds in which a batch was blocked, each with the number of refused messages. */
-  private final Map<String, NavigableMap<Integer, Long>> blockedSecondsByMatch = new HashMap<>();
-
+  private final long deadlineMs;
+  private final ObservationGaps gaps;
+  private final RangeCost cost;
   private final Set<Object> seenItems = new HashSet<>();
   private final List<Report.Decision> decisions = new ArrayList<>();
   private HistoryNote.@Nullable Sample openingSample;
   private HistoryNote.@Nullable Sample latestSample;
 
-  private RangeReport(long startMs, int durationS, ReportBuilder report, CohortTable table) {
+  private RangeReport(
+      long startMs,
+      int durationS,
+      ReportBuilder report,
+      CohortTable table,
+      ClusterStatus.Parameters cluster) {
+    deadlineMs = cluster.deadlineMs();
+    cost = new RangeCost(cluster.prices());
+    gaps = table.gaps;
     this.table = table;
     budget = table.budget;
     this.startMs = startMs;
@@ -179,7 +187,9 @@ public final class RangeReport {
               + Instant.ofEpochMilli(toMs));
     }
     CohortTable table =
-        new CohortTable(new ReportBudget(maxBytes, requestedEndSecond - startSecond));
+        new CohortTable(
+            new ReportBudget(maxBytes, requestedEndSecond - startSecond),
+            new ObservationGaps(status.parameters().deadlineMs()));
     long nowSecond = status.timeMs() / 1000;
     long settledSecond =
         Math.max(
@@ -209,11 +219,15 @@ public final class RangeReport {
     report.setParameter("from", Instant.ofEpochSecond(startSecond).toString());
     report.setParameter("to", Instant.ofEpochSecond(startSecond + durationS).toString());
     if (finalEndSecond < requestedEndSecond) {
-      report.setParameter(
-          "ended_early", "the messages that were received from then on are not all scored yet");
+      report.setParameter("ended_early", UNSCORED);
+      report.addUnknownWindow(
+          ContractWindow.UNSCORED,
+          durationS,
+          (int) (requestedEndSecond - startSecond),
+          "The report ends early: " + UNSCORED + ". Request it again when they are.");
     }
-    return new RangeReport(startSecond * 1000, durationS, report, table)
-        .addHistory(source, status.parameters().deadlineMs());
+    return new RangeReport(startSecond * 1000, durationS, report, table, status.parameters())
+        .addHistory(source, (int) (Math.min(finalEndSecond, settledSecond) - startSecond));
   }
 
   /** Returns the settings that a report states beside its figures. */
@@ -231,17 +245,15 @@ public final class RangeReport {
     return parameters;
   }
 
-  private Report addHistory(HistorySource source, long deadlineMs) throws IOException {
+  /** The history is final until {@code finalEndS}, which may lie beyond the range. */
+  private Report addHistory(HistorySource source, int finalEndS) throws IOException {
+    long fromMs = Math.max(0, startMs - MARGIN_S * 1000L);
     NotePage page = new NotePage(List.of(), 0, false);
     while (!page.complete()) {
-      page =
-          source.readNotes(
-              Math.max(0, startMs - MARGIN_S * 1000L),
-              startMs + (durationS + MARGIN_S) * 1000L,
-              page.next());
+      page = source.readNotes(fromMs, startMs + (durationS + MARGIN_S) * 1000L, page.next());
       page.notes().stream()
           .filter(note -> seenItems.add(note.timeMs() + ":" + note.brokerId()))
-          .forEach(note -> addNote(note, deadlineMs));
+          .forEach(this::addNote);
     }
     if (openingSample == null || latestSample == null || durationS == 0) {
       throw new InvalidInputException(
@@ -252,75 +264,77 @@ public final class RangeReport {
     decisions.stream()
         .sorted(Comparator.comparingLong(Report.Decision::timeMs))
         .forEach(report::addDecision);
-    report.setParameter("unrecorded_s", durationS - availableSeconds.subSet(0, durationS).size());
+    report.setParameter("unrecorded_s", durationS - gaps.countAvailableSeconds(durationS));
+    // An empty range finds the position of fromMs. The time before a new cluster is no outage.
+    boolean isNewCluster = source.readNotes(fromMs, 0, 0).next() == 0;
+    addGaps(
+        isNewCluster ? gaps.findFirstAvailableSecond(-MARGIN_S) : -MARGIN_S,
+        Math.max(durationS, finalEndS));
     table.cohortsByMatch.forEach(
-        (match, cohorts) -> {
-          moveMessagesToOutages(match, cohorts, deadlineMs);
-          cohorts.values().forEach(list -> list.forEach(cohort -> addMessages(match, cohort)));
-        });
+        (match, cohorts) ->
+            cohorts.values().forEach(list -> list.forEach(cohort -> addMessages(match, cohort))));
     report.setSignalRecords(openingSample.signalRecords(), latestSample.signalRecords());
-    CostStatus cost = latestSample.cost().minus(openingSample.cost());
-    return report.build(
-        Report.Cost.sumParts(cost.hot(), cost.starting(), cost.warm(), cost.broker()),
-        null,
-        Optional.empty());
+    return report.build(cost.computeCost(durationS, report), null, Optional.empty());
   }
 
-  private void addNote(HistoryNote note, long deadlineMs) {
+  private void addGaps(int startS, int endS) {
+    List<ObservationGaps.Gap> outages = gaps.findOutages(startS, endS);
+    for (ObservationGaps.Gap outage : outages) {
+      if (outage.endMs() > 0 && outage.startMs() < durationS * 1000L) {
+        report.addUnknownWindow(
+            ContractWindow.OUTAGE,
+            (int) Math.max(0, outage.startMs() / 1000),
+            (int) Math.min(durationS, (outage.endMs() + deadlineMs) / 1000),
+            "The cluster could not take messages, or has no history of this time.");
+      }
+    }
+    for (String match : gaps.listMatches()) {
+      for (ObservationGaps.Gap gap : gaps.findGaps(match, outages, endS)) {
+        long endMs = Math.min(gap.endMs(), durationS * 1000L);
+        long timeMs = Math.max(0, gap.startMs());
+        while (timeMs < endMs) {
+          int second = (int) (timeMs / 1000);
+          long nextMs = Math.min(endMs, (second + 1) * 1000L);
+          budget.chargeMatch(match, second);
+          report.addUnobserved(
+              match, second, nextMs - timeMs, timeMs == gap.startMs() ? gap.messageCount() : 0);
+          report.addProblem(second, gap.cause());
+          timeMs = nextMs;
+        }
+      }
+    }
+  }
+
+  private void addNote(HistoryNote note) {
     int second = toSecond(note.timeMs());
     budget.chargeBytes(
         MAP_ENTRY_BYTES + (long) ITEM_BYTES * (note.events().size() + note.decisions().size()));
-    if (note.sample() != null && !note.sample().problems().contains("shard_unavailable")) {
-      availableSeconds.add(second);
-    }
-    // The second before the range has the opening sample.
-    if (note.sample() != null && second >= -1 && second < durationS) {
-      addSample(second, note.sample());
+    if (note.sample() != null) {
+      budget.chargeBytes(4 * MAP_ENTRY_BYTES);
+      gaps.addSample(second, note.sample().problems());
+      cost.addSample(second, note.sample());
+      if (second < durationS) {
+        addSample(second, note.sample());
+      }
     }
     for (HistoryNote.Traffic traffic : note.traffic()) {
-      if (traffic.refused().keySet().stream().anyMatch(reason -> reason != Refusal.Reason.CEILING)
-          || traffic.countsByWaitMs().keySet().stream().anyMatch(waitMs -> waitMs >= deadlineMs)) {
-        budget.chargeMatch(traffic.match(), second);
-        budget.chargeBytes(MAP_ENTRY_BYTES);
-        getBlockedSeconds(traffic.match()).merge(second, traffic.countRefused(), Long::sum);
-      }
-      if (isInRange(second) && traffic.countRefused() > 0) {
-        budget.chargeMatch(traffic.match(), second);
-        report.addOffered(traffic.match(), second, traffic.countRefused());
-        report.addRefused(traffic.match(), second, traffic.countRefused());
-        traffic
-            .refused()
-            .keySet()
-            .forEach(
-                reason ->
-                    report.addProblem(
-                        second,
-                        "Ingress answered 429 with the reason \""
-                            + reason.name().toLowerCase(Locale.ROOT)
-                            + "\"."));
-      }
+      addRefusals(second, traffic);
       if (traffic.simulatedLatencyMs() != null) {
         table.addCohort(
             traffic.match(),
             second,
             traffic.simulatedLatencyMs(),
             traffic.offered() - traffic.countRefused());
+        // A refusal and its offer can be in different notes.
+        var unused =
+            takeMessages(
+                table.cohortsByMatch.getOrDefault(traffic.match(), new TreeMap<>()),
+                second - MAX_SAVE_S,
+                second,
+                traffic.countRefused() - traffic.offered(),
+                cohort -> true);
       } else {
-        NavigableMap<Integer, List<Cohort>> cohorts =
-            table.cohortsByMatch.getOrDefault(traffic.match(), new TreeMap<>());
-        // A batch that is acknowledged at the start of a second was received in the one before.
-        int firstSecond = cohorts.containsKey(second) ? second : second - 1;
-        var unused = takeMessages(cohorts, firstSecond, traffic.readmitted());
-        traffic
-            .countsByWaitMs()
-            .forEach(
-                (waitMs, count) ->
-                    takeMessages(cohorts, firstSecond, count)
-                        .forEach(
-                            taken ->
-                                addMessages(
-                                    traffic.match(),
-                                    taken.addWait((int) (second - waitMs / 1000), waitMs))));
+        addDelayedSaves(second, traffic);
       }
     }
     for (ClusterStatus.Event event : note.events()) {
@@ -340,19 +354,111 @@ public final class RangeReport {
     }
   }
 
+  private void addRefusals(int second, HistoryNote.Traffic traffic) {
+    if (!isInRange(second) || traffic.countRefused() == 0) {
+      return;
+    }
+    budget.chargeMatch(traffic.match(), second);
+    report.addOffered(traffic.match(), second, traffic.countRefused());
+    report.addRefused(traffic.match(), second, traffic.countRefused());
+    for (Refusal.Reason reason : traffic.refused().keySet()) {
+      report.addProblem(
+          second,
+          "Ingress answered 429 with the reason \""
+              + reason.name().toLowerCase(Locale.ROOT)
+              + "\".");
+      if (reason == Refusal.Reason.CEILING) {
+        report.addCeilingRefusal(second);
+      } else if (traffic.match().equals(HistoryNote.OTHER_MATCHES)) {
+        gaps.addUnnamedProblem(second);
+      }
+    }
+  }
+
+  /** The latencies do not identify a batch, so other messages of its match may stand in for it. */
+  private void addDelayedSaves(int second, HistoryNote.Traffic traffic) {
+    String match = traffic.match();
+    NavigableMap<Integer, List<Cohort>> cohorts =
+        table.cohortsByMatch.getOrDefault(match, new TreeMap<>());
+    long latencyMs = findMinLatencyMs(cohorts.getOrDefault(second, List.of()));
+    traffic
+        .countsByRetryAgeMs()
+        .forEach((ageMs, count) -> addBlockage(match, second, ageMs, latencyMs, count));
+    for (Cohort taken :
+        takeMessages(cohorts, second - MAX_SAVE_S, second, traffic.readmitted(), cohort -> true)) {
+      if (isInRange(taken.second)) {
+        budget.chargeMatch(match, taken.second);
+        report.addReadmitted(match, taken.second, taken.latencyMs, taken.count);
+      }
+    }
+    traffic
+        .countsByWaitMs()
+        .forEach(
+            (waitMs, count) -> {
+              addBlockage(match, second, waitMs, latencyMs, 0);
+              addWait(match, cohorts, second, waitMs, count);
+            });
+  }
+
+  private void addBlockage(String match, int second, long waitMs, long latencyMs, long count) {
+    if (!match.equals(HistoryNote.OTHER_MATCHES)) {
+      budget.chargeBytes(MAP_ENTRY_BYTES);
+      gaps.addBlockage(match, second, waitMs, latencyMs, count);
+    } else if (waitMs > deadlineMs) {
+      gaps.addUnnamedProblem(second);
+    }
+  }
+
+  /** Adds the wait of {@code count} messages that were acknowledged in {@code second}. */
+  private void addWait(
+      String match,
+      NavigableMap<Integer, List<Cohort>> cohorts,
+      int second,
+      long waitMs,
+      long count) {
+    int attemptS = (int) Math.max(-MARGIN_S, second - (waitMs + 499) / 1000);
+    long remainingCount = count;
+    if (waitMs > deadlineMs) {
+      // A batch that waited inside the log is late already.
+      for (Cohort taken :
+          takeMessages(
+              cohorts, attemptS - 1, attemptS, count, cohort -> cohort.latencyMs >= waitMs)) {
+        addMessages(match, taken);
+        remainingCount -= taken.count;
+      }
+    }
+    for (Cohort taken :
+        takeMessages(cohorts, attemptS - 1, second, remainingCount, cohort -> true)) {
+      long waitBeforeReceiptMs =
+          taken.second < second && taken.latencyMs >= waitMs
+              ? 0
+              : Math.max(0, waitMs - 1000L * Math.max(0, second - 1 - taken.second));
+      addMessages(match, taken.addWait(Math.min(attemptS, taken.second), waitBeforeReceiptMs));
+    }
+  }
+
+  private static long findMinLatencyMs(List<Cohort> cohorts) {
+    return cohorts.stream()
+        .mapToLong(cohort -> cohort.latencyMs)
+        .filter(latencyMs -> latencyMs >= 0)
+        .min()
+        .orElse(0);
+  }
+
   private void addSample(int second, HistoryNote.Sample sample) {
     HistoryNote.Sample previous = latestSample;
     if (previous == null || sample.timeMs() > previous.timeMs()) {
       latestSample = sample;
     }
-    if (openingSample == null || sample.timeMs() < openingSample.timeMs()) {
+    // The opening sample is the last one before the range, or else the first one in it.
+    if (openingSample == null
+        || (second < 0
+            ? sample.timeMs() > openingSample.timeMs() || openingSample.timeMs() > startMs + 500
+            : sample.timeMs() < openingSample.timeMs())) {
       openingSample = sample;
     }
-    if (second < 0) {
-      return;
-    }
     budget.chargeBytes(ITEM_BYTES);
-    report.raiseCeiling(sample.ceiling());
+    report.setCeiling(second, sample.ceiling());
     ClusterStatus.Workers workers = sample.workers();
     report.setFleet(
         second,
@@ -362,6 +468,9 @@ public final class RangeReport {
             workers.warm(),
             previous == null ? 0 : (int) Math.max(0, sample.coldStarts() - previous.coldStarts()),
             sample.load().capacity()));
+    if (second < 0) {
+      return;
+    }
     sample.problems().stream()
         .flatMap(code -> Stream.ofNullable(PROBLEMS.get(code)))
         .forEach(description -> report.addProblem(second, description));
@@ -374,86 +483,28 @@ public final class RangeReport {
         report.addAlert(second, match.match());
       }
     }
-    double priceSum = sample.tiers().stream().mapToDouble(tier -> tier.price() * tier.warm()).sum();
-    if (previous != null && sample.timeMs() > previous.timeMs() && priceSum > 0) {
-      double warmCost = sample.cost().warm() - previous.cost().warm();
-      sample
-          .tiers()
-          .forEach(
-              tier ->
-                  report.addTierCost(
-                      tier.name(), warmCost * tier.price() * tier.warm() / priceSum));
-    }
   }
 
   /**
-   * An outage of a match is a gap in its messages, longer than the deadline, in most of which the
-   * cluster was unavailable, or in which one of its batches was blocked.
+   * Removes and returns up to {@code count} matching messages, the latest from {@code lastS} back
+   * to {@code firstS}, and then those of the second after it, in which a note's interval can end.
    */
-  private void moveMessagesToOutages(
-      String match, NavigableMap<Integer, List<Cohort>> cohorts, long deadlineMs) {
-    for (int endS : List.copyOf(cohorts.keySet())) {
-      Integer previousS = cohorts.lowerKey(endS);
-      int startS = previousS == null ? endS : previousS + 1;
-      int gapS = endS - startS;
-      if (gapS * 1000L < deadlineMs
-          || (2 * availableSeconds.subSet(startS, endS).size() > gapS
-              && getBlockedSeconds(match).subMap(startS - 1, endS + 1).isEmpty())) {
-        continue;
-      }
-      // The last second before the gap has only a part of its messages.
-      NavigableMap<Integer, List<Cohort>> earlier =
-          cohorts.subMap(startS - 1 - RATE_WINDOW_S, true, startS - 1, false);
-      long rate =
-          earlier.isEmpty()
-              ? 0
-              : earlier.values().stream()
-                      .flatMap(List::stream)
-                      .mapToLong(cohort -> cohort.count)
-                      .sum()
-                  / (startS - 1 - earlier.firstKey());
-      long refusedCount =
-          getBlockedSeconds(match).subMap(startS, endS).values().stream().reduce(0L, Long::sum);
-      if (2 * refusedCount > rate * gapS) {
-        // The producers kept offering their messages, which already count as refused.
-        continue;
-      }
-      // What the match sends after the outage is new, up to its previous rate.
-      long excessCount = 0;
-      long backlogCount = 0;
-      for (int second = endS; second < endS + MAX_CATCH_UP_S; second++) {
-        excessCount +=
-            cohorts.getOrDefault(second, List.of()).stream().mapToLong(cohort -> cohort.count).sum()
-                - (second == endS ? 0 : rate);
-        backlogCount = Math.max(backlogCount, excessCount);
-      }
-      for (int second = startS; second < endS && backlogCount > 0; second++) {
-        if (isInRange(second)) {
-          report.addProblem(second, OUTAGE);
-        }
-        long count = Math.min(rate, backlogCount);
-        backlogCount -= count;
-        for (Cohort taken : takeMessages(cohorts, endS, count)) {
-          addMessages(match, taken.addWait(second, 1000L * (taken.second - second)));
-        }
-      }
-    }
-  }
-
-  private NavigableMap<Integer, Long> getBlockedSeconds(String match) {
-    return blockedSecondsByMatch.computeIfAbsent(match, key -> new TreeMap<>());
-  }
-
-  /** Removes and returns up to {@code count} messages, the earliest from {@code second} on. */
   private static List<Cohort> takeMessages(
-      NavigableMap<Integer, List<Cohort>> cohorts, int second, long count) {
+      NavigableMap<Integer, List<Cohort>> cohorts,
+      int firstS,
+      int lastS,
+      long count,
+      Predicate<Cohort> filter) {
     List<Cohort> taken = new ArrayList<>();
     long remainingCount = count;
     for (Iterator<List<Cohort>> lists =
-            cohorts.subMap(second, second + MAX_CATCH_UP_S).values().iterator();
+            Stream.concat(
+                    cohorts.subMap(firstS, true, lastS, true).descendingMap().values().stream(),
+                    Stream.ofNullable(cohorts.get(lastS + 1)))
+                .iterator();
         remainingCount > 0 && lists.hasNext(); ) {
       for (Cohort cohort : lists.next()) {
-        long takenCount = Math.min(remainingCount, cohort.count);
+        long takenCount = filter.test(cohort) ? Math.min(remainingCount, cohort.count) : 0;
         cohort.count -= takenCount;
         remainingCount -= takenCount;
         taken.add(new Cohort(cohort.second, cohort.latencyMs, takenCount));

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The report of a replay or a simulation. {@link ReportFiles} writes it with snake_case names.
  *
  * @param mode {@code live}, {@code simulated} or {@code shadow}
+ * @param contractUnknown true if no window missed, but the brokers cannot know whether all held
  * @param parameters what a reader needs to interpret the figures: trace, scale, prices, delays
  * @param costByReason see {@link FleetHistory#divideCost}
  * @param costByTier the parts of {@code cost.warm}; only in a report of a cluster's history
@@ -23,6 +24,7 @@ public record Report(
     String mode,
     String policy,
     boolean contractHeld,
+    boolean contractUnknown,
     Cost cost,
     Map<String, Double> costByReason,
     Map<String, Double> costByTier,
@@ -120,6 +122,7 @@ public record Report(
         mode,
         policy,
         contractHeld,
+        contractUnknown,
         cost,
         costByReason,
         costByTier,

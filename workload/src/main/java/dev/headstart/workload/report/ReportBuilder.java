@@ -5,12 +5,17 @@ import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +28,16 @@ public final class ReportBuilder {
 
   private final String mode;
   private final String policy;
-  private Contract contract;
+  private final Contract contract;
   private final int durationS;
   private final TrafficCounts traffic;
   private final LatencyCounts latencies;
   private final FleetHistory fleets = new FleetHistory();
   private final Map<String, Double> costByTier = new LinkedHashMap<>();
   private final SignalHistory signals = new SignalHistory();
+  private final NavigableMap<Integer, Double> ceilingsBySecond = new TreeMap<>();
+  private final BitSet ceilingRefusalSeconds = new BitSet();
+  private final List<ContractWindow> unknownWindows = new ArrayList<>();
   private final List<EventLine> events = new ArrayList<>();
   private final List<Report.Decision> decisions = new ArrayList<>();
   private final Map<String, Object> parameters = new LinkedHashMap<>();
@@ -76,11 +84,32 @@ public final class ReportBuilder {
     fleets.addProblem(second, description);
   }
 
-  /** The highest ceiling of a run counts, so that none excuses a refusal under another. */
-  synchronized void raiseCeiling(double ceilingPerSecond) {
-    contract =
-        new Contract(
-            contract.deadlineMs(), Math.max(contract.ceilingPerSecond(), ceilingPerSecond));
+  /** Sets the ceiling from {@code second} on. The report's contract states the highest one. */
+  synchronized void setCeiling(int second, double ceilingPerSecond) {
+    ceilingsBySecond.put(second, ceilingPerSecond);
+  }
+
+  /** Records that ingress refused a batch with the reason {@code ceiling}. */
+  synchronized void addCeilingRefusal(int second) {
+    ceilingRefusalSeconds.set(second);
+  }
+
+  /** Counts refused messages that a retry saved in {@code second}. An error has a latency of -1. */
+  synchronized void addReadmitted(String match, int second, long latencyMs, long count) {
+    boolean isOnTime = latencyMs >= 0 && latencyMs <= contract.deadlineMs();
+    traffic.getSeries(match).addReadmitted(second, count, isOnTime ? count : 0);
+  }
+
+  /** Records a time, and counted messages, whose punctuality no broker knows. */
+  synchronized void addUnobserved(String match, int second, long durationMs, long messageCount) {
+    traffic.getSeries(match).addUnobserved(second, durationMs, messageCount);
+  }
+
+  /** Adds a window of all matches that cannot be judged. */
+  synchronized void addUnknownWindow(String kind, int startS, int endS, String cause) {
+    unknownWindows.add(
+        new ContractWindow(
+            kind, ContractEvaluator.ALL_MATCHES, startS, endS, 0, 0, 0, 0, false, true, cause));
   }
 
   synchronized void addTierCost(String tier, double coreSeconds) {
@@ -127,18 +156,22 @@ public final class ReportBuilder {
       Report.Cost cost, Report.@Nullable Audit audit, Optional<GroundTruth> truth) {
     List<GroundTruth.Burst> injected = truth.map(GroundTruth::bursts).orElse(List.of());
     List<GroundTruth.Burst> bursts = truth.isPresent() ? injected : BurstFinder.findBursts(traffic);
-    long[] offeredRates = traffic.streamSeconds(traffic.sumMatches()::getOffered).toArray();
+    TrafficCounts.Series total = traffic.sumMatches();
+    long[] offeredRates = traffic.streamSeconds(total::getOffered).toArray();
+    ContractEvaluator evaluator =
+        new ContractEvaluator(traffic, this::getCeiling, ceilingRefusalSeconds);
     List<ContractWindow> windows =
-        ContractEvaluator.evaluateWindows(traffic, contract.ceilingPerSecond(), injected).stream()
-            .map(
-                window ->
-                    window.held()
-                        ? window
-                        : window.withCause(fleets.describeMiss(window, offeredRates)))
+        Stream.concat(
+                evaluator.judgeWindows(injected).stream()
+                    .map(
+                        window ->
+                            window.held()
+                                ? window
+                                : explainWindow(window, evaluator, total, offeredRates)),
+                unknownWindows.stream())
+            .sorted(Comparator.comparingInt(ContractWindow::startS))
             .toList();
-    boolean held =
-        windows.stream().allMatch(ContractWindow::held)
-            && (audit == null || audit.countViolations() == 0);
+    boolean isAuditClean = audit == null || audit.countViolations() == 0;
     List<TimelineRow> timeline =
         new AbstractList<>() {
           @Override
@@ -157,13 +190,19 @@ public final class ReportBuilder {
     return new Report(
         mode,
         policy,
-        held,
+        isAuditClean && windows.stream().allMatch(ContractWindow::held),
+        isAuditClean && isUnknown(windows),
         cost,
         fleets.divideCost(cost, offeredRates, bursts),
         new LinkedHashMap<>(costByTier),
         audit,
         computeTotals(bursts),
-        contract,
+        new Contract(
+            contract.deadlineMs(),
+            IntStream.range(0, durationS)
+                .mapToDouble(this::getCeiling)
+                .max()
+                .orElse(contract.ceilingPerSecond())),
         new LinkedHashMap<>(parameters),
         traffic.getMatches().stream().map(match -> judgeMatch(match, windowsByMatch)).toList(),
         windows,
@@ -175,15 +214,56 @@ public final class ReportBuilder {
         timeline);
   }
 
+  private double getCeiling(int second) {
+    Map.Entry<Integer, Double> entry = ceilingsBySecond.floorEntry(second);
+    if (entry == null) {
+      entry = ceilingsBySecond.firstEntry();
+    }
+    return entry == null ? contract.ceilingPerSecond() : entry.getValue();
+  }
+
+  private ContractWindow explainWindow(
+      ContractWindow window,
+      ContractEvaluator evaluator,
+      TrafficCounts.Series total,
+      long[] offeredRates) {
+    TrafficCounts.Series series =
+        window.spansAllMatches() ? total : traffic.getSeries(window.match());
+    BitSet affectedSeconds = new BitSet();
+    for (int second = window.startS(); second < window.endS(); second++) {
+      affectedSeconds.set(
+          second,
+          series.getOnTime(second) < series.getOffered(second)
+              || series.getUnobserved(second).durationMs() > 0);
+    }
+    return window.withCause(
+        fleets.describeMiss(
+            window, evaluator.countLateRefusals(window), affectedSeconds, offeredRates));
+  }
+
+  private static boolean isUnknown(List<ContractWindow> windows) {
+    return windows.stream().anyMatch(ContractWindow::unknown)
+        && windows.stream().noneMatch(ContractWindow::isMissed);
+  }
+
   private MatchVerdict judgeMatch(String match, Map<String, List<ContractWindow>> windowsByMatch) {
-    List<ContractWindow> windows =
-        Stream.of(match, ContractEvaluator.ALL_MATCHES)
-            .flatMap(name -> windowsByMatch.getOrDefault(name, List.of()).stream())
-            .toList();
     TrafficCounts.Series series = traffic.getSeries(match);
+    List<ContractWindow> windows =
+        ContractEvaluator.selectWindows(
+            Stream.of(match, ContractEvaluator.ALL_MATCHES)
+                .distinct()
+                .flatMap(name -> windowsByMatch.getOrDefault(name, List.of()).stream())
+                .toList(),
+            match,
+            second ->
+                new MatchCounts(
+                    series.getOffered(second),
+                    series.getRefused(second),
+                    series.getOnTime(second)));
     return new MatchVerdict(
         match,
-        ContractEvaluator.selectWindows(windows, match).stream().allMatch(ContractWindow::held),
+        windows.stream().allMatch(ContractWindow::held),
+        isUnknown(windows),
         traffic.streamSeconds(series::getOffered).sum(),
         traffic.streamSeconds(series::getRefused).sum(),
         traffic.streamSeconds(series::getOnTime).sum());

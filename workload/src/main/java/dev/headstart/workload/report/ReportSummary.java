@@ -1,6 +1,7 @@
 package dev.headstart.workload.report;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -60,12 +61,12 @@ public final class ReportSummary {
               audit.unexpected()));
     }
     List<ContractWindow> failed = report.listFailedWindows();
-    failed.stream().limit(MAX_LISTED_WINDOWS).map(ReportSummary::formatWindow).forEach(lines::add);
+    lines.addAll(formatFailedWindows(failed));
     lines.add(
         String.format(
             Locale.ROOT,
             "Contract %s: %d of %d windows held (%s, policy %s)",
-            report.contractHeld() ? "held" : "MISSED",
+            formatVerdict(report.contractHeld(), report.contractUnknown()),
             report.windows().size() - failed.size(),
             report.windows().size(),
             report.mode(),
@@ -73,16 +74,33 @@ public final class ReportSummary {
     return String.join("\n", lines);
   }
 
-  /** Describes a window that failed. */
+  public static String formatVerdict(boolean held, boolean unknown) {
+    return held ? "held" : unknown ? "UNKNOWN" : "MISSED";
+  }
+
+  /** Describes the first windows that are not held, the missed ones before the unknown ones. */
+  public static List<String> formatFailedWindows(List<ContractWindow> windows) {
+    return windows.stream()
+        .filter(window -> !window.held())
+        .sorted(Comparator.comparing(ContractWindow::unknown))
+        .limit(MAX_LISTED_WINDOWS)
+        .map(ReportSummary::formatWindow)
+        .toList();
+  }
+
+  /** Describes a window that is not held. */
   public static String formatWindow(ContractWindow window) {
     return String.format(
         Locale.ROOT,
-        "Failed window: %s, match %s, %d s to %d s: %.2f%% on time. %s",
+        "%s window: %s, match %s, %d s to %d s: %s%s",
+        window.unknown() ? "Unknown" : "Failed",
         window.kind(),
         window.match().replaceAll("\\p{Cc}", "?"),
         window.startS(),
         window.endS(),
-        100 * window.computeOnTimeShare(),
+        window.unknown()
+            ? ""
+            : String.format(Locale.ROOT, "%.2f%% on time. ", 100 * window.computeOnTimeShare()),
         Objects.toString(window.cause(), ""));
   }
 }

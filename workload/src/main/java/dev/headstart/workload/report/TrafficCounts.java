@@ -1,5 +1,6 @@
 package dev.headstart.workload.report;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +12,12 @@ import java.util.stream.LongStream;
 
 /** Offered, refused and on-time messages by match and scheduled second. Not thread-safe. */
 public final class TrafficCounts {
+  /** The part of a second, and the counted messages, whose punctuality no broker knows. */
+  record Unobserved(long durationMs, long messageCount) {}
+
+  private static final Unobserved FULLY_OBSERVED = new Unobserved(0, 0);
+  private static final MatchCounts NO_MESSAGES = new MatchCounts(0, 0, 0);
+
   /** One match's counters by second. Memory is allocated only for periods with traffic. */
   public static final class Series {
     private static final int PAGE_S = 256;
@@ -20,6 +27,11 @@ public final class TrafficCounts {
     private static final int COUNTER_COUNT = 3;
 
     private final long[][] pages;
+
+    /** Refused messages that a retry saved, by the second of that. Only a history has them. */
+    private final Map<Integer, MatchCounts> readmissionsBySecond = new HashMap<>();
+
+    private final Map<Integer, Unobserved> unobservedBySecond = new HashMap<>();
 
     private Series(int durationS) {
       pages = new long[durationS / PAGE_S + 1][];
@@ -35,6 +47,29 @@ public final class TrafficCounts {
 
     public void addOnTime(int second, long count) {
       addCount(ON_TIME, second, count);
+    }
+
+    void addReadmitted(int second, long count, long onTimeCount) {
+      MatchCounts previous = getReadmitted(second);
+      readmissionsBySecond.put(
+          second, new MatchCounts(previous.offered() + count, 0, previous.onTime() + onTimeCount));
+    }
+
+    MatchCounts getReadmitted(int second) {
+      return readmissionsBySecond.getOrDefault(second, NO_MESSAGES);
+    }
+
+    /** The intervals of several producers overlap, so the longest one counts. */
+    void addUnobserved(int second, long durationMs, long messageCount) {
+      Unobserved previous = getUnobserved(second);
+      unobservedBySecond.put(
+          second,
+          new Unobserved(
+              Math.max(previous.durationMs, durationMs), previous.messageCount + messageCount));
+    }
+
+    Unobserved getUnobserved(int second) {
+      return unobservedBySecond.getOrDefault(second, FULLY_OBSERVED);
     }
 
     long getOffered(int second) {
@@ -101,6 +136,8 @@ public final class TrafficCounts {
         total.addRefused(second, series.getRefused(second));
         total.addOnTime(second, series.getOnTime(second));
       }
+      series.readmissionsBySecond.forEach(
+          (second, counts) -> total.addReadmitted(second, counts.offered(), counts.onTime()));
     }
     return total;
   }

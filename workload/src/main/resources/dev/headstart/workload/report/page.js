@@ -45,20 +45,54 @@ function appendTiles() {
   };
 }
 
-/** Appends the failed windows with their causes, and then all windows. */
+/** Returns the label and the style of a verdict or a window. */
+function describeVerdict({ held, unknown }) {
+  if (held) return { label: "Held", className: "passed" };
+  return unknown ? { label: "Unknown", className: "unknown" } : { label: "Missed", className: "failed" };
+}
+
+function appendVerdictTile(appendTile, verdict, windows) {
+  const { label, className } = describeVerdict(verdict);
+  const unknownCount = windows.filter((entry) => entry.unknown).length;
+  appendTile("Contract", label, `${windows.filter((entry) => entry.held).length} of ${windows.length} windows held`
+    + (unknownCount ? `; the brokers cannot judge ${unknownCount}` : ""), className);
+}
+
+function getVerdictRowClass(entry) {
+  return entry.held ? "" : describeVerdict(entry).className;
+}
+
+/** Returns the share of the messages that had to be on time, or null if there were none. */
+function computeOnTimeShare(windows) {
+  const sumField = (field) => windows.reduce((sum, entry) => sum + entry[field], 0);
+  return sumField("required") ? sumField("on_time") / sumField("required") : null;
+}
+
+function spansAllMatches(entry) {
+  return ["overload", "recovery", "outage", "unscored"].includes(entry.kind);
+}
+
+/** Appends the missed and the unknown windows with their causes, and then all windows. */
 function appendWindows(windows, startMs) {
   const columns = {
     Window: (entry) => `${formatRunTime(entry.start_s, startMs)} to ${formatRunTime(entry.end_s, startMs)}`,
     Kind: (entry) => entry.kind,
-    Match: (entry) => (entry.match === "*" ? "all" : entry.match),
+    Match: (entry) => (spansAllMatches(entry) ? "all" : entry.match),
     Offered: (entry) => formatNumber(entry.offered),
     Refused: (entry) => formatNumber(entry.refused),
-    "On time": (entry) => formatPercent(entry.required ? entry.on_time / entry.required : 1, 3),
+    "On time": (entry) => formatPercent(computeOnTimeShare([entry]), 3),
   };
-  appendTable(appendSection("Missed windows"), windows.filter((entry) => !entry.held),
-    { ...columns, Cause: (entry) => entry.cause }, () => "failed");
-  appendTable(appendSection("All windows", "Each is judged alone, and one failed window fails the contract. Above the ceiling, refusals are permitted."),
-    windows, { ...columns, Verdict: (entry) => (entry.held ? "held" : "failed") }, (entry) => (entry.held ? "" : "failed"));
+  const columnsWithCause = { ...columns, Cause: (entry) => entry.cause };
+  appendTable(appendSection("Missed windows"), windows.filter((entry) => !entry.held && !entry.unknown),
+    columnsWithCause, getVerdictRowClass);
+  const unknownWindows = windows.filter((entry) => entry.unknown);
+  if (unknownWindows.length > 0) {
+    appendTable(appendSection("Unknown windows", "These may have missed the contract. The counts have only the messages that reached a broker."),
+      unknownWindows, columnsWithCause, getVerdictRowClass);
+  }
+  appendTable(appendSection("All windows", "Each is judged alone, and one failed window fails the contract."
+    + " Above the ceiling, refusals are permitted, and the on-time share is that of the admitted messages."),
+  windows, { ...columns, Verdict: (entry) => describeVerdict(entry).label.toLowerCase() }, getVerdictRowClass);
 }
 
 /** Formats a time in a run: as UTC if the run has a `startMs`, and otherwise as minutes since its start. */

@@ -73,9 +73,7 @@ function appendSummary() {
     + ` The contract: up to ${formatNumber(data.contract.ceiling_per_second)} messages/s, 99% of each window's`
     + ` messages are scored within ${formatNumber(data.contract.deadline_ms)} ms.`);
   const appendTile = appendTiles();
-  appendTile("Contract", data.contract_held ? "Held" : "Missed",
-    `${windows.filter((entry) => entry.held).length} of ${windows.length} windows held`,
-    data.contract_held ? "passed" : "failed");
+  appendVerdictTile(appendTile, { held: data.contract_held, unknown: data.contract_unknown }, windows);
   appendTile("Cost in core-seconds", formatNumber(cost.core_seconds),
     ["hot", "starting", "warm", "broker"].map((part) => `${part}\u00a0${formatCompact(cost[part])}`).join(", "));
   appendTile("Late messages", formatNumber(totals.late), `${formatNumber(totals.refused)} of them refused`);
@@ -127,11 +125,12 @@ function appendTimelines() {
 function appendVerdicts() {
   appendTable(appendSection("Matches"), data.matches, {
     Match: (entry) => entry.match,
-    Verdict: (entry) => (entry.held ? "held" : "missed"),
+    Verdict: (entry) => describeVerdict(entry).label.toLowerCase(),
     Offered: (entry) => formatNumber(entry.offered),
     Refused: (entry) => formatNumber(entry.refused),
-    "On time": (entry) => formatPercent(entry.on_time / entry.offered, 3),
-  }, (entry) => (entry.held ? "" : "failed"));
+    "On time": (entry) => formatPercent(computeOnTimeShare(
+      data.windows.filter((other) => other.match === entry.match && !spansAllMatches(other))), 3),
+  }, getVerdictRowClass);
   appendWindows(data.windows, startMs);
 }
 

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RangeReportTest implements HistorySource {
   private static final long START_SECOND = 1_800_000_000;
@@ -40,13 +39,14 @@ class RangeReportTest implements HistorySource {
 
   private final List<HistoryNote> notes = new ArrayList<>();
   private final List<LatencyPage.Row> rows = new ArrayList<>();
+  private long firstPosition;
   private long finalEndSecond = START_SECOND + DURATION_S + 10;
   private IntUnaryOperator ceilingBySecond = second -> 10_000;
   private IntFunction<List<String>> problemsBySecond = second -> List.of();
 
   @ParameterizedTest
   @CsvSource({"0, 35", "32, 92"})
-  void countsAnOutageAtAnEdgeOfTheRange(int fromS, int toS) throws IOException {
+  void doesNotHoldThroughAnOutageAtAnEdgeOfTheRange(int fromS, int toS) throws IOException {
     addSeconds(second -> second < 30 || second >= 38, RangeReportTest::countAroundGap);
 
     Report report =
@@ -54,7 +54,7 @@ class RangeReportTest implements HistorySource {
             this, (START_SECOND + fromS) * 1000, (START_SECOND + toS) * 1000, Duration.ofHours(1));
 
     assertThat(report.contractHeld()).isFalse();
-    assertThat(report.totals().offered()).isEqualTo((toS - fromS) * 1000L);
+    assertThat(MatchStatement.of(report, "m1").verdict().unknown()).isTrue();
   }
 
   @Test
@@ -70,17 +70,20 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
-  void countsTheMessagesThatWaitedBehindARefusedBatchAsLate() throws IOException {
+  void cannotJudgeTheMessagesThatWaitedBehindARefusedBatch() throws IOException {
     addSeconds(second -> true, RangeReportTest::countAroundGap);
     notes.add(
         createTrafficNote(
             30,
             new HistoryNote.Traffic(
-                "m1", 100, Map.of(Refusal.Reason.DISK, 100L), 0, Map.of(), null)));
+                "m1", 100, Map.of(Refusal.Reason.DISK, 100L), 0, Map.of(), Map.of(), null)));
     notes.add(
-        createTrafficNote(38, new HistoryNote.Traffic("m1", 0, Map.of(), 100, Map.of(), null)));
+        createTrafficNote(
+            38,
+            new HistoryNote.Traffic("m1", 0, Map.of(), 100, Map.of(), Map.of(8000L, 100L), null)));
 
-    assertThat(buildReport().totals().late()).isBetween(6000L, 8100L);
+    assertThat(buildReport().matches())
+        .containsExactly(new MatchVerdict("m1", false, true, 120_000, 100, 119_900));
   }
 
   @Test
@@ -91,7 +94,7 @@ class RangeReportTest implements HistorySource {
           createTrafficNote(
               second,
               new HistoryNote.Traffic(
-                  "m1", 990, Map.of(Refusal.Reason.CAPACITY, 990L), 0, Map.of(), null)));
+                  "m1", 990, Map.of(Refusal.Reason.CAPACITY, 990L), 0, Map.of(), Map.of(), null)));
     }
 
     Report report = buildReport();
@@ -101,13 +104,15 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
-  void countsTheMessagesThatWaitedBehindASlowBatchAsLate() throws IOException {
+  void cannotJudgeTheMessagesThatWaitedBehindASlowBatch() throws IOException {
     addSeconds(second -> true, RangeReportTest::countAroundGap);
     notes.add(
         createTrafficNote(
-            38, new HistoryNote.Traffic("m1", 0, Map.of(), 0, Map.of(8000L, 100L), null)));
+            38,
+            new HistoryNote.Traffic("m1", 0, Map.of(), 0, Map.of(8000L, 100L), Map.of(), null)));
 
-    assertThat(buildReport().totals().late()).isBetween(6000L, 8100L);
+    assertThat(buildReport().matches())
+        .containsExactly(new MatchVerdict("m1", false, true, 120_000, 0, 119_900));
   }
 
   @Test
@@ -117,18 +122,18 @@ class RangeReportTest implements HistorySource {
         createTrafficNote(
             70,
             new HistoryNote.Traffic(
-                "m1", 800, Map.of(Refusal.Reason.CAPACITY, 800L), 0, Map.of(), null));
+                "m1", 800, Map.of(Refusal.Reason.CAPACITY, 800L), 0, Map.of(), Map.of(), null));
     notes.addAll(
         List.of(
             refusal,
             refusal,
             createTrafficNote(
-                71, new HistoryNote.Traffic("m1", 0, Map.of(), 800, Map.of(), null))));
+                71, new HistoryNote.Traffic("m1", 0, Map.of(), 800, Map.of(), Map.of(), null))));
 
     Report report = buildReport();
 
     assertThat(report.matches())
-        .containsExactly(new MatchVerdict("m1", false, 120_800, 800, 120_000));
+        .containsExactly(new MatchVerdict("m1", false, false, 120_800, 800, 120_000));
     assertThat(report.listFailedWindows())
         .singleElement()
         .satisfies(
@@ -142,14 +147,16 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
-  void countsTheMessagesThatWaitedInProducersDuringAnOutageAsLate() throws IOException {
+  void cannotJudgeTheMessagesThatWaitedInProducersDuringAnOutage() throws IOException {
     addSeconds(second -> second < 30 || second >= 38, RangeReportTest::countAroundGap);
 
     Report report = buildReport();
 
     assertThat(report.totals().offered()).isEqualTo(120_000);
-    assertThat(report.totals().late()).isBetween(6000L, 8000L);
+    assertThat(report.contractUnknown()).isTrue();
+    assertThat(ReportSummary.formatSummary(report)).contains("Contract UNKNOWN");
     assertThat(report.listFailedWindows())
+        .filteredOn(window -> window.match().equals("m1"))
         .singleElement()
         .extracting(ContractWindow::cause)
         .asString()
@@ -162,9 +169,10 @@ class RangeReportTest implements HistorySource {
     notes.add(
         createTrafficNote(
             20,
-            new HistoryNote.Traffic("m1", 0, Map.of(), 0, Map.of(1800L, 200L, 2500L, 700L), null)));
+            new HistoryNote.Traffic(
+                "m1", 0, Map.of(), 0, Map.of(1800L, 200L, 2500L, 700L), Map.of(), null)));
     assertThat(buildReport().matches())
-        .containsExactly(new MatchVerdict("m1", false, 120_000, 0, 119_300));
+        .containsExactly(new MatchVerdict("m1", false, false, 120_000, 0, 119_300));
   }
 
   @Test
@@ -228,31 +236,114 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An outage counts only through the backlog that follows it",
-      withExceptions = AssertionError.class)
   void doesNotHoldThroughAnOutageThatNoBacklogFollows() throws IOException {
     addSeconds(second -> second < 60, second -> second < 60 ? 1000 : 0);
 
-    assertThat(buildReport().contractHeld()).isFalse();
+    Report report = buildReport();
+
+    assertThat(report.contractHeld()).isFalse();
+    assertThat(MatchStatement.of(report, "m1").windows())
+        .extracting(ContractWindow::unknown)
+        .containsExactly(false, true);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A statement drops the parameter ended_early",
-      withExceptions = AssertionError.class)
+  void holdsThroughAControllerFailoverAndALaterPause() throws IOException {
+    problemsBySecond = second -> second < 25 ? List.of() : List.of("broker_unreachable");
+    addSeconds(second -> second < 20 || second >= 25, second -> second < 60 ? 1000 : 0);
+    notes.add(
+        createTrafficNote(
+            21,
+            new HistoryNote.Traffic(
+                "m1", 0, Map.of(), 0, Map.of(900L, 100L), Map.of(1200L, 100L), null)));
+
+    assertThat(buildReport().contractHeld()).isTrue();
+  }
+
+  @Test
+  void cannotJudgeAMatchThatFallsSilentWhenABrokerFails() throws IOException {
+    problemsBySecond =
+        second -> second < 22 || second >= 40 ? List.of() : List.of("broker_unreachable");
+    addSeconds(second -> true, second -> second < 20 || second >= 42 ? 1000 : 0);
+
+    assertThat(buildReport().matches().get(0).unknown()).isTrue();
+  }
+
+  @Test
+  void timeBeforeTheFirstSampleIsAnOutageUnlessTheClusterIsNew() throws IOException {
+    addSeconds(second -> second >= 30, second -> second < 30 ? 0 : 1000);
+    assertThat(buildReport().contractHeld()).isTrue();
+
+    firstPosition = 1;
+
+    assertThat(buildReport().contractUnknown()).isTrue();
+  }
+
+  @Test
+  void statementOfASparedMatchOmitsTheFailedOverloadOfAnother() throws IOException {
+    addSeconds(second -> true, second -> 1000);
+    addRefusal(30, Refusal.Reason.CAPACITY, 20_000, 0);
+    rows.add(new LatencyPage.Row(START_SECOND + 30, "m2", 10, Map.of(100, 10)));
+    Report report = buildReport();
+
+    assertThat(MatchStatement.of(report, "m2").verdict().held()).isTrue();
+    assertThat(MatchStatement.of(report, "m2").windows()).allMatch(ContractWindow::held);
+    assertThat(MatchStatement.of(report, "m1").verdict().held()).isFalse();
+    assertThat(MatchStatement.of(report, "m1").windows())
+        .filteredOn(window -> !window.held())
+        .extracting(ContractWindow::offered)
+        .containsExactly(21_000L);
+  }
+
+  @Test
+  void countsARefusedLargeBatchOnceWhosePartsWereSavedEarlier() throws IOException {
+    addSeconds(second -> true, second -> second >= 20 && second < 30 ? 1000 : 0);
+    addRefusal(19, Refusal.Reason.CAPACITY, 10_000, 0);
+    notes.add(
+        createTrafficNote(
+            29, new HistoryNote.Traffic("m1", 0, Map.of(), 10_000, Map.of(), Map.of(), null)));
+
+    assertThat(buildReport().totals().offered()).isEqualTo(10_000);
+  }
+
+  @Test
+  void shadowReportCountsARefusalOnceWhoseOfferIsInAnotherNote() throws IOException {
+    addSeconds(second -> true, second -> 0);
+    notes.add(
+        createTrafficNote(
+            10, new HistoryNote.Traffic("m1", 500, Map.of(), 0, Map.of(), Map.of(), 100L)));
+    notes.add(
+        createTrafficNote(
+            11,
+            new HistoryNote.Traffic(
+                "m1", 0, Map.of(Refusal.Reason.CEILING, 175L), 0, Map.of(), Map.of(), 100L)));
+
+    assertThat(buildReport().totals().offered()).isEqualTo(500);
+  }
+
+  @Test
+  void missesAnOverloadWhoseReadmittedMessagesWereLate() throws IOException {
+    addSeconds(second -> true, second -> second >= 30 && second < 50 ? 0 : 1000);
+    for (int second = 30; second < 50; second++) {
+      rows.add(new LatencyPage.Row(START_SECOND + second, "m1", 10_000, Map.of(3000, 10_000)));
+      addRefusal(second, Refusal.Reason.CEILING, 10_000, 10_000);
+    }
+
+    assertThat(buildReport().listFailedWindows()).anyMatch(ContractWindow::isMissed);
+  }
+
+  @Test
   void statementDoesNotHoldIfScoringStoppedInItsRange() throws IOException {
     addSeconds(second -> true, second -> 1000);
     finalEndSecond = START_SECOND + 50;
     addRefusal(70, Refusal.Reason.CAPACITY, 9700, 0);
 
     assertThat(MatchStatement.of(buildReport(), "m1").verdict().held()).isFalse();
+    assertThat(MatchStatement.of(buildReport(), "m1").windows())
+        .anyMatch(window -> window.unknown() && window.endS() == DURATION_S);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An overload is found by first attempts, and omits readmitted messages",
-      withExceptions = AssertionError.class)
   void holdsThroughAnOverloadWhoseProducersRetry() throws IOException {
     addSeconds(second -> true, second -> 10_000);
     for (int second = 30; second < 50; second++) {
@@ -263,9 +354,6 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A refusal at the end of a gap makes the whole gap an outage",
-      withExceptions = AssertionError.class)
   void movesNoMessageIntoAPauseThatEndsWithARefusal() throws IOException {
     addSeconds(second -> true, second -> second >= 10 && second < 70 ? 0 : 1000);
     addRefusal(70, Refusal.Reason.CAPACITY, 100, 0);
@@ -274,9 +362,6 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The cost ends at the last sample of a controller",
-      withExceptions = AssertionError.class)
   void billsTheWorkersOfItsTimelineInAnOutage() throws IOException {
     addSeconds(second -> second < 60, second -> second < 60 ? 1000 : 0);
 
@@ -284,9 +369,6 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The highest ceiling of the range applies to every second",
-      withExceptions = AssertionError.class)
   void permitsRefusalsAboveALoweredCeiling() throws IOException {
     ceilingBySecond = second -> second < 60 ? 10_000 : 1000;
     addSeconds(second -> true, second -> 1000);
@@ -298,9 +380,6 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The baseline includes the seconds before the first message",
-      withExceptions = AssertionError.class)
   void findsNoBurstInSteadyTrafficThatStartsAfterTheRange() throws IOException {
     addSeconds(second -> true, second -> second < 40 ? 0 : second == 40 ? 100 : 1000);
 
@@ -308,9 +387,6 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cause lists every problem of its window",
-      withExceptions = AssertionError.class)
   void doesNotExplainAMissByAProblemThatEndedEarlier() throws IOException {
     problemsBySecond = second -> second < 10 ? List.of("no_agent") : List.of();
     addSeconds(second -> true, second -> second < 20 ? 0 : 1000);
@@ -325,7 +401,7 @@ class RangeReportTest implements HistorySource {
         createTrafficNote(
             second,
             new HistoryNote.Traffic(
-                "m1", count, Map.of(reason, count), readmittedCount, Map.of(), null)));
+                "m1", count, Map.of(reason, count), readmittedCount, Map.of(), Map.of(), null)));
   }
 
   @Override
@@ -354,6 +430,9 @@ class RangeReportTest implements HistorySource {
 
   @Override
   public NotePage readNotes(long fromMs, long toMs, long after) {
+    if (toMs == 0) {
+      return new NotePage(List.of(), firstPosition, true);
+    }
     int endIndex = Math.min(notes.size(), (int) after + 50);
     return new NotePage(
         notes.subList((int) after, endIndex).stream()

@@ -23,6 +23,9 @@ final class LoadMeter {
   /** Covers the window over which the autoscaler averages the offered rate. */
   private static final long PRODUCER_DELAY_HOLD_MS = 6000;
 
+  /** The autoscaler holds its rate through a longer silence, which the status does not show. */
+  private static final long MAX_SILENCE_MS = 3000;
+
   private record Interval(AdmissionReport report, long receivedMs) {}
 
   private record DispatchSample(LoadReport.Dispatch report, long receivedMs) {}
@@ -33,6 +36,7 @@ final class LoadMeter {
   private final Map<Integer, Deque<ScoredSample>> samplesByShard = new HashMap<>();
   private final Map<Integer, DispatchSample> dispatchByBroker = new HashMap<>();
   private long producersDelayedUntilMs = Long.MIN_VALUE;
+  private long idleFromMs = Long.MIN_VALUE;
 
   /**
    * Returns the backlog. It is unknown until each of {@code shardCount} shards has reported, and
@@ -49,6 +53,11 @@ final class LoadMeter {
 
   void acceptReport(LoadReport report, long nowMs) {
     intervals.addLast(new Interval(report.admission(), nowMs));
+    if (report.admission().offeredCounts().values().stream().anyMatch(count -> count > 0)
+        || (report.digest() != null
+            && report.digest().matches().stream().anyMatch(match -> match.messageCount() > 0))) {
+      idleFromMs = nowMs + MAX_SILENCE_MS;
+    }
     if (report.dispatch() != null) {
       dispatchByBroker.put(report.brokerId(), new DispatchSample(report.dispatch(), nowMs));
     }
@@ -66,7 +75,7 @@ final class LoadMeter {
       refusedRates.put(reason, sumRates(report -> report.getRefusedCount(reason)));
     }
     return new LoadStatus(
-        inputs.offeredRate(),
+        nowMs > idleFromMs && nowMs >= producersDelayedUntilMs ? 0 : inputs.offeredRate(),
         sumRates(AdmissionReport::admittedCount),
         refusedRates.values().stream().mapToDouble(Double::doubleValue).sum(),
         refusedRates,

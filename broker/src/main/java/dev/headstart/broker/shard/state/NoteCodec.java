@@ -9,10 +9,10 @@ import java.util.List;
 
 /**
  * The payload of a history record: the format version, and a JSON list of notes in a Zstandard
- * frame.
+ * frame. Version 2 adds {@code counts_by_retry_age_ms}.
  */
 public final class NoteCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private NoteCodec() {}
 
@@ -30,7 +30,7 @@ public final class NoteCodec {
 
   /** Returns the input of {@link #decodeNotes}. */
   public static byte[] decompressNotes(BinaryReader reader) {
-    reader.readVersion("a history record", FORMAT_VERSION, FORMAT_VERSION);
+    reader.readVersion("a history record", 1, FORMAT_VERSION);
     byte[] frame = reader.readBytes();
     // Writing has no limit on one note, and the record's checksum covers the declared size.
     return ZstdBlocks.decompress(frame, 0, frame.length, Integer.MAX_VALUE);

@@ -506,9 +506,6 @@ class ControllerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The status has the forecast's rate, which is held through a gap",
-      withExceptions = AssertionError.class)
   void publishesNoOfferedLoadAfterTheTrafficStops() {
     buildReserve();
     harness.offeredPerInterval = 0;

@@ -1,0 +1,53 @@
+package dev.headstart.broker.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.broker.history.SimulatedNight.Episode;
+import dev.headstart.workload.report.ContractWindow;
+import dev.headstart.workload.report.MatchVerdict;
+import dev.headstart.workload.report.Report;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares the report of a random night with what its producers recorded. */
+class ReportAgreementTest {
+  static IntStream listSeeds() {
+    return IntStream.range(0, 60);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void neverContradictsTheProducers(int seed) throws IOException {
+    SimulatedNight night = new SimulatedNight(seed, List.of(Episode.values()));
+
+    Report report = night.runNight();
+
+    for (MatchVerdict verdict : report.matches()) {
+      SimulatedNight.MatchRecord record = night.getRecord(verdict.match());
+      assertThat(verdict.offered()).as("offered in %s", night).isEqualTo(record.arrivedCount);
+      assertThat(verdict.refused()).as("refused in %s", night).isEqualTo(record.refusedCount);
+      if (!verdict.unknown()) {
+        assertThat(verdict.held()).as("%s in %s", verdict, night).isEqualTo(record.isHeld());
+      }
+      assertThat(report.windows())
+          .filteredOn(window -> window.match().equals(verdict.match()))
+          .filteredOn(ContractWindow::held)
+          .as("the held windows in %s", night)
+          .allMatch(window -> record.isHeld(window.startS() / 60));
+    }
+    assertThat(report.matches()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void holdsThroughFailoversPausesAndOverloads(int seed) throws IOException {
+    SimulatedNight night =
+        new SimulatedNight(seed, List.of(Episode.FAILOVER, Episode.PAUSE, Episode.OVERLOAD));
+
+    assertThat(night.runNight().listFailedWindows()).as("%s", night).isEmpty();
+    assertThat(night.getRecord("m0").isHeld() && night.getRecord("m1").isHeld()).isTrue();
+  }
+}

@@ -1,0 +1,223 @@
+package dev.headstart.workload.report;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+
+/**
+ * Finds the intervals in which messages may have missed the deadline inside their producers, where
+ * no broker can count them. Seconds and milliseconds count from the start of the report's range.
+ * Not thread-safe.
+ */
+final class ObservationGaps {
+  private static final String OUTAGE = "The cluster could not take messages.";
+  private static final String BLOCKED = "A producer waited for an acknowledgement.";
+  private static final String SILENCE = "The match fell silent when a broker failed.";
+  private static final String UNNAMED =
+      "A broker refused or delayed too many matches to name them.";
+
+  /** A match with a message this close to an outage, or within its length, may have sent in it. */
+  private static final int LIVE_MARGIN_S = 60;
+
+  /** Up to this length, received messages show that seconds without a sample were no outage. */
+  private static final int MAX_FAILOVER_S = 10;
+
+  private static final int MIN_STEADY_S = 3;
+  private static final int RATE_WINDOW_S = 10;
+  private static final int MAX_CATCH_UP_S = 60;
+  private static final double CATCH_UP_RATIO = 1.25;
+
+  /**
+   * A message that was produced from {@code startMs} until {@code endMs} may have been late.
+   *
+   * @param messageCount the messages of the batch that is known to have waited
+   */
+  record Gap(long startMs, long endMs, long messageCount, String cause) {}
+
+  private final long deadlineMs;
+  private final NavigableSet<Integer> sampledSeconds = new TreeSet<>();
+  private final Set<Integer> unavailableSeconds = new HashSet<>();
+  private final NavigableSet<Integer> brokerFailureSeconds = new TreeSet<>();
+  private final NavigableSet<Integer> unnamedSeconds = new TreeSet<>();
+  private final Set<Integer> receiptSeconds = new HashSet<>();
+  private final Map<String, NavigableMap<Integer, Long>> receiptsByMatch = new HashMap<>();
+  private final Map<String, List<Gap>> blockagesByMatch = new HashMap<>();
+
+  ObservationGaps(long deadlineMs) {
+    this.deadlineMs = deadlineMs;
+  }
+
+  void addSample(int second, List<String> problems) {
+    sampledSeconds.add(second);
+    if (problems.contains("shard_unavailable")) {
+      unavailableSeconds.add(second);
+    }
+    if (problems.contains("broker_unreachable") || problems.contains("broker_unfit")) {
+      brokerFailureSeconds.add(second);
+    }
+  }
+
+  void addReceipts(String match, int second, long count) {
+    receiptSeconds.add(second);
+    getReceipts(match).merge(second, count, Long::sum);
+  }
+
+  /** Records a batch that had waited {@code waitMs} in {@code second}, and blocked its producer. */
+  void addBlockage(String match, int second, long waitMs, long latencyMs, long messageCount) {
+    long timeMs = second * 1000L + 500;
+    if (waitMs + latencyMs > deadlineMs) {
+      blockagesByMatch
+          .computeIfAbsent(match, key -> new ArrayList<>())
+          .add(
+              new Gap(
+                  timeMs - waitMs,
+                  timeMs + Math.min(0, latencyMs - deadlineMs),
+                  messageCount,
+                  BLOCKED));
+    }
+  }
+
+  /** Records a second with a refusal or a wait whose match the history does not name. */
+  void addUnnamedProblem(int second) {
+    unnamedSeconds.add(second);
+  }
+
+  int countAvailableSeconds(int durationS) {
+    return (int) sampledSeconds.subSet(0, durationS).stream().filter(this::isAvailable).count();
+  }
+
+  /** Returns the first second in which every shard was available, or else {@code defaultS}. */
+  int findFirstAvailableSecond(int defaultS) {
+    return sampledSeconds.stream().filter(this::isAvailable).findFirst().orElse(defaultS);
+  }
+
+  Set<String> listMatches() {
+    Set<String> matches = new TreeSet<>(receiptsByMatch.keySet());
+    matches.addAll(blockagesByMatch.keySet());
+    return matches;
+  }
+
+  /** Returns the gaps from {@code startS} until {@code endS} that can affect every match. */
+  List<Gap> findOutages(int startS, int endS) {
+    List<Gap> outages = new ArrayList<>();
+    for (Gap run : findRuns(startS, endS, second -> !isAvailable(second))) {
+      if (run.endMs - run.startMs + deadlineMs > MAX_FAILOVER_S * 1000L) {
+        outages.add(run);
+      } else {
+        outages.addAll(
+            findRuns(
+                (int) (run.startMs / 1000),
+                (int) ((run.endMs + deadlineMs) / 1000),
+                second -> !receiptSeconds.contains(second)));
+      }
+    }
+    return outages;
+  }
+
+  /** Returns the gaps of {@code match} before {@code endS}, which may overlap. */
+  List<Gap> findGaps(String match, List<Gap> outages, int endS) {
+    NavigableMap<Integer, Long> receipts = getReceipts(match);
+    List<Gap> gaps = new ArrayList<>(blockagesByMatch.getOrDefault(match, List.of()));
+    outages.stream().filter(outage -> isLiveAround(receipts, outage)).forEach(gaps::add);
+    gaps.addAll(findSilences(receipts, endS));
+    gaps.replaceAll(gap -> extendToRecovery(extendThroughCatchUp(receipts, gap)));
+    unnamedSeconds.stream()
+        .map(second -> new Gap(second * 1000L, second * 1000L + 1000, 0, UNNAMED))
+        .filter(gap -> isLiveAround(receipts, gap))
+        .forEach(gaps::add);
+    return gaps;
+  }
+
+  /**
+   * Returns the runs of matching seconds, less the deadline, in which a message is not yet late.
+   */
+  private List<Gap> findRuns(int startS, int endS, IntPredicate isIncluded) {
+    List<Gap> runs = new ArrayList<>();
+    int runStartS = startS;
+    for (int second = startS; second <= endS; second++) {
+      if (second == endS || !isIncluded.test(second)) {
+        if ((second - runStartS) * 1000L > deadlineMs) {
+          runs.add(new Gap(runStartS * 1000L, second * 1000L - deadlineMs, 0, OUTAGE));
+        }
+        runStartS = second + 1;
+      }
+    }
+    return runs;
+  }
+
+  /** A producer that knows only the failed broker leaves no other trace. */
+  private List<Gap> findSilences(NavigableMap<Integer, Long> receipts, int endS) {
+    List<Gap> silences = new ArrayList<>();
+    for (int lastS : brokerFailureSeconds.isEmpty() ? Set.<Integer>of() : receipts.keySet()) {
+      Integer nextS = receipts.higherKey(lastS);
+      int silenceEndS = nextS == null ? endS : nextS;
+      Integer failureS = brokerFailureSeconds.ceiling(lastS - MAX_FAILOVER_S);
+      if ((silenceEndS - lastS - 1) * 1000L > deadlineMs
+          && failureS != null
+          && failureS >= lastS - 1
+          && failureS <= Math.min(silenceEndS + 1, lastS + MAX_FAILOVER_S)
+          && receipts.subMap(lastS - MIN_STEADY_S, false, lastS, true).size() == MIN_STEADY_S) {
+        int recoveryS = failureS;
+        while (recoveryS < silenceEndS
+            && (brokerFailureSeconds.contains(recoveryS) || !sampledSeconds.contains(recoveryS))) {
+          recoveryS++;
+        }
+        long endMs = Math.min(silenceEndS, recoveryS + MAX_FAILOVER_S) * 1000L - deadlineMs;
+        silences.add(new Gap((lastS + 1) * 1000L, endMs, 0, SILENCE));
+      }
+    }
+    return silences;
+  }
+
+  /** While producers send their backlog, new messages wait behind it. */
+  private Gap extendThroughCatchUp(NavigableMap<Integer, Long> receipts, Gap gap) {
+    int startS = (int) Math.floorDiv(gap.startMs, 1000);
+    double rate =
+        receipts.subMap(startS - 1 - RATE_WINDOW_S, startS - 1).values().stream()
+            .mapToLong(Long::longValue)
+            .average()
+            .orElse(Double.POSITIVE_INFINITY);
+    int recoveryS = (int) Math.floorDiv(gap.endMs + deadlineMs, 1000);
+    // The backlog is at most the gap's messages, and the second of the recovery is partly empty.
+    double backlogCount = rate * (gap.endMs - gap.startMs) / 1000;
+    int second = recoveryS + 1;
+    while (second < recoveryS + MAX_CATCH_UP_S
+        && backlogCount > 0
+        && receipts.getOrDefault(second, 0L) > CATCH_UP_RATIO * rate) {
+      backlogCount -= receipts.getOrDefault(second++, 0L) - rate;
+    }
+    return second == recoveryS + 1
+        ? gap
+        : new Gap(gap.startMs, second * 1000L - deadlineMs, gap.messageCount, gap.cause);
+  }
+
+  /** In a long gap, a producer whose buffer is full drops its newest messages too. */
+  private Gap extendToRecovery(Gap gap) {
+    long recoveryMs = Math.floorDiv(gap.endMs + deadlineMs + 999, 1000) * 1000;
+    return gap.endMs - gap.startMs < deadlineMs
+        ? gap
+        : new Gap(gap.startMs, recoveryMs, gap.messageCount, gap.cause);
+  }
+
+  private static boolean isLiveAround(NavigableMap<Integer, Long> receipts, Gap gap) {
+    long marginS = Math.max(LIVE_MARGIN_S, (gap.endMs - gap.startMs) / 1000);
+    Integer second = receipts.ceilingKey((int) (gap.startMs / 1000 - marginS));
+    return second != null && second <= gap.endMs / 1000 + marginS;
+  }
+
+  private boolean isAvailable(int second) {
+    return sampledSeconds.contains(second) && !unavailableSeconds.contains(second);
+  }
+
+  private NavigableMap<Integer, Long> getReceipts(String match) {
+    return receiptsByMatch.computeIfAbsent(match, key -> new TreeMap<>());
+  }
+}

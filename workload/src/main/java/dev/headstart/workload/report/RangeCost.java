@@ -1,0 +1,96 @@
+package dev.headstart.workload.report;
+
+import dev.headstart.core.config.PricesConfig;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.CostStatus;
+import dev.headstart.core.control.TierStatus;
+import dev.headstart.core.history.HistoryNote;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Prices a range from the controllers' samples. Between consecutive seconds it takes the difference
+ * of their totals. Agents keep their workers without a controller, so across missing samples it
+ * prices the last known pools, unless no worker outlasted the interval. Not thread-safe.
+ */
+final class RangeCost {
+  /** The time in which the agents report to a restarted controller. */
+  private static final int ADOPTION_S = 30;
+
+  /** The figures at the end of one second. */
+  private record Reading(
+      CostStatus total, ClusterStatus.Workers workers, List<TierStatus> tiers, long coldStarts) {
+    int countWorkers() {
+      return workers.hot() + workers.starting() + workers.warm();
+    }
+
+    double sumWarmPrices() {
+      return tiers.stream().mapToDouble(tier -> tier.price() * tier.warm()).sum();
+    }
+  }
+
+  private final PricesConfig prices;
+  private final NavigableMap<Integer, Reading> readingsBySecond = new TreeMap<>();
+
+  RangeCost(PricesConfig prices) {
+    this.prices = prices;
+  }
+
+  void addSample(int second, HistoryNote.Sample sample) {
+    readingsBySecond.put(
+        second, new Reading(sample.cost(), sample.workers(), sample.tiers(), sample.coldStarts()));
+  }
+
+  /** Returns the cost of the first {@code durationS} seconds, and adds its tiers to the report. */
+  Report.Cost computeCost(int durationS, ReportBuilder report) {
+    CostStatus sum = CostStatus.ZERO;
+    double estimatedCost = 0;
+    for (Map.Entry<Integer, Reading> entry : readingsBySecond.headMap(durationS - 1).entrySet()) {
+      Reading reading = entry.getValue();
+      Map.Entry<Integer, Reading> next = readingsBySecond.higherEntry(entry.getKey());
+      int endS = next == null ? durationS : Math.min(durationS, next.getKey() + 1);
+      int billedS = endS - Math.max(0, entry.getKey() + 1);
+      if (billedS <= 0) {
+        continue;
+      }
+      CostStatus cost;
+      if (next != null
+          && next.getKey() == entry.getKey() + 1
+          && next.getValue().total.coreSeconds() >= reading.total.coreSeconds()) {
+        cost = next.getValue().total.minus(reading.total);
+        reading = next.getValue();
+      } else if (next == null
+          || hasSurvivor(reading, next.getKey() - entry.getKey(), next.getKey())) {
+        cost = pricePools(reading, billedS);
+        estimatedCost += cost.coreSeconds();
+      } else {
+        continue;
+      }
+      sum = sum.plus(cost);
+      double priceSum = reading.sumWarmPrices();
+      for (TierStatus tier : priceSum > 0 ? reading.tiers : List.<TierStatus>of()) {
+        report.addTierCost(tier.name(), cost.warm() * tier.price() * tier.warm() / priceSum);
+      }
+    }
+    report.setParameter("estimated_core_seconds", Math.round(estimatedCost));
+    return Report.Cost.sumParts(sum.hot(), sum.starting(), sum.warm(), sum.broker());
+  }
+
+  private CostStatus pricePools(Reading reading, int durationS) {
+    return CostStatus.of(
+        durationS * prices.hot() * reading.workers.hot(),
+        durationS * prices.starting() * reading.workers.starting(),
+        durationS * reading.sumWarmPrices(),
+        durationS * prices.brokerCores());
+  }
+
+  /** Returns false if the cluster was shut down: every later worker is a new one. */
+  private boolean hasSurvivor(Reading before, int intervalS, int resumptionS) {
+    return intervalS <= ADOPTION_S
+        || readingsBySecond.subMap(resumptionS, resumptionS + ADOPTION_S).values().stream()
+            .anyMatch(
+                after -> after.countWorkers() > Math.max(0, after.coldStarts - before.coldStarts));
+  }
+}
