@@ -13,7 +13,8 @@ The check for a forgotten producer looked only at complete blocks.
 
 ## Fix
 
-The row of an incomplete block counts as a record of the producer.
+The row of an incomplete block counts as a record of the producer. That was not enough, because the home shard forgets first. Only the shards with a
+block can save a message twice, so the home shard is now asked only for an empty batch.
 
 ## Test
 

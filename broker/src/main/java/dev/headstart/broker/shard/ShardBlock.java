@@ -15,8 +15,10 @@ import java.util.Set;
  * @param chunks the messages in order; a reader decompresses only the chunks that it needs
  * @param keys the distinct keys of the messages
  * @param arrivalNs the {@link System#nanoTime} at which the batch first reached this broker
+ * @param attemptNs the same for its current attempt
  */
-public record ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys, long arrivalNs) {
+public record ShardBlock(
+    int shard, List<Chunk> chunks, Set<MessageKey> keys, long arrivalNs, long attemptNs) {
   private static final int CHUNK_BYTES = 128 << 10;
 
   /** Whole messages, compressed with {@link ZstdBlocks}, and usually their {@link ChunkKeys}. */
@@ -24,11 +26,11 @@ public record ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys, lo
   public record Chunk(int messageCount, byte[] compressedMessages) {}
 
   public ShardBlock(int shard, List<Chunk> chunks, Set<MessageKey> keys) {
-    this(shard, chunks, keys, System.nanoTime());
+    this(shard, chunks, keys, System.nanoTime(), System.nanoTime());
   }
 
   public ShardBlock withArrival(long firstAttemptNs) {
-    return new ShardBlock(shard, chunks, keys, firstAttemptNs);
+    return new ShardBlock(shard, chunks, keys, firstAttemptNs, attemptNs);
   }
 
   /** Compresses a non-empty block on the calling thread. {@code messages} may then be reused. */

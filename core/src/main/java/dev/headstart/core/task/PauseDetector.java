@@ -58,8 +58,4 @@ public final class PauseDetector {
     markTime();
     return timeMs < settledAtMs;
   }
-
-  public boolean hasJustPaused() {
-    return hasPausedSince(markTime());
-  }
 }

@@ -20,15 +20,15 @@ class PauseDetectorTest {
     assertThat(pauses.hasPausedSince(beforeMs)).isFalse();
 
     monotonicMs += RETENTION_MS;
-    assertThat(pauses.hasJustPaused()).isTrue();
+    assertThat(pauses.hasPausedSince(pauses.markTime())).isTrue();
     monotonicMs += 3000;
-    assertThat(pauses.hasJustPaused()).isFalse();
+    assertThat(pauses.hasPausedSince(pauses.markTime())).isFalse();
     assertThat(pauses.hasPausedSince(beforeMs)).isTrue();
   }
 
   @Test
   void suspendedMachineCountsAsPaused() {
     wallClockMs += RETENTION_MS;
-    assertThat(pauses.hasJustPaused()).isTrue();
+    assertThat(pauses.hasPausedSince(pauses.markTime())).isTrue();
   }
 }

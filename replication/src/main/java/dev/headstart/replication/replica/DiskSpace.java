@@ -15,7 +15,7 @@ public final class DiskSpace {
   public static final long MIN_FREE_BYTES = 256 << 10;
 
   /** What a replica leaves free while it {@linkplain GroupDirectory#keepsDiskReserve can}. */
-  private static final long RESERVE_BYTES = 128 << 20;
+  static final long RESERVE_BYTES = 128 << 20;
 
   private final ReplicaContext context;
   private final GroupId group;
@@ -32,8 +32,7 @@ public final class DiskSpace {
 
   /** Returns the space above the reserve, which is negative below it. */
   long measureFreeBytes() {
-    return measureUsableBytes()
-        - (context.groups().keepsDiskReserve(group) ? RESERVE_BYTES : MIN_FREE_BYTES);
+    return measureUsableBytes() - context.groups().getDiskReserveBytes(group);
   }
 
   /** If the file system cannot tell, the write itself decides. */

@@ -17,4 +17,9 @@ public interface GroupDirectory {
 
   /** True if this broker's disk is low, and the group has a majority without its replica. */
   boolean keepsDiskReserve(GroupId group);
+
+  /** Returns the free space below which the replica of {@code group} takes no entries. */
+  default long getDiskReserveBytes(GroupId group) {
+    return keepsDiskReserve(group) ? DiskSpace.RESERVE_BYTES : DiskSpace.MIN_FREE_BYTES;
+  }
 }

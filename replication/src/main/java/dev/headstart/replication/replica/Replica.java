@@ -206,6 +206,13 @@ public final class Replica implements AutoCloseable {
       // No local snapshot is saved meanwhile, or it could stay ahead of every source.
       return installSnapshot(minIndex, damagedNames);
     }
+    // A replica without space applies no entries, so only a newer snapshot deletes its expired
+    // data.
+    if (!storage.getSpace().acceptsEntries()
+        && installSnapshot(
+            running.readLogState(storage.isInitialized()).lastEntry().index() + 1, Set.of())) {
+      return true;
+    }
     Objects.requireNonNull(schedule).saveSnapshotIfDue();
     return true;
   }

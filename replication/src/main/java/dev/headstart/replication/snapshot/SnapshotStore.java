@@ -59,7 +59,7 @@ public final class SnapshotStore {
     return stateDirectory;
   }
 
-  Path getStagingDirectory() {
+  public Path getStagingDirectory() {
     return stagingDirectory;
   }
 

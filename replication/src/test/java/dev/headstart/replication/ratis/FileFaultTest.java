@@ -222,6 +222,22 @@ class FileFaultTest {
   }
 
   @Test
+  void replicaWithoutSpaceFetchesANewerSnapshotThatNoLeaderRequires() throws Exception {
+    try (ScriptedReplica source = new ScriptedReplica(copyTemplate(), true, null);
+        ScriptedReplica replica = new ScriptedReplica(copyTemplate(), false, source)) {
+      replica.waitUntil("it has started", () -> replica.getReplica().findNode().isPresent());
+      appendFinalEntries(source);
+      saveSnapshot(source, FINAL_END);
+      replica.fillDiskUntilTransfer();
+
+      replica.waitUntil(
+          "it has the source's snapshot",
+          () -> replica.getReplica().getSnapshots().getPosition().equals(FINAL_END));
+      replica.waitUntil("it has restarted", () -> replica.getValues().equals(source.getValues()));
+    }
+  }
+
+  @Test
   void ignoresAReportOfAFileThatHasExpired() throws Exception {
     try (ScriptedReplica replica = new ScriptedReplica(copyTemplate(), false, logSource)) {
       replica.waitUntil("it has started", () -> replica.getReplica().findNode().isPresent());

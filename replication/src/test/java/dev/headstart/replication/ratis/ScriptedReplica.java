@@ -69,6 +69,8 @@ final class ScriptedReplica implements GroupDirectory, RaftGuard, AutoCloseable 
   private volatile List<String> values = List.of();
 
   /** {@code source} is the replica on broker 2, from which this one can copy files. */
+  private volatile boolean isDiskFull;
+
   ScriptedReplica(Path directory, boolean savesSnapshots, @Nullable ScriptedReplica source) {
     this(directory, savesSnapshots, source, List.of(2), new SpaceReservations());
   }
@@ -224,6 +226,18 @@ final class ScriptedReplica implements GroupDirectory, RaftGuard, AutoCloseable 
   @Override
   public boolean isFitToLead(GroupId group, int brokerId) {
     return false;
+  }
+
+  /** Simulates a disk that only a snapshot transfer frees. */
+  void fillDiskUntilTransfer() {
+    isDiskFull = true;
+  }
+
+  @Override
+  public long getDiskReserveBytes(GroupId group) {
+    return isDiskFull && !Files.isDirectory(getReplica().getSnapshots().getStagingDirectory())
+        ? Long.MAX_VALUE
+        : 0;
   }
 
   @Override

@@ -143,18 +143,17 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   @Override
   public CompletableFuture<Boolean> mayHaveForgotten(
       String producer, long ageMs, List<Integer> blockShards) {
+    // Only the shards with a block can save a message twice.
+    boolean isHome = blockShards.isEmpty();
     return leaders
-        .call(
+        .callShards(
             LeaderOperation.CHECK_LATE_RETRY,
-            getHomeShard(producer),
-            new LeaderOperation.LateRetry(producer, ageMs, true))
-        .thenCombine(
-            leaders.callShards(
-                LeaderOperation.CHECK_LATE_RETRY,
-                blockShards.stream().mapToInt(Integer::intValue),
-                new LeaderOperation.LateRetry(producer, ageMs, false),
-                0),
-            (home, others) -> home || others.contains(true));
+            isHome
+                ? IntStream.of(getHomeShard(producer))
+                : blockShards.stream().mapToInt(Integer::intValue),
+            new LeaderOperation.LateRetry(producer, ageMs, isHome),
+            0)
+        .thenApply(results -> results.contains(true));
   }
 
   @Override
@@ -260,7 +259,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   }
 
   private CompletableFuture<Registration> callAppend(ShardBlock block, ShardCommand command) {
-    if (pauses.hasJustPaused()) {
+    if (pauses.hasPausedSince(TimeUnit.NANOSECONDS.toMillis(block.attemptNs()))) {
       return failedFuture(
           new ShardUnavailableException("this broker was paused while it saved the batch"));
     }

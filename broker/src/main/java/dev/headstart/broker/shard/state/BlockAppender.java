@@ -46,12 +46,17 @@ final class BlockAppender {
     this.completeBatches = completeBatches;
   }
 
-  Registration appendPart(ShardCommand.AppendPart part, long clockMs, ChunkSink sink)
+  /** The home shard may have forgotten the producer of a row up to {@code replaceableThroughMs}. */
+  Registration appendPart(
+      ShardCommand.AppendPart part, long clockMs, long replaceableThroughMs, ChunkSink sink)
       throws IOException {
     BatchId batch = part.batch();
     Row row = rowsByProducer.get(batch.producer());
     boolean continuesRow = row != null && row.batch().equals(batch);
-    if (row != null && !continuesRow && batch.sequence() <= row.batch().sequence()) {
+    if (row != null
+        && !continuesRow
+        && batch.sequence() <= row.batch().sequence()
+        && row.clockMs() > replaceableThroughMs) {
       return new Registration(Registration.Outcome.CONFLICT, row.batch().sequence());
     }
     int savedCount = row != null && continuesRow ? row.savedCount() : 0;
@@ -59,9 +64,11 @@ final class BlockAppender {
     List<ShardBlock.Chunk> chunks = isNextPart ? part.chunks() : List.of();
     savedCount += ShardBlock.countMessages(chunks);
     Registration result;
-    if (savedCount == part.totalCount() || isSequenceComplete(batch)) {
+    if (savedCount == part.totalCount() || isSequenceComplete(batch, replaceableThroughMs)) {
       // Only registered producers append, so the limits of the home shards bound both tables.
-      result = completeBatches.register(batch, clockMs, Integer.MAX_VALUE, /* limitsRows= */ false);
+      result =
+          completeBatches.register(
+              batch, clockMs, Integer.MAX_VALUE, /* limitsRows= */ false, replaceableThroughMs);
       if (result.outcome() != Registration.Outcome.NEW) {
         return result;
       }
@@ -104,10 +111,12 @@ final class BlockAppender {
     return List.copyOf(rowsByProducer.values());
   }
 
-  private boolean isSequenceComplete(BatchId batch) throws IOException {
+  private boolean isSequenceComplete(BatchId batch, long replaceableThroughMs) throws IOException {
     return completeBatches
-        .readLatestBatch(batch.producer())
-        .filter(latest -> latest.sequence() >= batch.sequence())
+        .readLatestRow(batch.producer())
+        .filter(
+            latest ->
+                latest.batch().equals(batch) || latest.refusesBatch(batch, replaceableThroughMs))
         .isPresent();
   }
 }

@@ -49,6 +49,12 @@ public final class ProducerTable {
       return new Row(BatchCodec.readBatch(reader), reader.readLong());
     }
 
+    boolean refusesBatch(BatchId other, long replaceableThroughMs) {
+      return !other.equals(batch)
+          && other.sequence() <= batch.sequence()
+          && clockMs > replaceableThroughMs;
+    }
+
     void writeTo(BinaryWriter writer) {
       BatchCodec.writeBatch(batch, writer);
       writer.writeLong(clockMs);
@@ -60,8 +66,12 @@ public final class ProducerTable {
   }
 
   /** Returns the producer's latest batch, unless it is archived. */
-  public synchronized Optional<BatchId> findResidentBatch(String producer) {
-    return Optional.ofNullable(residentRows.get(producer)).map(Row::batch);
+  public Optional<BatchId> findResidentBatch(String producer) {
+    return findResidentRow(producer).map(Row::batch);
+  }
+
+  private synchronized Optional<Row> findResidentRow(String producer) {
+    return Optional.ofNullable(residentRows.get(producer));
   }
 
   /**
@@ -76,7 +86,7 @@ public final class ProducerTable {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return readLatestBatch(producer);
+            return readLatestRow(producer).map(Row::batch);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -102,20 +112,25 @@ public final class ProducerTable {
     return residentRows.size() + archive.getProducerCount();
   }
 
-  /** {@code limitsRows} applies {@code maxProducers} to {@link #countRows}. */
-  Registration register(BatchId batch, long clockMs, int maxProducers, boolean limitsRows)
+  /**
+   * @param limitsRows applies {@code maxProducers} to {@link #countRows}
+   * @param replaceableThroughMs a row of this clock or earlier recognizes its retry, but refuses no
+   *     other batch
+   */
+  Registration register(
+      BatchId batch, long clockMs, int maxProducers, boolean limitsRows, long replaceableThroughMs)
       throws IOException {
-    Optional<BatchId> resident = findResidentBatch(batch.producer());
+    Optional<Row> resident = findResidentRow(batch.producer());
     Optional<ProducerArchive.LocatedRow> archived =
         resident.isPresent() ? Optional.empty() : archive.locateRow(batch.producer());
-    BatchId latest = resident.or(() -> archived.map(located -> located.row().batch())).orElse(null);
+    Row latest = resident.or(() -> archived.map(ProducerArchive.LocatedRow::row)).orElse(null);
     findArchivedOffsets();
     if (latest == null && (limitsRows ? countRows() : getProducerCount()) >= maxProducers) {
       return new Registration(Registration.Outcome.PRODUCER_LIMIT, -1);
     }
-    boolean isRetry = batch.equals(latest);
-    if (latest != null && !isRetry && batch.sequence() <= latest.sequence()) {
-      return new Registration(Registration.Outcome.CONFLICT, latest.sequence());
+    boolean isRetry = latest != null && batch.equals(latest.batch());
+    if (latest != null && latest.refusesBatch(batch, replaceableThroughMs)) {
+      return new Registration(Registration.Outcome.CONFLICT, latest.batch().sequence());
     }
     synchronized (this) {
       residentRows.remove(batch.producer());
@@ -202,8 +217,8 @@ public final class ProducerTable {
         : residentRows.values().stream().limit(ROWS_PER_ARCHIVE_RECORD).toList();
   }
 
-  Optional<BatchId> readLatestBatch(String producer) throws IOException {
-    Optional<BatchId> resident = findResidentBatch(producer);
-    return resident.isPresent() ? resident : archive.findRow(producer).map(Row::batch);
+  Optional<Row> readLatestRow(String producer) throws IOException {
+    Optional<Row> resident = findResidentRow(producer);
+    return resident.isPresent() ? resident : archive.findRow(producer);
   }
 }

@@ -255,6 +255,10 @@ public final class ShardState {
     return retention.resolveRetentionMs(settings.retentionMs());
   }
 
+  private long getStateRetentionMs(LogEntry.Settings settings) {
+    return Math.max(getRetentionMs(settings), settings.minStateRetentionMs());
+  }
+
   private long getSeriesRetentionMs(LogEntry.Settings settings) {
     return Math.max(getRetentionMs(settings), settings.seriesRetentionMs());
   }
@@ -309,7 +313,8 @@ public final class ShardState {
           register.batch(),
           producerClockMs,
           settings.maxProducers(),
-          /* limitsRows= */ entry.outageMs() == LogEntry.NO_OUTAGE_TOTAL);
+          /* limitsRows= */ entry.outageMs() == LogEntry.NO_OUTAGE_TOTAL,
+          /* replaceableThroughMs= */ Long.MIN_VALUE);
     } else if (command instanceof ShardCommand.RegisterAndAppend both) {
       Registration registration =
           applyCommand(new ShardCommand.Register(both.append().batch()), entry, chunkListener);
@@ -327,6 +332,9 @@ public final class ShardState {
       return appender.appendPart(
           part,
           producerClockMs,
+          entry.outageMs() == LogEntry.NO_OUTAGE_TOTAL
+              ? Long.MIN_VALUE
+              : producerClockMs - getStateRetentionMs(settings),
           chunk -> {
             messages.append(
                 chunk.messageCount(), clockMs, timeMs, chunk.compressedMessages(), policy);
@@ -368,7 +376,7 @@ public final class ShardState {
     long earliestOffset = getOffsets().earliest();
     matchIndex.expireRanges(earliestOffset);
 
-    long stateRetentionMs = Math.max(retentionMs, settings.minStateRetentionMs());
+    long stateRetentionMs = getStateRetentionMs(settings);
     expireProducers(settings, stateRetentionMs, !isBeforeVersion5);
     if (!isBeforeVersion5) {
       long throughMs = keyClock.computeCutoffMs(clockMs, stateRetentionMs);

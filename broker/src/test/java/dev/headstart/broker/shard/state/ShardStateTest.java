@@ -120,6 +120,17 @@ class ShardStateTest {
   }
 
   @Test
+  void forgottenProducerStartsAgainWhileItsAppendIsStillRemembered() throws IOException {
+    apply(0, createAppend("a", 3, List.of(GOAL)));
+    apply(MIN_STATE_RETENTION_MS - 1, createAppend("a", 1, List.of(GOAL)));
+    assertThat(replica.getState().getAdmittedCount()).isEqualTo(1);
+
+    long clockMs = MIN_STATE_RETENTION_MS * 9 / 8;
+    apply(clockMs, createAppend("a", 1, List.of(GOAL)), createAppend("a", 1, List.of(GOAL)));
+    assertThat(replica.getState().getAdmittedCount()).isEqualTo(2);
+  }
+
+  @Test
   void appendIsRememberedLongerThanItsRegistration() throws IOException {
     register(0, "a", 1, 1);
     apply(0, createAppend("a", 1, List.of(GOAL)));
