@@ -44,6 +44,7 @@ public final class AdmissionGate {
   private final String brokerId;
   private final AdmissionConfig config;
   private final ClusterDemand demand = new ClusterDemand();
+  private final AdmissionSchedule schedule = new AdmissionSchedule();
   private final CeilingLimiter limiter;
   private final CapacityModel capacity;
   private final BacklogModel backlog;
@@ -119,6 +120,26 @@ public final class AdmissionGate {
     return Optional.empty();
   }
 
+  /**
+   * Returns 0, or how long to wait before {@link #admit}, because other gates may be filling the
+   * queue at this instant. Call it once for each batch.
+   */
+  public synchronized long getAdmissionDelayMs(int messageCount, long clusterTimeMs, long nowMs) {
+    int peerCount = demand.getBrokerCount() - 1;
+    double unannouncedPeerCount = schedule.estimateUnannouncedCount(messageCount, peerCount, nowMs);
+    double freeCount =
+        capacity.predictScoredCount(nowMs, nowMs + budget.getMaxBacklogMs())
+            - backlog.getMessageCount(nowMs)
+            - messageCount;
+    // Up to the second term, exceedsCapacity allows for the peers' batches.
+    return config.refuseOverCapacity()
+            && freeCount > 0
+            && unannouncedPeerCount
+                > Math.max(freeCount, peerCount * MAX_PEER_BATCH_SECONDS * capacity.getCapacity())
+        ? schedule.deferBatch(demand.getBrokerIndex(brokerId), peerCount + 1, clusterTimeMs, nowMs)
+        : 0;
+  }
+
   /** Returns whether a batch must be admitted in parts, to leave capacity for other batches. */
   public synchronized boolean isLargeBatch(int messageCount) {
     return limiter.isLargeBatch(messageCount)
@@ -133,6 +154,7 @@ public final class AdmissionGate {
       return createRefusal(Refusal.Reason.CEILING, delayMs);
     }
     return backlog.getMessageCount(nowMs) < getLargeBatchQueueLimit(capacity.getCapacity()) / 2
+            && (budget.getCurrentMaxBacklogMs() > 0 || !config.refuseOverCapacity())
         ? Optional.empty()
         : createRefusal(Refusal.Reason.CAPACITY, CAPACITY_RETRY_AFTER_MS);
   }
@@ -183,6 +205,7 @@ public final class AdmissionGate {
   public synchronized void acceptPeerNotice(AdmissionNotice notice, long nowMs) {
     if (demand.isPeerCurrent(notice.brokerId(), nowMs)) {
       backlog.addMessages(notice.admittedCount(), nowMs);
+      schedule.addAnnouncedMessages(notice.admittedCount(), nowMs);
     }
   }
 
@@ -278,9 +301,10 @@ public final class AdmissionGate {
     if (capacityAllocation.sparesBatch(countsByMatch)) {
       multiplier = SPARED_WAIT_MULTIPLIER;
     }
+    long budgetMs = Math.round(multiplier * budget.getCurrentMaxBacklogMs());
     double scoredCount =
         capacity.predictScoredCount(
-            nowMs, nowMs + Math.round(multiplier * budget.getMaxBacklogMs()));
+            nowMs, nowMs + Math.max(0, budgetMs - schedule.getDelayMs(nowMs)));
     double queuedCount = backlog.getMessageCount(nowMs);
     // Each other gate may be admitting a similar batch, whose notice has not arrived.
     double addedCount =
@@ -326,6 +350,7 @@ public final class AdmissionGate {
   private void addToQueue(double messageCount, long nowMs) {
     admittedCount += messageCount;
     unannouncedCount += messageCount;
+    schedule.addLocalMessages(messageCount, nowMs);
     backlog.addMessages(messageCount, nowMs);
   }
 

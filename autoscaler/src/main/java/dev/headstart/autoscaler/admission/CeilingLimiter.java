@@ -48,7 +48,7 @@ final class CeilingLimiter {
     ceiling = config.ceiling().perSecond();
     tokenCount = ceiling * allowanceSeconds;
     refilledMs = nowMs;
-    allocation = new ClusterDemand.Allocation(Set.of(), ceiling);
+    allocation = new ClusterDemand.Allocation(Set.of(), Set.of(), 0, ceiling);
   }
 
   double getCeiling() {

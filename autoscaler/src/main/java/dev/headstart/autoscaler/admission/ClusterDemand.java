@@ -1,5 +1,7 @@
 package dev.headstart.autoscaler.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.headstart.autoscaler.signal.MovingAverage;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,10 @@ final class ClusterDemand {
   private static final double RATE_WINDOW_MS = 750;
   private static final double BURST_RATIO = 2;
   private static final double MAX_SPARED_SHARE = 0.9;
+
+  /** The limit's worth of this many seconds is the largest batch of a quiet match. */
+  private static final double MAX_UNTRACKED_BATCH_SECONDS = 0.05;
+
   private static final double MIN_TRACKED_RATE = 0.01;
   private static final int MAX_MATCH_COUNT = 4 * TrafficSampler.MAX_MATCH_COUNT;
 
@@ -32,15 +39,24 @@ final class ClusterDemand {
    * One broker's part of a cluster-wide limit.
    *
    * @param sparedMatches matches that are admitted in full
+   * @param limitedMatches the other tracked matches
+   * @param maxUntrackedCount a match that is not tracked is spared up to this many messages a batch
    * @param localRate messages per second that this broker admits of all other matches
    */
-  record Allocation(Set<String> sparedMatches, double localRate) {
+  record Allocation(
+      Set<String> sparedMatches,
+      Set<String> limitedMatches,
+      double maxUntrackedCount,
+      double localRate) {
     /** A batch is atomic, so it is spared when most of its messages are. */
     boolean sparesBatch(Map<String, ? extends Number> countsByMatch) {
       double balance = 0;
       for (Map.Entry<String, ? extends Number> entry : countsByMatch.entrySet()) {
-        balance +=
-            (sparedMatches.contains(entry.getKey()) ? 1 : -1) * entry.getValue().doubleValue();
+        double count = entry.getValue().doubleValue();
+        boolean isSpared =
+            sparedMatches.contains(entry.getKey())
+                || (count <= maxUntrackedCount && !limitedMatches.contains(entry.getKey()));
+        balance += isSpared ? count : -count;
       }
       return balance > 0;
     }
@@ -114,6 +130,11 @@ final class ClusterDemand {
     return offeredRate;
   }
 
+  /** Returns the index of {@code brokerId} among the reporting brokers, on which they agree. */
+  int getBrokerIndex(String brokerId) {
+    return (int) peerReports.keySet().stream().filter(id -> id.compareTo(brokerId) < 0).count();
+  }
+
   int getBrokerCount() {
     return peerReports.size() + 1;
   }
@@ -154,10 +175,22 @@ final class ClusterDemand {
     backlog.correctCount(getBacklogCount(), firstMs - longestSaveMs, lastMs, nowMs);
   }
 
-  /** Divides {@code limit} messages per second among the matches, smallest first. */
+  /**
+   * Divides {@code limit} messages per second among the matches: steady ones, then smallest first.
+   */
   Allocation allocateLimit(double limit) {
+    // The matches below this rate cannot cause an overload together, however much they vary.
+    double negligibleRate = (1 - MAX_SPARED_SHARE) * limit / Math.max(1, matches.size());
+    Predicate<MatchDemand> isBursting =
+        demand ->
+            demand.rate.getMean()
+                > Math.max(negligibleRate, BURST_RATIO * demand.baselineRate.getMean());
     List<Map.Entry<String, MatchDemand>> ascending = new ArrayList<>(matches.entrySet());
-    ascending.sort(Comparator.comparingDouble(entry -> entry.getValue().rate.getMean()));
+    ascending.sort(
+        Map.Entry.comparingByValue(
+            Comparator.comparing(isBursting::test)
+                .thenComparingDouble(demand -> demand.rate.getMean())));
+    Set<String> limited = new HashSet<>();
     Set<String> spared = new HashSet<>();
     double sparedRate = 0;
     double limitedRate = 0;
@@ -167,7 +200,7 @@ final class ClusterDemand {
       double rate = demand.rate.getMean();
       int remainingCount = ascending.size() - spared.size();
       boolean withinFairShare = rate <= (limit - sparedRate) / remainingCount;
-      boolean bursting = rate > BURST_RATIO * demand.baselineRate.getMean();
+      boolean bursting = isBursting.test(demand);
       // At least one match stays limited, or the limit would have no effect.
       if (remainingCount > 1
           && (withinFairShare || !bursting)
@@ -175,12 +208,23 @@ final class ClusterDemand {
         spared.add(entry.getKey());
         sparedRate += rate;
       } else {
+        limited.add(entry.getKey());
         limitedRate += rate;
         localLimitedRate += demand.localRate.getMean();
       }
     }
     double localShare = limitedRate > 0 ? localLimitedRate / limitedRate : 1.0 / getBrokerCount();
-    return new Allocation(spared, (limit - sparedRate) * localShare);
+    // A burst can hide among untracked matches only if there are too many to track.
+    boolean mayHideBurst =
+        matches.size() >= MAX_MATCH_COUNT
+            || (limited.contains(TrafficSampler.OVERFLOW_MATCH)
+                && requireNonNull(matches.get(TrafficSampler.OVERFLOW_MATCH)).rate.getMean()
+                    > (1 - MAX_SPARED_SHARE) * limit);
+    return new Allocation(
+        spared,
+        limited,
+        mayHideBurst ? 0 : MAX_UNTRACKED_BATCH_SECONDS * limit,
+        (limit - sparedRate) * localShare);
   }
 
   private List<ReceivedReport> listReceivedReports() {

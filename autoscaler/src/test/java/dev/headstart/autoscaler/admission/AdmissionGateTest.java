@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -18,7 +19,6 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionGateTest {
   private static final double CEILING = 600_000;
@@ -109,6 +109,26 @@ class AdmissionGateTest {
     assertThat(sources.stream().mapToDouble(source -> source.admittedCount).sum())
         .isCloseTo(10 * CEILING, withinPercentage(3));
     assertThat(quiet.refusedCount).isZero();
+  }
+
+  @Test
+  void delaysNoSmallBatchOfASteadyLoad() {
+    Cluster cluster = new Cluster(3);
+    cluster.offerLoad(5, List.of(new Source(0, "m1", CEILING)));
+
+    assertThat(cluster.gates.get(0).getAdmissionDelayMs(BATCH_SIZE, 0, cluster.nowMs)).isZero();
+  }
+
+  @Test
+  void refusesNothingForTheLatencyOfAFailover() {
+    AdmissionGate gate = createGate("b1");
+    for (long nowMs = 250; nowMs <= 32_500; nowMs += 250) {
+      long latencyMs = nowMs > 30_000 ? 1500 : 50;
+      gate.createReport(
+          new PipelineReading(Map.of(0, 2000.0), 0, latencyMs, latencyMs), 630, nowMs);
+
+      assertThat(gate.admit(Map.of("m1", BATCH_SIZE), nowMs)).isEmpty();
+    }
   }
 
   @Test
@@ -307,9 +327,6 @@ class AdmissionGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A gate allows for only 100 ms of unannounced work at each other gate",
-      withExceptions = AssertionError.class)
   void admitsOnlyTheDeadlinesWorkOfBatchesThatReachAllBrokersAtOnce() {
     int workerCount = 4;
     int batchSize = 500 * workerCount;
@@ -319,23 +336,33 @@ class AdmissionGateTest {
       gates.forEach(peer -> peer.acceptPeerReport(report, 250));
     }
 
+    Map<Long, List<AdmissionGate>> gatesByDelayMs = new TreeMap<>();
     int admittedCount = 0;
     for (int index = 0; index < 6; index++) {
       AdmissionGate gate = gates.get(index % gates.size());
-      if (gate.isLargeBatch(batchSize)) {
-        admittedCount += gate.admitPart(batchSize, 250);
+      long delayMs = gate.getAdmissionDelayMs(batchSize, 250, 250);
+      if (delayMs > 0) {
+        gatesByDelayMs.computeIfAbsent(delayMs, unused -> new ArrayList<>()).add(gate);
       } else if (gate.admit(Map.of("m1", batchSize), 250).isEmpty()) {
         admittedCount += batchSize;
       }
     }
+    for (Map.Entry<Long, List<AdmissionGate>> slot : gatesByDelayMs.entrySet()) {
+      long nowMs = 250 + slot.getKey();
+      for (AdmissionGate gate : gates) {
+        gate.pollNotice()
+            .ifPresent(notice -> gates.forEach(peer -> peer.acceptPeerNotice(notice, nowMs)));
+      }
+      for (AdmissionGate gate : slot.getValue()) {
+        admittedCount += gate.admit(Map.of("m1", batchSize), nowMs).isEmpty() ? batchSize : 0;
+      }
+    }
 
+    assertThat(admittedCount).isPositive();
     assertThat(admittedCount).as("the work of the 2 s deadline").isLessThan(2000 * workerCount);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Capacity is computed from the workers alone, whatever the brokers' latency",
-      withExceptions = AssertionError.class)
   void refusesWhileSlowBrokersMissTheDeadline() {
     AdmissionGate gate = createGate("b1");
     for (long nowMs = 250; nowMs <= 35_000; nowMs += 250) {
@@ -349,12 +376,11 @@ class AdmissionGateTest {
     }
 
     assertThat(gate.admit(Map.of("m1", BATCH_SIZE), 35_000)).isPresent();
+    gate.createReport(new PipelineReading(Map.of(0, 2000.0), 0, 20, 80), 630, 35_250);
+    assertThat(gate.admit(Map.of("m1", BATCH_SIZE), 35_250)).as("after the recovery").isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The largest match is always limited, whether or not it bursts",
-      withExceptions = AssertionError.class)
   void sparesASteadyMatchWhenASmallerOneBurstsPastTheCeiling() {
     Cluster cluster = new Cluster(3);
     Source steady = new Source(0, "steady", 0.65 * CEILING);
@@ -366,9 +392,6 @@ class AdmissionGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A match that is silent for a few seconds is forgotten, and counts as bursting",
-      withExceptions = AssertionError.class)
   void sparesAMatchThatSendsEveryTenSecondsDuringAnothersOverload() {
     Cluster cluster = new Cluster(3);
     Source burst = new Source(0, "burst", 4 * CEILING);
