@@ -612,6 +612,7 @@ components:
       properties:
         matches: {type: array, items: {type: object, required: [match], properties: {match: {type: string}}}}
         next: {type: string}
+        incomplete: {type: boolean, description: Present if a shard has too many old matches to list them all.}
     MatchSummary:
       type: object
       required: [match, players]

@@ -1,5 +1,6 @@
 package dev.headstart.broker.control;
 
+import dev.headstart.autoscaler.RuntimeSettings;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.rpc.LeaderClient;
 import dev.headstart.broker.rpc.PeerRpc;
@@ -30,13 +31,19 @@ final class ControlClient implements AutoCloseable {
 
   /** Completes once {@code request} is on the disks of two replicas. */
   CompletableFuture<?> appendRequest(ControlEntry.Request request) {
-    return appendVersioned(request, ControlView::nextVersion);
+    return appendVersioned(view -> request, ControlView::nextVersion);
+  }
+
+  /** Like {@link #appendRequest}, for a request that depends on the current settings. */
+  <R extends ControlEntry.Request> CompletableFuture<R> appendDerivedRequest(
+      Function<RuntimeSettings, R> createRequest) {
+    return appendVersioned(view -> createRequest.apply(view.settings()), ControlView::nextVersion);
   }
 
   /** Appends {@code retention} with its own version. */
   CompletableFuture<?> appendRetention(RetentionOverride retention) {
     return appendVersioned(
-        new ControlEntry.SetRetention(createRequestId(), retention.retentionMs()),
+        view -> new ControlEntry.SetRetention(createRequestId(), retention.retentionMs()),
         view -> retention.version());
   }
 
@@ -50,15 +57,18 @@ final class ControlClient implements AutoCloseable {
     leaders.close();
   }
 
-  private CompletableFuture<?> appendVersioned(
-      ControlEntry.Request request, Function<ControlView, SettingVersion> version) {
+  private <R extends ControlEntry.Request> CompletableFuture<R> appendVersioned(
+      Function<ControlView, R> createRequest, Function<ControlView, SettingVersion> version) {
     return readView(0)
         .thenCompose(
-            view ->
-                callLeader(
-                    ControlMethods.APPEND_REQUEST,
-                    new ControlEntry.VersionedRequest(
-                        version.apply(view), view.requestCount(), request)));
+            view -> {
+              R request = createRequest.apply(view);
+              return callLeader(
+                      ControlMethods.APPEND_REQUEST,
+                      new ControlEntry.VersionedRequest(
+                          version.apply(view), view.requestCount(), request))
+                  .thenApply(committed -> request);
+            });
   }
 
   private <Q, R> CompletableFuture<R> callLeader(RpcMethod<Q, R> method, Q request) {

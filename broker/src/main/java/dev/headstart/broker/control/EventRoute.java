@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import dev.headstart.broker.control.controller.CalibrationFormat;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.broker.http.AccessRole;
@@ -24,6 +25,8 @@ import dev.headstart.core.message.Utf8Slice;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +66,8 @@ final class EventRoute {
     }
   }
 
+  private record CalibratedSection(@Nullable String calibration, AutoscalerConfig section) {}
+
   private EventRoute() {}
 
   static void registerRoute(
@@ -70,7 +75,8 @@ final class EventRoute {
       ControlClient client,
       HeadstartConfig headstart,
       LongSupplier clusterTimeMs) {
-    AutoscalerConfig config = headstart.autoscaler();
+    AtomicReference<CalibratedSection> latest =
+        new AtomicReference<>(new CalibratedSection(null, headstart.autoscaler()));
     long maxBytes = headstart.limits().maxIdentifierSize().bytes();
     router.addRoute(
         "POST",
@@ -79,17 +85,21 @@ final class EventRoute {
         request -> {
           Body body = request.parseJsonBody(Body.class);
           MatchEvent event = createEvent(body, maxBytes);
-          config.signals().checkEventName(event.event());
           long nowMs = clusterTimeMs.getAsLong();
           long timeMs = body.timeMs() == null ? 0 : body.timeMs().asLong();
-          boolean stale =
-              timeMs >= MIN_UNIX_TIME_MS && nowMs - timeMs > config.maxLead().toMillis();
           return client
-              .appendRequest(
-                  new ControlEntry.AddEvent(
-                      ControlClient.createRequestId(), new RecordedEvent(nowMs, event, stale)))
+              .appendDerivedRequest(
+                  settings -> {
+                    AutoscalerConfig config = getSection(latest, settings.calibration(), headstart);
+                    config.signals().checkEventName(event.event());
+                    boolean stale =
+                        timeMs >= MIN_UNIX_TIME_MS && nowMs - timeMs > config.maxLead().toMillis();
+                    return new ControlEntry.AddEvent(
+                        ControlClient.createRequestId(), new RecordedEvent(nowMs, event, stale));
+                  })
               .thenApply(
                   committed -> {
+                    boolean stale = committed.event().stale();
                     LOG.info(
                         "Recorded {}event {}",
                         stale ? "stale " : "",
@@ -98,6 +108,22 @@ final class EventRoute {
                         stale ? Map.of("accepted", 1, "stale", true) : Map.of("accepted", 1));
                   });
         });
+  }
+
+  /** Parses a calibration only when it differs from that of the previous event. */
+  private static AutoscalerConfig getSection(
+      AtomicReference<CalibratedSection> latest,
+      @Nullable String calibration,
+      HeadstartConfig config) {
+    return latest
+        .updateAndGet(
+            previous ->
+                Objects.equals(previous.calibration(), calibration)
+                    ? previous
+                    : new CalibratedSection(
+                        calibration,
+                        CalibrationFormat.applyCalibration(calibration, config).autoscaler()))
+        .section();
   }
 
   private static MatchEvent createEvent(Body body, long maxBytes) {

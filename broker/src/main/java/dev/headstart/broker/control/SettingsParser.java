@@ -3,17 +3,17 @@ package dev.headstart.broker.control;
 import static dev.headstart.broker.http.ApiRequest.requireField;
 
 import dev.headstart.autoscaler.RuntimeSettings;
+import dev.headstart.broker.control.controller.CalibrationFormat;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.ConfigLoader;
-import dev.headstart.core.config.ConfigWriter;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.config.Units;
 import dev.headstart.core.control.FixtureSchedule;
 import dev.headstart.core.message.MatchEventType;
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,20 +68,14 @@ final class SettingsParser {
         .toList();
   }
 
-  /** Returns YAML with the keys in which the request's section differs from {@code configured}. */
-  static String parseCalibration(ApiRequest request, AutoscalerConfig configured) {
-    String machines =
-        "{worker_rate: %s/s, max_workers: %d, max_warm_workers: %d, cold_start: %dms, resume: %dms}"
-            .formatted(
-                BigDecimal.valueOf(configured.workerRate().perSecond()).toPlainString(),
-                configured.maxWorkers(),
-                configured.maxWarmWorkers(),
-                configured.coldStart().toMillis(),
-                configured.resume().toMillis());
+  /** Returns the request's section in the {@link CalibrationFormat}. */
+  static String parseCalibration(ApiRequest request, HeadstartConfig config) {
+    AutoscalerConfig configured = config.autoscaler();
+    String machines = CalibrationFormat.formatMachineValues(configured);
     AutoscalerConfig calibrated =
         ConfigLoader.parseYaml(
             requireField("autoscaler", request.parseJsonBody(CalibrationBody.class).autoscaler()),
-            ConfigLoader.parseYaml(machines, AutoscalerConfig.DEFAULTS));
+            CalibrationFormat.createBase(configured));
     if (!calibrated.equals(ConfigLoader.parseYaml(machines, calibrated))) {
       throw new ApiException(
           400,
@@ -102,7 +96,7 @@ final class SettingsParser {
               + droppedNames
               + "; run calibrate with the cluster's --config");
     }
-    return ConfigWriter.formatChanges(calibrated, configured);
+    return CalibrationFormat.encodeCalibration(calibrated, config);
   }
 
   static RuntimeSettings.Pin parsePin(ApiRequest request, int maxWorkers, long timeMs) {

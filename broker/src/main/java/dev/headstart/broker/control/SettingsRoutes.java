@@ -76,7 +76,7 @@ final class SettingsRoutes {
     addSetting(
         router,
         "calibration",
-        request -> setCalibration(SettingsParser.parseCalibration(request, config.autoscaler())),
+        request -> setCalibration(SettingsParser.parseCalibration(request, config)),
         request -> setCalibration(null));
     router.addRoute(
         "DELETE",

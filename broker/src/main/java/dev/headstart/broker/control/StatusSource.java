@@ -94,7 +94,8 @@ final class StatusSource {
         current == null ? null : current.controller(),
         describeBrokers(),
         update.map(ControllerUpdate::workers).orElse(new ClusterStatus.Workers(0, 0, 0)),
-        StatusCalculator.formatName(config.autoscaler().policy()),
+        StatusCalculator.formatName(
+            update.map(ControllerUpdate::policy).orElse(config.autoscaler().policy())),
         update.map(ControllerUpdate::phase).map(StatusCalculator::formatName).orElse("unknown"),
         update.map(ControllerUpdate::ceiling).orElse(initialCeiling),
         update.map(ControllerUpdate::load).orElse(LoadStatus.EMPTY),

@@ -578,9 +578,6 @@ class ControlServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The event route uses the configuration file's max_lead",
-      withExceptions = AssertionError.class)
   void eventWithinTheCalibratedMaxLeadIsNotStale() throws Exception {
     applyCalibration("max_lead: 150s");
     String body =
@@ -593,9 +590,6 @@ class ControlServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The event route uses the configuration file's event names",
-      withExceptions = AssertionError.class)
   void acceptsAnEventNameThatOnlyTheCalibrationLists() throws Exception {
     applyCalibration("");
 
@@ -605,13 +599,10 @@ class ControlServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The status names the configuration file's policy",
-      withExceptions = AssertionError.class)
   void statusNamesTheCalibratedPolicy() throws Exception {
     applyCalibration("policy: feedback");
 
-    assertThat(control.getStatus().policy()).isEqualTo("feedback");
+    waitUntil(() -> control.getStatus().policy().equals("feedback"));
   }
 
   /** Applies the YAML line {@code setting}, and adds the warning event {@code corner}. */

@@ -42,6 +42,24 @@ public record HeadstartConfig(
             autoscaler.maxWarmWorkers()));
   }
 
+  public HeadstartConfig withAutoscaler(AutoscalerConfig section) {
+    return new HeadstartConfig(
+        cluster,
+        limits,
+        node,
+        replication,
+        section,
+        warmPool,
+        admission,
+        prices,
+        simulation,
+        agent,
+        worker,
+        provisioner,
+        storage,
+        security);
+  }
+
   /** Returns a copy in which the dotted {@code key} has {@code value}. */
   public HeadstartConfig with(String key, String value) {
     return ConfigLoader.applyOverride(this, key, value);

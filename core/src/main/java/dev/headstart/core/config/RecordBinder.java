@@ -143,7 +143,10 @@ final class RecordBinder {
           .map(element -> bindValue(element, arguments[0], null, path))
           .toList();
     }
-    Map<Object, Object> merged = new LinkedHashMap<>(base == null ? Map.of() : (Map<?, ?>) base);
+    // Entries are added to those of the base, so only an explicit {} can remove them.
+    boolean isCleared = node instanceof MappingNode mapping && mapping.getValue().isEmpty();
+    Map<Object, Object> merged =
+        new LinkedHashMap<>(base == null || isCleared ? Map.of() : (Map<?, ?>) base);
     getEntries(node, path)
         .forEach(
             (key, entry) ->

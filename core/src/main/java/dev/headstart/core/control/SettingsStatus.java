@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param ceiling messages per second
  * @param retentionMs null while it is unknown, which it is only before every shard has reported
  * @param pin null unless a pin is in force
- * @param calibration YAML with the {@code autoscaler} keys that a calibration overrides, or null
+ * @param calibration YAML with the {@code autoscaler} keys in which a calibration differs from the
+ *     defaults, or null
  */
 public record SettingsStatus(
     double ceiling,

@@ -8,8 +8,7 @@ import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.ControllerCheckpoint;
 import dev.headstart.broker.shard.ShardStatistics;
-import dev.headstart.core.InvalidInputException;
-import dev.headstart.core.config.ConfigLoader;
+import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.WarmTier;
 import dev.headstart.core.control.AgentReport;
@@ -48,13 +47,14 @@ public final class Controller {
   private final ControllerOutput output;
   private final HeadstartConfig config;
   private final CostMeter cost;
-  private final EventCursor eventCursor;
   private final AgentTable agents = new AgentTable();
   private final FleetTracker fleetTracker;
   private final WorkerHealth workerHealth = new WorkerHealth();
   private final LoadMeter load = new LoadMeter();
   private final List<LoadReport> newReports = new ArrayList<>();
   private Autoscaler autoscaler;
+  private EventCursor eventCursor;
+  private AutoscalerConfig.Policy policy;
   private StatusCalculator status;
   private @Nullable String calibration;
   private ControlState state = ControlState.INITIAL;
@@ -79,6 +79,7 @@ public final class Controller {
             ? List.of()
             : tiers.stream().map(TierSettings::fromTier).toList();
     eventCursor = new EventCursor(config.autoscaler().signals());
+    policy = config.autoscaler().policy();
     cost = new CostMeter(config.prices());
     status = new StatusCalculator(config);
     lastDecisionMs = nowMs;
@@ -196,6 +197,7 @@ public final class Controller {
     output.publishUpdate(
         new ControllerUpdate(
             acting.commander.getStatus(brokerId),
+            policy,
             decision.phase(),
             decision.inputs().ceiling(),
             decision.outlook(),
@@ -214,17 +216,12 @@ public final class Controller {
       return;
     }
     calibration = next;
-    HeadstartConfig calibrated = config;
-    try {
-      calibrated =
-          next == null ? config : ConfigLoader.parseYaml("autoscaler:\n" + next.indent(2), config);
-    } catch (InvalidInputException e) {
-      LOG.error(
-          "The calibration is ignored, because it conflicts with the configuration: {}",
-          e.getMessage());
-    }
+    HeadstartConfig calibrated = CalibrationFormat.applyCalibration(next, config);
+    policy = calibrated.autoscaler().policy();
     autoscaler = new Autoscaler(calibrated, autoscaler.getState(nowMs));
-    eventCursor.resumeAfter(eventCursor.getHandledCount());
+    long handledCount = eventCursor.getHandledCount();
+    eventCursor = new EventCursor(calibrated.autoscaler().signals());
+    eventCursor.resumeAfter(handledCount);
     status = new StatusCalculator(calibrated);
   }
 

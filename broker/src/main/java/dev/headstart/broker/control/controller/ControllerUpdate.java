@@ -2,6 +2,7 @@ package dev.headstart.broker.control.controller;
 
 import dev.headstart.autoscaler.admission.CapacityOutlook;
 import dev.headstart.autoscaler.forecast.Phase;
+import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.FleetStatus;
@@ -15,6 +16,7 @@ import java.util.List;
  */
 public record ControllerUpdate(
     ClusterStatus.Controller controller,
+    AutoscalerConfig.Policy policy,
     Phase phase,
     double ceiling,
     CapacityOutlook outlook,

@@ -487,9 +487,6 @@ class ControllerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A calibration's map is merged into that of the configuration",
-      withExceptions = AssertionError.class)
   void calibrationRemovesAConfiguredSignalLead() {
     harness =
         new ControllerHarness(
