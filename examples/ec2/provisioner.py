@@ -7,9 +7,11 @@ machine that has this id. A machine is therefore identifiable from the moment th
 """
 
 import argparse
+import hashlib
 import os
 import re
 import sys
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -23,6 +25,7 @@ TAG_PREFIX = "headstart/"
 # A machine has at most 50 tags. Ten remain for the launch template's.
 MAX_LAUNCH_COUNT = 40
 MAX_FILTER_VALUE_COUNT = 190
+LISTING_TIMEOUT_S = 8
 LIVE_STATES = ["pending", "running", "stopping", "stopped"]
 RETRY_LATER_CODES = {"RequestLimitExceeded", "IncorrectInstanceState"}
 
@@ -80,16 +83,40 @@ def describe_machines(ec2: Any, instance_ids: list[str]) -> list[Machine]:
 def launch_machines(ec2: Any, instance_ids: list[str], template_name: str) -> None:
     existing_ids = {machine.instance_id for machine in describe_machines(ec2, instance_ids)}
     new_ids = [name for name in instance_ids if name not in existing_ids]
-    for id_group in split_list(new_ids, MAX_LAUNCH_COUNT):
-        tags = [{"Key": TAG_PREFIX + name, "Value": str(index)} for index, name in enumerate(id_group)]
-        # boto3 adds a ClientToken, so its own retry of this request launches nothing more.
-        ec2.run_instances(
-            LaunchTemplate={"LaunchTemplateName": template_name},
-            MinCount=len(id_group),
-            MaxCount=len(id_group),
-            UserData=USER_DATA.format(instance_ids=" ".join(id_group)),
-            TagSpecifications=[{"ResourceType": "instance", "Tags": tags}],
-        )
+    sent_ids: list[str] = []
+    try:
+        for id_group in split_list(new_ids, MAX_LAUNCH_COUNT):
+            try:
+                launch_group(ec2, id_group, template_name)
+            except BotoCoreError:
+                # Without a response, the machines may exist.
+                sent_ids += id_group
+                raise
+            sent_ids += id_group
+    except (ClientError, BotoCoreError):
+        # The agent repeats a failed call in halves, whose groups have other tokens.
+        wait_until_listed(ec2, sent_ids)
+        raise
+
+
+def launch_group(ec2: Any, instance_ids: list[str], template_name: str) -> None:
+    """Repeating this request launches nothing more, because its token derives from the ids."""
+    tags = [{"Key": TAG_PREFIX + name, "Value": str(index)} for index, name in enumerate(instance_ids)]
+    words = " ".join(instance_ids)
+    ec2.run_instances(
+        ClientToken=hashlib.sha256(words.encode()).hexdigest(),
+        LaunchTemplate={"LaunchTemplateName": template_name},
+        MinCount=len(instance_ids),
+        MaxCount=len(instance_ids),
+        UserData=USER_DATA.format(instance_ids=words),
+        TagSpecifications=[{"ResourceType": "instance", "Tags": tags}],
+    )
+
+
+def wait_until_listed(ec2: Any, instance_ids: list[str]) -> None:
+    deadline_s = time.monotonic() + LISTING_TIMEOUT_S
+    while time.monotonic() < deadline_s and len(describe_machines(ec2, instance_ids)) < len(instance_ids):
+        time.sleep(0.5)
 
 
 def suspend_machines(ec2: Any, instance_ids: list[str]) -> None:

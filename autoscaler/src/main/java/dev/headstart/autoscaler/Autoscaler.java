@@ -78,7 +78,8 @@ public final class Autoscaler {
    *
    * @param nowMs a monotonic clock
    */
-  public Decision decide(Observation observation, long nowMs) {
+  public Decision decide(Observation received, long nowMs) {
+    Observation observation = received.removeIgnoredEvents(headstart.autoscaler().signals());
     if (!started) {
       adoptState(initialState, nowMs);
     }

@@ -4,6 +4,7 @@ import dev.headstart.autoscaler.feedback.BacklogReading;
 import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.autoscaler.pool.PoolWorker;
 import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.core.config.SignalsConfig;
 import dev.headstart.core.message.MatchEvent;
 import java.util.List;
 
@@ -29,4 +30,18 @@ public record Observation(
     double capacityRefusedCount,
     long maxWaitMs,
     RuntimeSettings settings,
-    long wallClockMs) {}
+    long wallClockMs) {
+  Observation removeIgnoredEvents(SignalsConfig config) {
+    return new Observation(
+        digests,
+        events.stream().filter(event -> !config.isEventIgnored(event.event())).toList(),
+        workers,
+        coldSlotCount,
+        throughput,
+        backlog,
+        capacityRefusedCount,
+        maxWaitMs,
+        settings,
+        wallClockMs);
+  }
+}

@@ -73,7 +73,7 @@ public final class TrafficHistory {
     if (representative && ++usableSeconds > 2 * EARLY_WINDOW_S + 1) {
       meanRate.addValue(Math.min(rate, MAX_MEAN_OF_CEILING * ceiling));
       if (usableSeconds > rates.length) {
-        measureChanges();
+        measureChanges(ceiling);
       }
       if (changeCount < MIN_VOLATILITY_SAMPLE_COUNT) {
         estimateEarlyVolatility();
@@ -99,12 +99,12 @@ public final class TrafficHistory {
   }
 
   /** Second differences ignore a trend, and their medians ignore isolated spikes. */
-  private void measureChanges() {
+  private void measureChanges(double ceiling) {
     double latest = getMean(0);
     double middle = getMean(LAG_S);
     double oldest = getMean(2 * LAG_S);
-    // The recovery from a dip is no rise.
-    double rise = latest - Math.max(middle, oldest);
+    // The recovery from a dip is no rise, and no capacity is needed above the ceiling.
+    double rise = Math.min(latest, ceiling) - Math.max(middle, oldest);
     if (rise > episodeRise) {
       episodeRise = rise;
       episodeAgeS = 0;

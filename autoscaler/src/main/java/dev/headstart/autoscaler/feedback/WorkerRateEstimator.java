@@ -143,11 +143,12 @@ public final class WorkerRateEstimator {
         clampBetween(rate / getReferenceRate(report.workerId()), 1, 1 / length), busyMs);
   }
 
-  /** Sets the mean rate to use until measurements on ordinary texts replace it. */
+  /** Sets the result of {@link #getMeanRate} until measurements on ordinary texts replace it. */
   public void restoreMeanRate(double savedRate) {
 
-    priorRate = savedRate;
-    meanReferenceRate = savedRate;
+    // A standby has measured the slowdown of long texts too, which savedRate already includes.
+    meanReferenceRate = savedRate / Math.min(1, textSpeedup.getMean());
+    priorRate = meanReferenceRate;
   }
 
   /** Returns the rate to plan with: on reference texts, or on the current ones if that is lower. */

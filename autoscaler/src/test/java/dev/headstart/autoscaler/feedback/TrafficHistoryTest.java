@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrafficHistoryTest {
   private static final double MAX_RISE = 160_000;
@@ -87,9 +86,6 @@ class TrafficHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A rise is recorded at its offered rate, also above the ceiling",
-      withExceptions = AssertionError.class)
   void coversNoMoreAfterBackfillsAboveTheCeilingThanAfterRisesToIt() {
     assertThat(estimateRiseAfterBackfills(3_000_000))
         .isLessThan(1.2 * new TrafficHistoryTest().estimateRiseAfterBackfills(600_000));

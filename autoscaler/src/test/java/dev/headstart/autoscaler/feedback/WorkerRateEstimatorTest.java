@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The effect of text length on a fleet of 40 hot workers and one warm worker. */
 class WorkerRateEstimatorTest {
@@ -99,9 +98,6 @@ class WorkerRateEstimatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The saved rate includes the slowdown of long texts, which is applied again",
-      withExceptions = AssertionError.class)
   void standbyThatMeasuredLongTextsRestoresTheSavedRate() {
     reportSeconds(30, 40, 250, 315);
     double savedRate = estimator.getMeanRate();

@@ -68,7 +68,7 @@ final class ReadinessCheck {
       addReason(
           Code.LAUNCHES_FAILING,
           fleet.recentLaunchFailures()
-              + " launches or resumes have failed. The latest error: "
+              + " launches, resumes or suspensions have failed. The latest error: "
               + fleet.lastLaunchError());
     }
   }

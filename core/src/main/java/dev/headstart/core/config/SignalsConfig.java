@@ -101,6 +101,16 @@ public record SignalsConfig(
     return cancelEvents.containsKey(name) ? EventAction.CANCEL : EventAction.IGNORE;
   }
 
+  /**
+   * Returns whether {@code ignored_events} covers {@code name}, so that it has no effect at all.
+   */
+  public boolean isEventIgnored(String name) {
+    return ignoredEvents.contains(name)
+        || (getEventAction(name) == EventAction.IGNORE
+            && Stream.of(MatchEventType.values())
+                .noneMatch(type -> type.getWireName().equals(name)));
+  }
+
   /** Throws {@link InvalidInputException} unless {@code name} is standard or configured. */
   public void checkEventName(String name) {
     Set<String> names = new TreeSet<>(warningEvents);

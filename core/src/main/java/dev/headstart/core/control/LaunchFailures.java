@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An agent's launches and resumes that have failed recently, since its last successful one, or
- * whose call is being retried.
+ * whose call is being retried, and its suspensions that have failed for minutes.
  *
  * @param lastError null if {@code count} is 0
  */

@@ -2,6 +2,7 @@ package dev.headstart.system.worker;
 
 import static dev.headstart.system.worker.WorkerTestbed.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.headstart.core.Json;
 import dev.headstart.core.config.ConfigLoader;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs examples/ec2 with boto3 against {@link MockEc2}. */
 @Tag("long")
@@ -106,8 +106,9 @@ class Ec2ExampleTest {
       provider.launchInstances(instanceIds);
       assertThat(ec2.countMachines("running")).isEqualTo(3);
       ec2.setMachinesHidden(true);
-      provider.launchInstances(instanceIds);
-      assertThat(ec2.countMachines("running")).isEqualTo(6);
+      // Another group of ids has another token.
+      provider.launchInstances(instanceIds.subList(0, 2));
+      assertThat(ec2.countMachines("running")).isEqualTo(5);
 
       ec2.setMachinesHidden(false);
       waitUntil(
@@ -119,9 +120,6 @@ class Ec2ExampleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each launch call has a new ClientToken",
-      withExceptions = AssertionError.class)
   void repeatedLaunchCreatesNoSecondMachineBeforeTheFirstIsListed() throws Exception {
     try (MockEc2 ec2 = new MockEc2((machine, event) -> {})) {
       CommandProvider provider = new CommandProvider(createConfig(ec2).provisioner());
@@ -131,6 +129,20 @@ class Ec2ExampleTest {
       provider.launchInstances(List.of("ec2--w0"));
 
       assertThat(ec2.countMachines("running")).isOne();
+    }
+  }
+
+  @Test
+  void halvedRetryOfALaunchWithoutAResponseCreatesNoSecondMachine() throws Exception {
+    List<String> instanceIds = List.of("ec2--w0", "ec2--w1");
+    try (MockEc2 ec2 = new MockEc2((machine, event) -> {})) {
+      CommandProvider provider = new CommandProvider(createConfig(ec2).provisioner());
+      ec2.dropLaunchResponses(2);
+      assertThatIOException().isThrownBy(() -> provider.launchInstances(instanceIds));
+
+      provider.launchInstances(instanceIds.subList(0, 1));
+
+      assertThat(ec2.countMachines("running")).isEqualTo(2);
     }
   }
 

@@ -176,7 +176,7 @@ public final class AgentCore {
         fence.position(),
         rejectedCommands,
         workers.values().stream()
-            .map(ManagedWorker::getRetriedLaunch)
+            .map(worker -> worker.getRetriedLaunch(nowMs))
             .reduce(health.getLaunchFailures(nowMs), LaunchFailures::plus),
         getWorkerReports());
   }

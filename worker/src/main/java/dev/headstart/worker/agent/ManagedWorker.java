@@ -33,6 +33,9 @@ final class ManagedWorker {
   /** A launch that fails for this long is given up, so that another agent can take it. */
   static final long LAUNCH_RETRY_TIMEOUT_MS = 10_000;
 
+  /** A cloud may refuse to hibernate a machine in the first minutes after its launch. */
+  static final long SUSPEND_FAILURE_REPORT_MS = 300_000;
+
   private static final long TERMINATE_RETRY_MS = 1_000;
 
   /** Half of what the controller's resume timeout adds to twice the resume delay. */
@@ -112,10 +115,14 @@ final class ManagedWorker {
     return new WorkerReport(workerId, state, scored, unavailable);
   }
 
-  /** Returns one failure while the call that launches or resumes this worker is being retried. */
-  LaunchFailures getRetriedLaunch() {
+  /** Returns one failure while a launch, a resume or an overdue suspension is being retried. */
+  LaunchFailures getRetriedLaunch(long nowMs) {
     return call.findAttemptFailure()
-        .filter(failure -> isActivating())
+        .filter(
+            failure ->
+                isActivating()
+                    || (state == WorkerState.SUSPENDING
+                        && call.hasFailedFor(SUSPEND_FAILURE_REPORT_MS, nowMs)))
         .map(failure -> new LaunchFailures(1, failure.message()))
         .orElse(LaunchFailures.NONE);
   }

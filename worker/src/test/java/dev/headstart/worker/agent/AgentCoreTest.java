@@ -302,6 +302,18 @@ class AgentCoreTest implements FenceStore {
   }
 
   @Test
+  void reportsASuspensionThatKeepsFailing() {
+    startCloudWorkers(HOT);
+    driver.retriedCalls.add("suspend");
+    sendCommand(1, 2, WARM);
+    advanceTime(ManagedWorker.SUSPEND_FAILURE_REPORT_MS - 1000);
+    assertThat(getLaunchFailures()).isEqualTo(LaunchFailures.NONE);
+
+    advanceTime(2000);
+    assertThat(getLaunchFailures()).isEqualTo(new LaunchFailures(1, "no capacity"));
+  }
+
+  @Test
   void givesNoTasksToAMachineThatIsStillStopping() {
     startCloudWorkers(HOT, HOT);
     sendCommand(1, 2, WARM, HOT);

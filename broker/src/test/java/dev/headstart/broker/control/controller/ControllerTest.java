@@ -566,12 +566,12 @@ class ControllerTest {
     assertThat(harness.update.phase()).isEqualTo(Phase.QUIET);
   }
 
-  @Test
-  @ExpectedToFail(value = "Any event counts as a live match", withExceptions = AssertionError.class)
-  void launchesNothingForAnIgnoredEventInAnIdleCluster() {
+  @ParameterizedTest
+  @ValueSource(strings = {"[heartbeat]", "['*']"})
+  void launchesNothingForAnIgnoredEventInAnIdleCluster(String ignoredEvents) {
     harness =
         new ControllerHarness(
-            ControllerHarness.CONFIG.with("autoscaler.signals.ignored_events", "[heartbeat]"));
+            ControllerHarness.CONFIG.with("autoscaler.signals.ignored_events", ignoredEvents));
     long coldStarts = buildReserve();
     harness.offeredPerInterval = 0;
     harness.advanceTime(1_500_000);
