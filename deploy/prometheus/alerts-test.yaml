@@ -39,18 +39,24 @@ tests:
           - exp_labels: {severity: critical, reason: capacity}
             exp_annotations:
               summary: Ingress is refusing messages with reason capacity.
-  - name: a restarted broker's unknown latency does not hide a missed deadline
-    interval: 5s
+  - name: messages that were late between two scrapes miss the deadline
+    interval: 15s
     input_series:
-      - {series: 'headstart_cluster_latency_p99_seconds{instance="a"}', values: NaN NaN}
-      - {series: 'headstart_cluster_latency_p99_seconds{instance="b"}', values: 2.5 2.5}
+      - {series: 'headstart_cluster_latency_p99_seconds{instance="a"}', values: 0.1x8}
+      - {series: 'headstart_scoring_latency_seconds_count{instance="a"}', values: 0+1000x8}
+      - {series: 'headstart_scoring_on_time_messages_total{instance="a"}', values: 0+1000x6 6900 7900}
+      - {series: 'headstart_scoring_latency_seconds_count{instance="b"}', values: 0x8}
+      - {series: 'headstart_scoring_on_time_messages_total{instance="b"}', values: 0x8}
     alert_rule_test:
-      - eval_time: 5s
+      - eval_time: 90s
+        alertname: HeadstartDeadlineMissed
+        exp_alerts: []
+      - eval_time: 120s
         alertname: HeadstartDeadlineMissed
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations:
-              summary: The p99 from admission to score is above 2 s.
+              summary: Over 1% of the messages missed the deadline.
   - name: the readiness verdict fires with its reason
     interval: 10s
     input_series:

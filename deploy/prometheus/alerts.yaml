@@ -46,10 +46,15 @@ groups:
         annotations:
           summary: No controller is acting, so the fleet does not scale.
       - alert: HeadstartDeadlineMissed
-        expr: max(headstart_cluster_latency_p99_seconds) > 2
+        # The range must hold two scrapes. The shorter one finds a brief stall sooner.
+        expr: >
+          sum(increase(headstart_scoring_on_time_messages_total[1m]))
+          < 0.99 * sum(increase(headstart_scoring_latency_seconds_count[1m]))
+          or sum(increase(headstart_scoring_on_time_messages_total[150s]))
+          < 0.99 * sum(increase(headstart_scoring_latency_seconds_count[150s]))
         labels: {severity: critical}
         annotations:
-          summary: The p99 from admission to score is above 2 s.
+          summary: Over 1% of the messages missed the deadline.
       - alert: HeadstartScoringStalled
         expr: >
           max(headstart_cluster_backlog_messages) > 0

@@ -157,6 +157,11 @@ final class SamplingGate implements IngressGate {
   }
 
   @Override
+  public void recordObservation(Map<String, ? extends Number> countsByMatch) {
+    history.recordObservation(countsByMatch);
+  }
+
+  @Override
   public void recordRetry(BatchId id, Map<String, Integer> countsByMatch, long ageMs) {
     history.recordRetry(id.producer(), id.sequence(), countsByMatch, ageMs);
   }

@@ -68,6 +68,11 @@ public final class BatchHistory {
     return save.thenRun(() -> noticeSender.accept(notice));
   }
 
+  /** Records messages that a shadow cluster has refused or admitted. */
+  public void recordObservation(Map<String, ? extends Number> countsByMatch) {
+    recorder.addOffer(countsByMatch);
+  }
+
   /** Records an attempt that began {@code ageMs} after the batch's first one. */
   public void recordRetry(
       String producer, long sequence, Map<String, Integer> countsByMatch, long ageMs) {

@@ -111,6 +111,10 @@ public final class HistoryRecorder {
             getCounts(match).refused.merge(reason, Math.round(count.doubleValue()), Long::sum));
   }
 
+  synchronized void addOffer(Map<String, ? extends Number> messageCountsByMatch) {
+    messageCountsByMatch.forEach((match, count) -> getCounts(match).offered += count.doubleValue());
+  }
+
   /** Notes an acknowledgement that came after a refusal, or after a long wait. */
   public void addSave(Map<String, Integer> messageCountsByMatch, boolean wasRefused, long waitMs) {
     if (wasRefused) {
@@ -204,7 +208,8 @@ public final class HistoryRecorder {
    * or a wait.
    *
    * @param controlState present on the controller's broker
-   * @param simulatedLatencyMs null unless this is a shadow cluster
+   * @param simulatedLatencyMs null unless this is a shadow cluster, which counts its offers
+   *     exactly, through {@link #addOffer}
    */
   public void finishInterval(
       TrafficDigest digest,
@@ -226,7 +231,7 @@ public final class HistoryRecorder {
       detectPause(nowMs);
       lastIntervalMs = nowMs;
       digest.matches().stream()
-          .filter(match -> match.messageCount() > 0)
+          .filter(match -> simulatedLatencyMs == null && match.messageCount() > 0)
           .forEach(match -> getCounts(match.match()).offered += match.messageCount());
       if (endsSecond || countsByMatch.values().stream().anyMatch(Counts::isUrgent)) {
         addControlNote(sample, controlState.orElse(null));

@@ -150,15 +150,21 @@ final class BatchWriter {
       if (!isReported) {
         gate.sampleBatch(batch);
       }
-      var unused =
-          gate.admitBatch(batch)
-              .map(
-                  refusal ->
-                      refusals.countRefusal(
-                          id.producer(),
-                          id.sequence(),
-                          refusal.reason(),
-                          batch.getMessageCountsByMatch()));
+      Map<String, Integer> counts = batch.getMessageCountsByMatch();
+      boolean isLarge = gate.isLargeBatch(batch);
+      Optional<Refusal> refusal = isLarge ? gate.admitLargeBatch(batch) : gate.admitBatch(batch);
+      if (refusal.isEmpty()
+          && isLarge
+          && !pacedAppender.observeParts(counts, waitMs -> gate.recordSave(id, counts, waitMs))) {
+        refusal = Optional.of(SECOND_LARGE_BATCH_REFUSAL);
+      }
+      if (refusal.isPresent() || !isLarge) {
+        gate.recordObservation(counts);
+      }
+      if (refusal.isPresent()) {
+        var unused =
+            refusals.countRefusal(id.producer(), id.sequence(), refusal.get().reason(), counts);
+      }
     }
   }
 

@@ -45,6 +45,9 @@ public interface IngressGate {
       Refusal.Reason reason,
       Map<String, ? extends Number> countsByMatch);
 
+  /** Called in a shadow cluster for the messages that it refuses, or would save now. */
+  void recordObservation(Map<String, ? extends Number> countsByMatch);
+
   /** Called for each attempt that begins {@code ageMs} after the first one, at any broker. */
   void recordRetry(BatchId id, Map<String, Integer> countsByMatch, long ageMs);
 

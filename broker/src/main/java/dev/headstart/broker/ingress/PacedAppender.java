@@ -5,12 +5,15 @@ import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardService;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -73,6 +76,46 @@ final class PacedAppender {
     return CompletableFuture.completedFuture(new Attempt(id, blocks, clockNs.getAsLong()))
         .thenCompose(attempt -> appendPart(attempt, 0))
         .whenComplete((result, failure) -> attemptPermits.release());
+  }
+
+  /**
+   * Admits a large batch in parts without saving it, as a shadow cluster does, and then passes its
+   * wait in milliseconds to {@code listener}. Returns false if too many batches are waiting.
+   */
+  boolean observeParts(Map<String, Integer> countsByMatch, LongConsumer listener) {
+    if (!attemptPermits.tryAcquire()) {
+      return false;
+    }
+    long startNs = clockNs.getAsLong();
+    observeNextPart(
+        new HashMap<>(countsByMatch),
+        () -> {
+          attemptPermits.release();
+          listener.accept(TimeUnit.NANOSECONDS.toMillis(clockNs.getAsLong() - startNs));
+        });
+    return true;
+  }
+
+  private void observeNextPart(Map<String, Integer> remainingCounts, Runnable onCompletion) {
+    long remainingCount = remainingCounts.values().stream().mapToLong(count -> count).sum();
+    if (remainingCount == 0) {
+      onCompletion.run();
+      return;
+    }
+    long admittedCount = gate.admitPart((int) remainingCount);
+    Map<String, Integer> part = new HashMap<>();
+    for (Map.Entry<String, Integer> entry : remainingCounts.entrySet()) {
+      int count =
+          admittedCount == 0 ? 0 : (int) (admittedCount * entry.getValue() / remainingCount);
+      admittedCount -= count;
+      remainingCount -= entry.getValue();
+      entry.setValue(entry.getValue() - count);
+      if (count > 0) {
+        part.put(entry.getKey(), count);
+      }
+    }
+    gate.recordObservation(part);
+    POLL_EXECUTOR.execute(() -> observeNextPart(remainingCounts, onCompletion));
   }
 
   /** Each part registers the batch again, so the home shard remembers it as long as the others. */

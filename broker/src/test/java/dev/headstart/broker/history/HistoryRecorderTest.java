@@ -85,6 +85,16 @@ class HistoryRecorderTest implements HistoryStore {
   }
 
   @Test
+  void shadowClusterCountsItsOffersWithoutTheDigest() {
+    recorder.addOffer(Map.of("m70", 3));
+    timeMs += 1000;
+    recorder.finishInterval(
+        new TrafficDigest("0", 250, List.of()), () -> null, Optional.empty(), 100L);
+
+    assertThat(records.get(0).get(0).traffic().get(0).offered()).isEqualTo(3);
+  }
+
+  @Test
   void omitsItsOwnPauseFromAWait() {
     timeMs += 10_000;
     recorder.addSave(Map.of("m1", 100), false, 10_500);

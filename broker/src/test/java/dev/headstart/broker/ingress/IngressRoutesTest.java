@@ -49,6 +49,7 @@ class IngressRoutesTest implements IngressGate {
   private final List<Long> retryAgesMs = new CopyOnWriteArrayList<>();
   private final AtomicInteger notedRefusalCount = new AtomicInteger();
   private volatile CompletableFuture<Void> refusalNote = CompletableFuture.completedFuture(null);
+  private final AtomicInteger observedCount = new AtomicInteger();
   private final AtomicInteger partRoom = new AtomicInteger();
   private final AtomicInteger refundedCount = new AtomicInteger();
   private volatile Optional<Refusal> refusal = Optional.empty();
@@ -101,6 +102,11 @@ class IngressRoutesTest implements IngressGate {
       Map<String, ? extends Number> countsByMatch) {
     notedRefusalCount.incrementAndGet();
     return refusalNote;
+  }
+
+  @Override
+  public void recordObservation(Map<String, ? extends Number> countsByMatch) {
+    countsByMatch.values().forEach(count -> observedCount.addAndGet(count.intValue()));
   }
 
   @Override
@@ -170,6 +176,28 @@ class IngressRoutesTest implements IngressGate {
                   .statusCode())
           .isEqualTo(202);
       assertThat(sampledCount).hasValue(0);
+      assertThat(observedCount).hasValue(20);
+    }
+  }
+
+  @Test
+  void shadowClusterAdmitsALargeBatchInParts() throws Exception {
+    byte[] body = "{\"match\":\"m1\",\"text\":\"goal\"}\n".repeat(1000).getBytes(UTF_8);
+    try (TestServer shadow = new TestServer(HeadstartConfig.DEFAULTS)) {
+      IngressRoutes.registerRoutes(
+          shadow.router,
+          HeadstartConfig.DEFAULTS.with("cluster.shadow", "true"),
+          shards,
+          this,
+          shadow.meters);
+      partRoom.set(5);
+
+      assertThat(shadow.sendPut("/v1/producers/p/batches/1", body).statusCode()).isEqualTo(202);
+      assertThat(observedCount).hasValue(5);
+
+      partRoom.set(1000);
+      TestServer.waitUntil(() -> waitsMs.size() == 1);
+      assertThat(observedCount).hasValue(1000);
     }
   }
 

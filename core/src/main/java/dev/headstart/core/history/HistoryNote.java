@@ -34,7 +34,8 @@ public record HistoryNote(
   /**
    * One match's messages at this broker's ingress.
    *
-   * @param offered what the detectors saw, including a retry from another broker
+   * @param offered what the detectors saw, including a retry from another broker. In a shadow
+   *     cluster it is the count at ingress.
    * @param refused the messages of the batches whose first attempt got 429
    * @param readmitted the messages of the batches that were saved after such an attempt
    * @param countsByWaitMs the other messages whose acknowledgement took at least 300 ms

@@ -333,9 +333,8 @@ public final class RangeReport {
                 second,
                 traffic.countRefused() - traffic.offered(),
                 cohort -> true);
-      } else {
-        addDelayedSaves(second, traffic);
       }
+      addDelayedSaves(second, traffic);
     }
     for (ClusterStatus.Event event : note.events()) {
       if (isInRange(toSecond(event.timeMs())) && seenItems.add(event)) {
