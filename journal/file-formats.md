@@ -62,6 +62,7 @@ list of commands. An idle shard gets an entry at the start of each second. An en
 | 6 | Append a part | first index (4) and total count (4) of the block, then as Append |
 | 8 | Register and append | as Append |
 | 7 | Scores | first offset (8), list of 32-bit floats, models. Earlier versions have type 3, without models. |
+| 13 | Delayed append | the Unix time of the batch's arrival (8), then a command of type 2, 6 or 8 |
 | 12 | Add notes | a history record's payload |
 | 5 | Set retention | milliseconds (8), or 0 for the configured value; term (8) and sequence (8), of which the highest wins. Version 2 has type 4, without the last two. |
 
@@ -70,7 +71,7 @@ list of commands. An idle shard gets an entry at the start of each second. An en
 A snapshot is a checkpoint and the lengths of the segment files. The checkpoint holds the format version
 (1 byte), both clocks, the retention set at run time, the registered batches, the appended batches, the keys,
 up to eight offset ranges per match (a `match` filter skips the rest),
-for each log an index with one entry per 512 KiB, from version 4 the Unix time and the series' open second, and from version 5 the outages and expiry marks. A restart loads the checkpoint and replays the later
+for each log an index with one entry per 512 KiB, from version 4 the Unix time and the series' open second, and from version 5 the outages, the expiry marks and the arrival times of unscored messages. A restart loads the checkpoint and replays the later
 log entries. Of the segment files, it reads only the archived producers.
 
 ## The data directory

@@ -16,5 +16,5 @@ a 429, or was paced as a large batch, started at zero.
 | **Use each chunk's stored Unix time, and send the arrival time with the append** | Built. The leader keeps arrival times in memory. |
 
 `p99_ms` stays on the log clock, because admission derives its queue budget from it, and counting refusals there would shrink the budget
-and cause more of them. Still unseen: attempts that a producer made at other brokers, and the wait before the log if the leader changes
-between a message's commit and its score's.
+and cause more of them. Still unseen: attempts that a producer made at other brokers. The arrival time
+[later moved into the log](leader-change-hid-late-messages.md).

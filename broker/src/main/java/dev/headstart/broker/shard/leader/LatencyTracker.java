@@ -1,13 +1,9 @@
 package dev.headstart.broker.shard.leader;
 
-import dev.headstart.broker.shard.BatchId;
 import dev.headstart.core.record.SegmentRecord;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -28,32 +24,18 @@ public final class LatencyTracker {
   private Histogram previousWindow = new Histogram(SIGNIFICANT_DIGITS);
   private Histogram currentWindow = new Histogram(SIGNIFICANT_DIGITS);
   private final LatencyMeters meters;
-  private final Map<BatchId, Long> arrivalTimesByBatch = new HashMap<>();
-  private final NavigableMap<Long, Long> arrivalTimesByEndOffset = new TreeMap<>();
+  private final LongUnaryOperator arrivalTimeMsByOffset;
   private long currentWindowIndex;
   private long lateCount;
 
-  public LatencyTracker(LatencyMeters meters) {
+  /** {@code arrivalTimeMsByOffset} gives {@code Long.MAX_VALUE} for a message that did not wait. */
+  public LatencyTracker(LatencyMeters meters, LongUnaryOperator arrivalTimeMsByOffset) {
+    this.arrivalTimeMsByOffset = arrivalTimeMsByOffset;
     this.meters = meters;
   }
 
   synchronized long getLateCount() {
     return lateCount;
-  }
-
-  synchronized void beginAppend(BatchId batch, long arrivalTimeMs) {
-    arrivalTimesByBatch.merge(batch, arrivalTimeMs, Math::min);
-  }
-
-  synchronized void recordChunk(BatchId batch, long endOffset) {
-    Long arrivalTimeMs = arrivalTimesByBatch.get(batch);
-    if (arrivalTimeMs != null) {
-      arrivalTimesByEndOffset.put(endOffset, arrivalTimeMs);
-    }
-  }
-
-  synchronized void endAppend(BatchId batch) {
-    arrivalTimesByBatch.remove(batch);
   }
 
   /**
@@ -72,7 +54,6 @@ public final class LatencyTracker {
       long latencyMs = Math.max(logLatencyMs, measureDelayMs(admission, timeMs));
       meters.recordMessages(latencyMs, admission.messageCount());
       lateCount += meters.isOnTime(latencyMs) ? 0 : admission.messageCount();
-      arrivalTimesByEndOffset.headMap(admission.endOffset(), true).clear();
     }
   }
 
@@ -83,8 +64,7 @@ public final class LatencyTracker {
     }
     return timeMs
         - Math.min(
-            admission.timeMs(),
-            arrivalTimesByEndOffset.getOrDefault(admission.endOffset(), Long.MAX_VALUE));
+            admission.timeMs(), arrivalTimeMsByOffset.applyAsLong(admission.endOffset() - 1));
   }
 
   /** Returns the latencies, in milliseconds, of the current window and the one before it. */

@@ -1,7 +1,6 @@
 package dev.headstart.broker.shard.leader;
 
 import dev.headstart.broker.rpc.ClusterTimeSource;
-import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardStatistics;
@@ -23,6 +22,9 @@ import org.HdrHistogram.Histogram;
 
 /** The work of a shard's leader during one term. Thread-safe; no method blocks. */
 public final class ShardLeader implements AutoCloseable {
+  /** A shorter wait before the log is not measured. */
+  private static final long MIN_STORED_WAIT_MS = 10;
+
   private final ReplicatedGroup group;
   private final ShardState state;
   private final StorageConfig config;
@@ -97,34 +99,27 @@ public final class ShardLeader implements AutoCloseable {
   }
 
   /** Returns the command's result after its commit. After a failure the outcome is unknown. */
-  public CompletableFuture<Registration> submit(ShardCommand command) {
+  public CompletableFuture<Registration> submit(ShardCommand proposal) {
+    ShardCommand command =
+        proposal instanceof ShardCommand.DelayedAppend delayed ? delayed.append() : proposal;
     if (command instanceof ShardCommand.Register register) {
-      return registrations.proposeOnce(register.batch(), () -> batcher.submit(command));
+      return registrations.proposeOnce(register.batch(), () -> batcher.submit(proposal));
     } else if (command instanceof ShardCommand.Append append) {
-      return appends.proposeOnce(append.batch(), () -> batcher.submit(command));
+      return appends.proposeOnce(append.batch(), () -> batcher.submit(proposal));
     } else if (command instanceof ShardCommand.RegisterAndAppend both) {
-      return registeredAppends.proposeOnce(both.append().batch(), () -> batcher.submit(command));
+      return registeredAppends.proposeOnce(both.append().batch(), () -> batcher.submit(proposal));
     }
-    return batcher.submit(command);
+    return batcher.submit(proposal);
   }
 
   /**
    * Like {@link #submit}, for messages that have waited since the Unix time {@code arrivalTimeMs}.
    */
   public CompletableFuture<Registration> submitAppend(ShardCommand command, long arrivalTimeMs) {
-    BatchId batch =
-        command instanceof ShardCommand.RegisterAndAppend both
-            ? both.append().batch()
-            : command instanceof ShardCommand.Append append
-                ? append.batch()
-                : ((ShardCommand.AppendPart) command).batch();
-    latency.beginAppend(batch, arrivalTimeMs);
-    return submit(command).whenComplete((result, failure) -> latency.endAppend(batch));
-  }
-
-  /** Must be called for each chunk that an entry adds, which ends at {@code endOffset}. */
-  public void onChunkAppended(BatchId batch, long endOffset) {
-    latency.recordChunk(batch, endOffset);
+    return submit(
+        clusterTimeMs.getAsLong() - arrivalTimeMs < MIN_STORED_WAIT_MS
+            ? command
+            : new ShardCommand.DelayedAppend(arrivalTimeMs, command));
   }
 
   public Optional<StateLimit> reserveKeys(String producer, long requestId, List<MessageKey> keys) {

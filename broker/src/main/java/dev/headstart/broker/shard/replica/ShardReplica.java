@@ -95,11 +95,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
     maintainer.awaitCacheSpace();
     lastApplyNs = System.nanoTime();
     long previousScoredCount = state.getScoredCount();
-    List<Registration> results =
-        state.apply(
-            LogEntry.decode(entry),
-            (batch, endOffset) ->
-                findLeader().ifPresent(current -> current.onChunkAppended(batch, endOffset)));
+    List<Registration> results = state.apply(LogEntry.decode(entry));
     scorer.onEntryApplied();
     findLeader().ifPresent(ShardLeader::onEntryApplied);
     seriesReader.onEntryApplied();
@@ -124,7 +120,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
             state,
             dependencies.config(),
             scorer,
-            new LatencyTracker(dependencies.latencyMeters()),
+            new LatencyTracker(dependencies.latencyMeters(), state::getArrivalTimeMs),
             dependencies.oldestCommitAgeMs(),
             dependencies.clusterTimeMs(),
             lastApplyNs);

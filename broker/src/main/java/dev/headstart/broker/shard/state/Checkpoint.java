@@ -15,6 +15,7 @@ import java.util.List;
  * @param matchIndex empty in version 2
  * @param series empty before version 4
  * @param expiry empty before version 5
+ * @param arrivals empty before version 5
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Checkpoint(
@@ -29,7 +30,8 @@ record Checkpoint(
     List<byte[]> logIndexes,
     long timeMs,
     byte[] series,
-    byte[] expiry) {
+    byte[] expiry,
+    List<ArrivalTimes.OffsetArrival> arrivals) {
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 5;
 
@@ -53,7 +55,8 @@ record Checkpoint(
             : reader.readList(BinaryReader::readBytes),
         version < 4 ? SegmentRecord.NO_TIME : reader.readLong(),
         version < 4 ? new byte[0] : reader.readBytes(),
-        version < 5 ? new byte[0] : reader.readBytes());
+        version < 5 ? new byte[0] : reader.readBytes(),
+        version < 5 ? List.of() : reader.readList(ArrivalTimes.OffsetArrival::readFrom));
   }
 
   byte[] encode() {
@@ -71,6 +74,7 @@ record Checkpoint(
     writer.writeLong(timeMs);
     writer.writeBytes(series);
     writer.writeBytes(expiry);
+    writer.writeList(arrivals, ArrivalTimes.OffsetArrival::writeTo);
     return writer.toByteArray();
   }
 }

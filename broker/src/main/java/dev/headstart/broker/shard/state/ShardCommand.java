@@ -18,6 +18,12 @@ public sealed interface ShardCommand {
 
   static ShardCommand readFrom(BinaryReader reader) {
     int type = reader.readByte();
+    return type == DelayedAppend.TYPE
+        ? new DelayedAppend(reader.readLong(), readFields(reader.readByte(), reader))
+        : readFields(type, reader);
+  }
+
+  private static ShardCommand readFields(int type, BinaryReader reader) {
     return switch (type) {
       case Register.TYPE -> new Register(BatchCodec.readBatch(reader));
       case Append.TYPE ->
@@ -132,6 +138,26 @@ public sealed interface ShardCommand {
     @Override
     public int getEncodedBytes() {
       return 2 * Integer.BYTES + new Append(batch, chunks).getEncodedBytes();
+    }
+  }
+
+  /**
+   * One of the commands that append, for a batch that first reached a broker at the Unix time
+   * {@code arrivalTimeMs}. Any leader can then measure its latency.
+   */
+  record DelayedAppend(long arrivalTimeMs, ShardCommand append) implements ShardCommand {
+    private static final int TYPE = 13;
+
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeLong(arrivalTimeMs);
+      append.writeTo(writer);
+    }
+
+    @Override
+    public int getEncodedBytes() {
+      return Byte.BYTES + Long.BYTES + append.getEncodedBytes();
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.headstart.broker.shard.state;
 
-import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
@@ -16,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -55,6 +53,7 @@ public final class ShardState {
   private final List<SegmentLog> logs;
   private final MessageScanner scanner;
   private final ScoreApplier scoreApplier;
+  private final ArrivalTimes arrivalTimes = new ArrivalTimes();
   private final ExpiryClock recordClock = new ExpiryClock();
 
   /** Stops with the producer clock, because any shard's outage keeps a key's messages away. */
@@ -100,6 +99,11 @@ public final class ShardState {
       retention = checkpoint.retention();
       series.restore(checkpoint.series());
       restoreExpiry(checkpoint.expiry());
+      checkpoint
+          .arrivals()
+          .forEach(
+              range ->
+                  arrivalTimes.addRange(range.firstOffset(), range.endOffset(), range.timeMs()));
       checkpoint.registeredBatches().forEach(registeredBatches::putRow);
       checkpoint.appendedBatches().forEach(appendedBatches::putRow);
       checkpoint.incompleteBlocks().forEach(appender::putRow);
@@ -118,18 +122,13 @@ public final class ShardState {
    * a backlog that exceeds the cache, and to find an archived producer.
    */
   public List<Registration> apply(LogEntry entry) throws IOException {
-    return apply(entry, (batch, endOffset) -> {});
-  }
-
-  /** Also passes the batch and the end offset of each appended chunk to {@code chunkListener}. */
-  public List<Registration> apply(LogEntry entry, ObjLongConsumer<BatchId> chunkListener)
-      throws IOException {
+    arrivalTimes.removeThrough(getScoredCount());
     advanceClocks(entry);
     long seriesRetentionMs = getSeriesRetentionMs(entry.settings());
     series.setRollPolicy(createRollPolicy(entry.settings(), seriesRetentionMs));
     List<Registration> results = new ArrayList<>(entry.commands().size());
     for (ShardCommand command : entry.commands()) {
-      results.add(applyCommand(command, entry, chunkListener));
+      results.add(applyCommand(command, entry));
     }
     boolean hasBacklog = getScoredCount() < getAdmittedCount();
     oldestUnscoredClockMs = hasBacklog ? scanner.peekClockMs() : Long.MAX_VALUE;
@@ -159,7 +158,8 @@ public final class ShardState {
             logs.stream().map(SegmentLog::encodeIndex).toList(),
             timeMs,
             series.encode(),
-            encodeExpiry());
+            encodeExpiry(),
+            arrivalTimes.copyRanges());
     List<StateSnapshot.FilePrefix> files =
         logs.stream().flatMap(log -> log.listFilesForSnapshot().stream()).toList();
     return () -> new StateSnapshot(checkpoint.encode(), files);
@@ -181,6 +181,14 @@ public final class ShardState {
   /** Returns whether a block of {@code producer} is partly saved. Any thread may call it. */
   public boolean hasIncompleteBlock(String producer) {
     return appender.hasRow(producer);
+  }
+
+  /**
+   * Returns when the message at {@code offset} first reached a broker, or {@code Long.MAX_VALUE} if
+   * it did not wait, or was scored before the latest entry. Only the apply thread may call it.
+   */
+  public long getArrivalTimeMs(long offset) {
+    return arrivalTimes.getTimeMs(offset);
   }
 
   public KeyTable getKeys() {
@@ -303,9 +311,7 @@ public final class ShardState {
     }
   }
 
-  private Registration applyCommand(
-      ShardCommand command, LogEntry entry, ObjLongConsumer<BatchId> chunkListener)
-      throws IOException {
+  private Registration applyCommand(ShardCommand command, LogEntry entry) throws IOException {
     LogEntry.Settings settings = entry.settings();
     SegmentLog.RollPolicy policy = createRollPolicy(settings, getRetentionMs(settings));
     if (command instanceof ShardCommand.Register register) {
@@ -315,19 +321,22 @@ public final class ShardState {
           settings.maxProducers(),
           /* limitsRows= */ entry.outageMs() == LogEntry.NO_OUTAGE_TOTAL,
           /* replaceableThroughMs= */ Long.MIN_VALUE);
+    } else if (command instanceof ShardCommand.DelayedAppend delayed) {
+      long firstOffset = getAdmittedCount();
+      Registration registration = applyCommand(delayed.append(), entry);
+      arrivalTimes.addRange(firstOffset, getAdmittedCount(), delayed.arrivalTimeMs());
+      return registration;
     } else if (command instanceof ShardCommand.RegisterAndAppend both) {
       Registration registration =
-          applyCommand(new ShardCommand.Register(both.append().batch()), entry, chunkListener);
-      return !registration.isAccepted()
-              || applyCommand(both.append(), entry, chunkListener).isAccepted()
+          applyCommand(new ShardCommand.Register(both.append().batch()), entry);
+      return !registration.isAccepted() || applyCommand(both.append(), entry).isAccepted()
           ? registration
           : new Registration(Registration.Outcome.INCOMPLETE, registration.latestSequence());
     } else if (command instanceof ShardCommand.Append append) {
       return applyCommand(
           new ShardCommand.AppendPart(
               0, ShardBlock.countMessages(append.chunks()), append.batch(), append.chunks()),
-          entry,
-          chunkListener);
+          entry);
     } else if (command instanceof ShardCommand.AppendPart part) {
       return appender.appendPart(
           part,
@@ -335,11 +344,9 @@ public final class ShardState {
           entry.outageMs() == LogEntry.NO_OUTAGE_TOTAL
               ? Long.MIN_VALUE
               : producerClockMs - getStateRetentionMs(settings),
-          chunk -> {
-            messages.append(
-                chunk.messageCount(), clockMs, timeMs, chunk.compressedMessages(), policy);
-            chunkListener.accept(part.batch(), messages.getEndOffset());
-          });
+          chunk ->
+              messages.append(
+                  chunk.messageCount(), clockMs, timeMs, chunk.compressedMessages(), policy));
     } else if (command instanceof ShardCommand.Scores newScores
         && newScores.getEndOffset() <= getAdmittedCount()) {
       scoreApplier.applyScores(newScores, clockMs, timeMs, policy);

@@ -2,21 +2,20 @@ package dev.headstart.broker.shard.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.headstart.broker.shard.BatchId;
 import dev.headstart.core.record.SegmentRecord;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LatencyTrackerTest {
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final LatencyMeters latencyMeters =
       LatencyMeters.registerMeters(meters, Duration.ofSeconds(2));
-  private final LatencyTracker tracker = new LatencyTracker(latencyMeters);
+  private final LatencyTracker tracker =
+      new LatencyTracker(latencyMeters, offset -> Long.MAX_VALUE);
 
   @Test
   void countsScoredMessagesForTwoWindows() {
@@ -64,16 +63,9 @@ class LatencyTrackerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the memory of the leader that appended a batch has its arrival time",
-      withExceptions = AssertionError.class)
   void successorCountsTheWaitBeforeTheLog() {
-    BatchId batch = new BatchId("p", 1, 0);
-    tracker.beginAppend(batch, 0);
-    tracker.recordChunk(batch, 10);
-    tracker.endAppend(batch);
-
-    LatencyTracker successor = new LatencyTracker(latencyMeters);
+    LatencyTracker successor =
+        new LatencyTracker(latencyMeters, offset -> offset < 10 ? 0 : Long.MAX_VALUE);
     successor.addAdmission(10, 10, 1900, 1900);
     successor.recordScored(10, 2500, 2500);
 

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +59,23 @@ class ShardStateTest {
     replica.restart();
     assertThat(register(0, "a", 5, 1))
         .isEqualTo(new Registration(Registration.Outcome.CONFLICT, 9));
+  }
+
+  @Test
+  void keepsAnArrivalTimeThroughARestartUntilItsMessageIsScored() throws IOException {
+    apply(
+        2000,
+        createAppend("a", 1, List.of(GOAL)),
+        new ShardCommand.DelayedAppend(100, createAppend("b", 1, List.of(GOAL))));
+    replica.takeSnapshot();
+    apply(2100, new ShardCommand.DelayedAppend(200, createAppend("c", 1, List.of(GOAL))));
+    replica.restart();
+    apply(2500, createScores(0, 1, 1));
+
+    assertThat(LongStream.range(0, 3).map(replica.getState()::getArrivalTimeMs))
+        .containsExactly(Long.MAX_VALUE, 100L, 200L);
+    apply(2600);
+    assertThat(replica.getState().getArrivalTimeMs(1)).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
