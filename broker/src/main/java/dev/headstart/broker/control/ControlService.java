@@ -149,6 +149,11 @@ public final class ControlService implements AutoCloseable {
     return service;
   }
 
+  /** Call it after the last request, while the shards still run. */
+  public void saveHistory() {
+    history.saveLastCounts();
+  }
+
   public IngressGate getIngressGate() {
     return gate;
   }

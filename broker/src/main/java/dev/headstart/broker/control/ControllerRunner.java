@@ -260,7 +260,11 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
     shadowFleet.ifPresent(
         fleet ->
             controller.acceptAgentReport(
-                fleet.createReport(view.state(), view.epoch().orElseGet(group::getTerm), nowMs),
+                fleet.createReport(
+                    view.state(),
+                    view.epoch().orElseGet(group::getTerm),
+                    clusterTimeMs.getAsLong(),
+                    nowMs),
                 nowMs));
     List<LoadReport> reports = new ArrayList<>();
     brokerReports.drainTo(reports);

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes this broker's notes to the cluster's history. Notes wait in memory while it is
  * unavailable, so a broker that fails loses its unsaved ones: normally the counts of one interval,
- * except those of {@link #flushCounts}. Thread-safe; no method blocks.
+ * except those of {@link #flushCounts}. Thread-safe; only {@link #saveLastCounts} blocks.
  */
 public final class HistoryRecorder {
   /** The others are counted together, as in a digest. */
@@ -174,19 +174,24 @@ public final class HistoryRecorder {
       save = countsByMatch.isEmpty() ? findLastSave() : nextSave;
       // A note's time identifies it, and only finishInterval begins a new second.
       long nextStartMs = Math.max(startMs + 1, nowMs);
-      if (Math.abs(nowMs - lastFlushMs) >= MIN_FLUSH_INTERVAL_MS
-          && nextStartMs / 1000 == startMs / 1000
-          && unsavedNotes.size() < MAX_NOTES_PER_RECORD) {
+      boolean canFlush =
+          nextStartMs / 1000 == startMs / 1000 && unsavedNotes.size() < MAX_NOTES_PER_RECORD;
+      if (canFlush && Math.abs(nowMs - lastFlushMs) >= MIN_FLUSH_INTERVAL_MS) {
         addNote(null, List.of(), List.of());
         startMs = nextStartMs;
         lastFlushMs = nowMs;
-      } else if (!isFlushScheduled && !countsByMatch.isEmpty()) {
+      } else if (canFlush && !isFlushScheduled && !countsByMatch.isEmpty()) {
         isFlushScheduled = true;
         flushExecutor.execute(this::runScheduledFlush);
       }
     }
     saveNotes();
     return save.copy();
+  }
+
+  /** Stores the counts of a stopping broker. It blocks for up to half a second. */
+  public void saveLastCounts() {
+    flushCounts().completeOnTimeout(null, 500, TimeUnit.MILLISECONDS).join();
   }
 
   private CompletableFuture<Void> findLastSave() {
@@ -196,7 +201,7 @@ public final class HistoryRecorder {
   private void runScheduledFlush() {
     synchronized (this) {
       isFlushScheduled = false;
-      if (countsByMatch.values().stream().noneMatch(Counts::isUrgent)) {
+      if (countsByMatch.isEmpty()) {
         return;
       }
     }

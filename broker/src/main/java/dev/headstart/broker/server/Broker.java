@@ -117,6 +117,7 @@ public final class Broker implements AutoCloseable {
     replication.start();
     HealthRoutes.registerRoutes(router, readinessChecks);
     DashboardRoutes.registerRoutes(router);
+    resources.add(control::saveHistory);
     resources.add(HttpServer.start(config, address.port(), router, meters));
     resources.add(replication::handOverLeadership);
   }

@@ -95,6 +95,14 @@ class HistoryRecorderTest implements HistoryStore {
   }
 
   @Test
+  void stoppingBrokerStoresItsLastCounts() {
+    recorder.addRefusal(Refusal.Reason.CEILING, Map.of("m1", 3));
+    recorder.saveLastCounts();
+
+    assertThat(records.get(0).get(0).traffic().get(0).countRefused()).isEqualTo(3);
+  }
+
+  @Test
   void omitsItsOwnPauseFromAWait() {
     timeMs += 10_000;
     recorder.addSave(Map.of("m1", 100), false, 10_500);

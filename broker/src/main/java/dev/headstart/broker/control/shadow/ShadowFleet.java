@@ -33,7 +33,7 @@ public final class ShadowFleet {
   }
 
   /** Advances the workers, and reports them as an agent that has accepted {@code epoch}. */
-  public AgentReport createReport(ControlState state, long epoch, long nowMs) {
+  public AgentReport createReport(ControlState state, long epoch, long wallClockMs, long nowMs) {
     Map<String, Worker> next = new HashMap<>();
     List<WorkerReport> reports = new ArrayList<>();
     state
@@ -43,20 +43,10 @@ public final class ShadowFleet {
             (id, assignment) -> {
               WorkerIntent intent = assignment.intent();
               Worker known = workersById.get(id);
-              // Only a running controller launches workers, so those of an earlier term have
-              // started.
               Worker worker =
                   known != null
                       ? advanceWorker(known, intent, nowMs)
-                      : intent.launchPosition().term() < epoch
-                          ? new Worker(
-                              intent.target() == WorkerTarget.HOT
-                                  ? WorkerState.HOT
-                                  : WorkerState.WARM,
-                              nowMs)
-                          : new Worker(
-                              WorkerState.STARTING,
-                              nowMs + config.autoscaler().coldStart().toMillis());
+                      : adoptWorker(state, intent, wallClockMs, nowMs);
               next.put(id, worker);
               reports.add(
                   new WorkerReport(
@@ -74,6 +64,22 @@ public final class ShadowFleet {
         0,
         LaunchFailures.NONE,
         reports);
+  }
+
+  /** A restarted broker knows no worker, so a cold start counts from its replicated decision. */
+  private Worker adoptWorker(
+      ControlState state, WorkerIntent intent, long wallClockMs, long nowMs) {
+    long coldStartMs = config.autoscaler().coldStart().toMillis();
+    long remainingMs =
+        state.decisions().items().stream()
+            .filter(decision -> decision.index() == intent.launchPosition().index())
+            .mapToLong(decision -> coldStartMs - Math.max(0, wallClockMs - decision.timeMs()))
+            .findAny()
+            .orElse(0);
+    return remainingMs > 0
+        ? new Worker(WorkerState.STARTING, nowMs + remainingMs)
+        : new Worker(
+            intent.target() == WorkerTarget.HOT ? WorkerState.HOT : WorkerState.WARM, nowMs);
   }
 
   private Worker advanceWorker(Worker worker, WorkerIntent intent, long nowMs) {
