@@ -11,9 +11,11 @@
 The write is now also retried every 200 ms, through Netty's `forceFlush`. Then 55 responses completed, and none was truncated. A fixed send buffer was
 rejected, because it would limit every connection's throughput.
 
-**Still open with TLS.** Over HTTPS, 25 of 52 admitted responses were truncated in the same scenario, and none with four readers, which do not fill the budget.
-The cause is unknown. Flushing each slice separately did not help, and no test shows it yet.
+**The slices' futures failed with TLS:** 25 of 52 responses were still truncated, and flushing each slice separately did not help. A log of each
+connection showed that Netty's TLS handler completed none of them before the eviction. Progress is now the decrease of the socket's pending bytes.
 
-**Cost.** A client that takes 64 KiB a second keeps its share until `limits.idle_timeout`.
+**The idle timeout had the same mistake,** as an independent tester (a model) found: it cut a steady download after `limits.idle_timeout`. Progress restarts it too.
+
+**Cost.** A client that takes 64 KiB a second keeps its share until its response ends.
 
 **Tests.** `ResponseWriterTest`, and `ResponseBudgetTest`, which also requires the 503 that `UnreadResponseTest` only tolerates.

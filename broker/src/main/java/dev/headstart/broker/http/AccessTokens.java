@@ -1,5 +1,6 @@
 package dev.headstart.broker.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.InvalidInputException;
@@ -8,7 +9,6 @@ import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.security.Credentials;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -71,7 +71,7 @@ final class AccessTokens {
 
   /**
    * Returns the directory's present tokens. No file can block the revocation of another: an invalid
-   * one is skipped, and one that cannot be read keeps its token.
+   * or unreadable one keeps its previous rights, unless it no longer holds its token.
    */
   AccessTokens reloadFiles(Credentials credentials) {
     AccessTokens table = new AccessTokens();
@@ -83,9 +83,7 @@ final class AccessTokens {
         } catch (InvalidInputException e) {
           table.failures.add(e);
           Entry previous = entriesByFile.get(file);
-          if (previous != null
-              && e.getCause() instanceof FileSystemException
-              && !(e.getCause() instanceof NoSuchFileException)) {
+          if (previous != null && mayHoldToken(file, previous)) {
             table.addEntry(file, previous);
           }
         }
@@ -94,6 +92,16 @@ final class AccessTokens {
       throw UserFiles.createReadError(credentials.directory(), e);
     }
     return table;
+  }
+
+  private static boolean mayHoldToken(Path file, Entry entry) {
+    try {
+      // A token is ASCII, whatever the encoding of the other lines.
+      return Arrays.stream(Files.readString(file, ISO_8859_1).split("[^!-~]+"))
+          .anyMatch(word -> computeDigest(word).equals(entry.digest()));
+    } catch (IOException e) {
+      return !(e instanceof NoSuchFileException);
+    }
   }
 
   /** Throws if a file was invalid or unreadable. */

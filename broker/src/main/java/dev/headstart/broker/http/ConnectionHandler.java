@@ -267,6 +267,10 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     }
     if (response.getBody().length <= UNMETERED_RESPONSE_BYTES) {
       writeResponse(response, () -> {}, () -> {});
+      if (requestReceived && !responseWritten) {
+        // A client that pipelines requests and never reads can block even a small response.
+        scheduleTimeout(settings.idleTimeout());
+      }
       return;
     }
     InFlightBudget budget = settings.responseBudget();
@@ -275,7 +279,13 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     if (lease.tryReserveBytes(Math.min(response.getBody().length, budget.getLimitBytes()), 0)) {
       lease.startWaiting();
       scheduleTimeout(settings.idleTimeout());
-      writeResponse(response, lease::restartWaiting, lease::releaseAllBytes);
+      writeResponse(
+          response,
+          () -> {
+            lease.restartWaiting();
+            scheduleTimeout(settings.idleTimeout());
+          },
+          lease::releaseAllBytes);
     } else {
       sendResponse(
           ApiResponse.ofUnavailable(

@@ -79,7 +79,10 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
             .getCredentials()
             .map(
                 files ->
-                    files.watchFiles("HTTPS certificate", ConnectionInitializer::createTlsContext));
+                    files.watchCertificate(
+                        "HTTPS certificate",
+                        Credentials::selectHttpsCertificate,
+                        ConnectionInitializer::createTlsContext));
     cors =
         Optional.of(config.security().allowedOrigins())
             .filter(origins -> !origins.isEmpty())

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -40,7 +41,7 @@ final class ResponseWriter {
 
   /**
    * {@code onWritten} runs when the last byte of the response has been handed to the socket, and
-   * {@code progressListener} after each earlier slice of a complete response.
+   * {@code progressListener} whenever the socket has taken a further slice of a complete response.
    */
   ResponseWriter(
       Channel channel,
@@ -144,24 +145,44 @@ final class ResponseWriter {
       channel
           .write(new DefaultHttpContent(Unpooled.wrappedBuffer(body, offset, SLICE_BYTES)))
           .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-          .addListener(written -> progressListener.run());
+          .addListener(
+              written -> {
+                if (written.isSuccess() && !isWritten) {
+                  progressListener.run();
+                }
+              });
     }
     writeLastMessage(
         new DefaultLastHttpContent(Unpooled.wrappedBuffer(body, offset, body.length - offset)));
-    retryWriteUntilDone();
+    retryWriteUntilDone(Long.MAX_VALUE);
   }
 
   /**
    * Linux signals a socket as writable only when a third of its buffer, over a megabyte, is free. A
    * slow client would seem stalled until then, although the socket already accepts more.
+   *
+   * <p>Progress is also measured here, below TLS, whose handler completes the slices' futures only
+   * at the end.
    */
-  private void retryWriteUntilDone() {
+  private void retryWriteUntilDone(long reportedPendingBytes) {
     if (!isWritten && channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket) {
       socket.forceFlush();
+      ChannelOutboundBuffer buffer = socket.outboundBuffer();
+      if (isWritten || buffer == null) {
+        return;
+      }
+      long pendingBytes = buffer.totalPendingWriteBytes();
+      boolean hasProgress = reportedPendingBytes - pendingBytes >= SLICE_BYTES;
+      if (hasProgress) {
+        progressListener.run();
+      }
       var unused =
           channel
               .eventLoop()
-              .schedule(this::retryWriteUntilDone, WRITE_RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS);
+              .schedule(
+                  () -> retryWriteUntilDone(hasProgress ? pendingBytes : reportedPendingBytes),
+                  WRITE_RETRY_INTERVAL_MS,
+                  TimeUnit.MILLISECONDS);
     }
   }
 

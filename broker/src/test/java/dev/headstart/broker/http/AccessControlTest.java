@@ -1,5 +1,6 @@
 package dev.headstart.broker.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -67,6 +68,21 @@ class AccessControlTest {
         .isTrue();
     assertThatThrownBy(() -> control.checkAccess(AccessRole.SERIES, "m1", null, "admin-0123456789"))
         .hasMessageContaining("URLs end up in logs");
+  }
+
+  @Test
+  void ignoresAnInvalidEditUnlessItRemovesTheToken() throws Exception {
+    AccessControl control = createControl();
+    BooleanSupplier isEmptiedPermitted =
+        control.checkAccess(AccessRole.SERIES, "m1", null, "series-a-0123456789");
+    BooleanSupplier isEditedPermitted =
+        control.checkAccess(AccessRole.SERIES, "m2", null, "series-b-0123456789");
+    Files.writeString(
+        directory.resolve("series-b.token"), "series-b-0123456789\nm2\nmálaga\n", ISO_8859_1);
+    Files.writeString(directory.resolve("series-a.token"), "");
+
+    TestServer.waitUntil(() -> !isEmptiedPermitted.getAsBoolean());
+    assertThat(isEditedPermitted.getAsBoolean()).isTrue();
   }
 
   @Test

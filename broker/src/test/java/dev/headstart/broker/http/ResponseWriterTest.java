@@ -2,6 +2,9 @@ package dev.headstart.broker.http;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -16,11 +19,21 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseWriterTest {
-  @Test
-  void reportsProgressThatIsTooSmallForTheKernelToSignal() throws Exception {
+  /** Completes no write's future while the response is sent, as the TLS handler does. */
+  private static final class FutureDelayer extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+      var unused = context.write(message);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsProgressThatIsTooSmallForTheKernelToSignal(boolean delaysFutures) throws Exception {
     EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     try (ServerSocket listener = new ServerSocket()) {
       listener.setReceiveBufferSize(64 << 10);
@@ -33,6 +46,9 @@ class ResponseWriterTest {
               .connect(listener.getLocalSocketAddress())
               .sync()
               .channel();
+      if (delaysFutures) {
+        channel.pipeline().addFirst(new FutureDelayer());
+      }
       AtomicInteger sliceCount = new AtomicInteger();
       ResponseWriter writer =
           new ResponseWriter(

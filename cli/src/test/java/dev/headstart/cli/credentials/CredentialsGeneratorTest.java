@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,21 @@ class CredentialsGeneratorTest {
             .add(Transport.createForBroker(getSecurity("broker"), 1))
             .listen(HOST, 0, handlers)
             .getPort();
+  }
+
+  @Test
+  void checkRejectsAnExpiredCertificateAndAnotherAuthoritys(@TempDir Path other) throws Exception {
+    Credentials files = new Credentials(directory.resolve("broker"));
+    Path certificate = files.getBrokerCertificate();
+    files.checkCertificate(certificate, Instant.now());
+    assertThatThrownBy(
+            () -> files.checkCertificate(certificate, Instant.now().plus(Duration.ofDays(36_500))))
+        .hasMessageContaining("NotAfter");
+
+    new CredentialsGenerator(other).generateCredentials(List.of(HOST));
+    Files.write(certificate, Files.readAllBytes(other.resolve("broker/broker.pem")));
+    assertThatThrownBy(() -> files.checkCertificate(certificate, Instant.now()))
+        .hasMessageContaining("not signed by");
   }
 
   @Test

@@ -28,10 +28,15 @@ final class InternalTls {
 
   /** Returns the current result of {@code factory}, if {@code security} has credentials. */
   static Optional<Supplier<SslContext>> watchContext(
-      SecurityConfig security, Function<Credentials, SslContext> factory) {
+      SecurityConfig security,
+      Function<Credentials, Path> certificateFile,
+      Function<Credentials, SslContext> factory) {
     return security
         .getCredentials()
-        .map(files -> files.watchFiles("certificates of the internal protocol", factory));
+        .map(
+            files ->
+                files.watchCertificate(
+                    "certificates of the internal protocol", certificateFile, factory));
   }
 
   static SslContext createServerContext(Credentials credentials) {

@@ -1,6 +1,7 @@
 package dev.headstart.core.net;
 
 import dev.headstart.core.config.SecurityConfig;
+import dev.headstart.core.security.Credentials;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -35,7 +36,9 @@ public final class SocketDialer implements Dialer {
   private final Optional<Supplier<SslContext>> tls;
 
   public SocketDialer(SecurityConfig security) {
-    tls = InternalTls.watchContext(security, InternalTls::createAgentContext);
+    tls =
+        InternalTls.watchContext(
+            security, Credentials::getAgentCertificate, InternalTls::createAgentContext);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.headstart.core.net;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.SecurityConfig;
+import dev.headstart.core.security.Credentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -82,7 +83,8 @@ public final class Transport implements Dialer {
         threadCount,
         coalescesWakeUps ? CoalescingSelectStrategy::new : DefaultSelectStrategyFactory.INSTANCE,
         security,
-        InternalTls.watchContext(security, InternalTls::createBrokerContext));
+        InternalTls.watchContext(
+            security, Credentials::getBrokerCertificate, InternalTls::createBrokerContext));
   }
 
   /** Creates the one-thread transport of an agent or a worker. */
@@ -91,7 +93,8 @@ public final class Transport implements Dialer {
         1,
         DefaultSelectStrategyFactory.INSTANCE,
         security,
-        InternalTls.watchContext(security, InternalTls::createAgentContext));
+        InternalTls.watchContext(
+            security, Credentials::getAgentCertificate, InternalTls::createAgentContext));
   }
 
   /** Returns the I/O threads, which also run short timers. */
@@ -125,7 +128,8 @@ public final class Transport implements Dialer {
   /** Listens on {@code host}; port 0 picks a free port. */
   public Listener listen(String host, int port, MessageHandlers handlers) {
     Optional<Supplier<SslContext>> serverTls =
-        InternalTls.watchContext(security, InternalTls::createServerContext);
+        InternalTls.watchContext(
+            security, Credentials::getBrokerCertificate, InternalTls::createServerContext);
     ChannelGroup channels = new DefaultChannelGroup(eventLoops.next(), true);
     ChannelFuture bound =
         new ServerBootstrap()

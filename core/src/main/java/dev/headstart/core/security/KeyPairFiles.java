@@ -31,14 +31,7 @@ public record KeyPairFiles(PrivateKey key, X509Certificate[] chain) {
           keyFile + " must hold an unencrypted PKCS#8 key; convert it with 'openssl pkey'");
     }
     try {
-      X509Certificate[] chain =
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(
-                  new ByteArrayInputStream(UserFiles.readText(certificateFile).getBytes(UTF_8)))
-              .toArray(X509Certificate[]::new);
-      if (chain.length == 0) {
-        throw new GeneralSecurityException("the file has no certificate");
-      }
+      X509Certificate[] chain = readCertificates(certificateFile);
       String algorithm = chain[0].getPublicKey().getAlgorithm();
       PrivateKey key =
           KeyFactory.getInstance(algorithm)
@@ -68,5 +61,17 @@ public record KeyPairFiles(PrivateKey key, X509Certificate[] chain) {
               + e.getMessage(),
           e);
     }
+  }
+
+  static X509Certificate[] readCertificates(Path certificateFile) throws GeneralSecurityException {
+    X509Certificate[] chain =
+        CertificateFactory.getInstance("X.509")
+            .generateCertificates(
+                new ByteArrayInputStream(UserFiles.readText(certificateFile).getBytes(UTF_8)))
+            .toArray(X509Certificate[]::new);
+    if (chain.length == 0) {
+      throw new GeneralSecurityException("the file has no certificate");
+    }
+    return chain;
   }
 }
