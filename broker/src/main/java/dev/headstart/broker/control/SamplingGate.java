@@ -1,5 +1,6 @@
 package dev.headstart.broker.control;
 
+import java.util.function.LongSupplier;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.admission.AdmissionNotice;
 import dev.headstart.autoscaler.signal.TrafficSampler;
@@ -69,6 +70,7 @@ final class SamplingGate implements IngressGate {
   private final BatchHistory history;
   private final Consumer<AdmissionNotice> noticeSender;
   private final BooleanSupplier isMember;
+  private final LongSupplier clusterTimeMs;
   private final AcknowledgementMonitor acknowledgements = new AcknowledgementMonitor();
 
   SamplingGate(
@@ -76,7 +78,8 @@ final class SamplingGate implements IngressGate {
       AdmissionGate admission,
       BatchHistory history,
       Consumer<AdmissionNotice> noticeSender,
-      BooleanSupplier isMember) {
+      BooleanSupplier isMember, LongSupplier clusterTimeMs) {
+ this.clusterTimeMs = clusterTimeMs;
     this.isMember = isMember;
     this.sampler = sampler;
     this.admission = admission;
@@ -117,6 +120,12 @@ final class SamplingGate implements IngressGate {
         admission.admit(batch.getMessageCountsByMatch(), IntervalTimer.getNowMs());
     admission.pollNotice().ifPresent(noticeSender);
     return refusal;
+  }
+
+  @Override
+  public long getAdmissionDelayMs(OfferedBatch batch) {
+    return admission.getAdmissionDelayMs(
+        batch.getMessageCount(), clusterTimeMs.getAsLong(), IntervalTimer.getNowMs());
   }
 
   @Override

@@ -127,6 +127,16 @@ final class BatchWriter {
     if (isFirstAttempt && !isReported) {
       gate.sampleBatch(batch);
     }
+    long delayMs = isLarge ? 0 : gate.getAdmissionDelayMs(batch);
+    return delayMs == 0
+        ? saveUnlessRefused(id, batch, isLarge)
+        : CompletableFuture.completedFuture(batch)
+            .thenComposeAsync(
+                delayed -> saveUnlessRefused(id, delayed, false),
+                CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS));
+  }
+
+  private CompletableFuture<Void> saveUnlessRefused(BatchId id, ParsedBatch batch, boolean isLarge) {
     Optional<Refusal> refusal = admitBatch(batch, isLarge);
     if (refusal.isEmpty()) {
       return !isLarge

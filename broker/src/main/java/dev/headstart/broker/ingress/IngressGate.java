@@ -23,6 +23,9 @@ public interface IngressGate {
    */
   Optional<Refusal> admitBatch(OfferedBatch batch);
 
+  /** Returns how long a batch that is not large must wait before {@link #admitBatch}, usually 0. */
+  long getAdmissionDelayMs(OfferedBatch batch);
+
   /** Returns whether {@code batch}, if saved at once, would get others refused or late. */
   boolean isLargeBatch(OfferedBatch batch);
 

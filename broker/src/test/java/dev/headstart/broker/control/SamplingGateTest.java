@@ -48,7 +48,7 @@ class SamplingGateTest {
             new AdmissionGate("0", AdmissionConfig.DEFAULTS, 1000, 0),
             /* history= */ null,
             notice -> {},
-            () -> true)
+            () -> true, () -> 0)
         .sampleBatch(
             new Batch(
                 totalCount,

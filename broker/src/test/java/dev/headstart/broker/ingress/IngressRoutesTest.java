@@ -52,6 +52,7 @@ class IngressRoutesTest implements IngressGate {
   private final AtomicInteger observedCount = new AtomicInteger();
   private final AtomicInteger partRoom = new AtomicInteger();
   private final AtomicInteger refundedCount = new AtomicInteger();
+  private volatile long admissionDelayMs;
   private volatile Optional<Refusal> refusal = Optional.empty();
 
   @Override
@@ -72,6 +73,11 @@ class IngressRoutesTest implements IngressGate {
   @Override
   public void recordRefusal(Refusal.Reason reason, double messageCount) {
     refusedCounts.merge(reason, messageCount, Double::sum);
+  }
+
+  @Override
+  public long getAdmissionDelayMs(OfferedBatch batch) {
+    return batch.getMessageCount() == 20 ? admissionDelayMs : 0;
   }
 
   @Override
