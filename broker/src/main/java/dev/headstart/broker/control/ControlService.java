@@ -120,7 +120,8 @@ public final class ControlService implements AutoCloseable {
             admission,
             batchHistory,
             notice -> context.rpc().broadcast(ControlMethods.ANNOUNCE_ADMISSION, notice),
-            () -> replication.getBrokers().stream().anyMatch(broker -> broker.id() == brokerId));
+            () -> replication.getBrokers().stream().anyMatch(broker -> broker.id() == brokerId),
+            shards.getHistory()::getTimeMs);
     reporter = new BrokerReporter(brokerId, sampler, admission, nowMs);
 
     status = new StatusSource(config, initialCeiling, replication, shards, layout, agents);

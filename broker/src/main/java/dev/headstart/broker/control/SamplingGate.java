@@ -1,6 +1,5 @@
 package dev.headstart.broker.control;
 
-import java.util.function.LongSupplier;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.admission.AdmissionNotice;
 import dev.headstart.autoscaler.signal.TrafficSampler;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Connects ingress to the detectors' sampler and to the admission gate. Thread-safe. */
 final class SamplingGate implements IngressGate {
@@ -78,8 +78,9 @@ final class SamplingGate implements IngressGate {
       AdmissionGate admission,
       BatchHistory history,
       Consumer<AdmissionNotice> noticeSender,
-      BooleanSupplier isMember, LongSupplier clusterTimeMs) {
- this.clusterTimeMs = clusterTimeMs;
+      BooleanSupplier isMember,
+      LongSupplier clusterTimeMs) {
+    this.clusterTimeMs = clusterTimeMs;
     this.isMember = isMember;
     this.sampler = sampler;
     this.admission = admission;

@@ -136,7 +136,8 @@ final class BatchWriter {
                 CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS));
   }
 
-  private CompletableFuture<Void> saveUnlessRefused(BatchId id, ParsedBatch batch, boolean isLarge) {
+  private CompletableFuture<Void> saveUnlessRefused(
+      BatchId id, ParsedBatch batch, boolean isLarge) {
     Optional<Refusal> refusal = admitBatch(batch, isLarge);
     if (refusal.isEmpty()) {
       return !isLarge

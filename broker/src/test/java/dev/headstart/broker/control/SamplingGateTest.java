@@ -48,7 +48,8 @@ class SamplingGateTest {
             new AdmissionGate("0", AdmissionConfig.DEFAULTS, 1000, 0),
             /* history= */ null,
             notice -> {},
-            () -> true, () -> 0)
+            () -> true,
+            () -> 0)
         .sampleBatch(
             new Batch(
                 totalCount,

@@ -77,7 +77,7 @@ class IngressRoutesTest implements IngressGate {
 
   @Override
   public long getAdmissionDelayMs(OfferedBatch batch) {
-    return batch.getMessageCount() == 20 ? admissionDelayMs : 0;
+    return admissionDelayMs;
   }
 
   @Override
@@ -147,6 +147,17 @@ class IngressRoutesTest implements IngressGate {
         body.getBytes(UTF_8),
         "Content-Type",
         "application/x-www-form-urlencoded");
+  }
+
+  @Test
+  void savesABatchAfterItsAdmissionDelay() throws Exception {
+    admissionDelayMs = 100;
+    long startNs = System.nanoTime();
+
+    assertThat(server.sendPut("/v1/producers/p/batches/1", BODY.getBytes(UTF_8)).statusCode())
+        .isEqualTo(200);
+    assertThat(System.nanoTime() - startNs).isGreaterThanOrEqualTo(100_000_000);
+    assertThat(shards.countSavedMessages()).isEqualTo(20);
   }
 
   @Test
