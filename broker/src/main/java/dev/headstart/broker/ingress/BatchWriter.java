@@ -179,6 +179,16 @@ final class BatchWriter {
     }
   }
 
+  /** Counts a batch whose body a shadow cluster could not hold as refused. */
+  void observeUnreadBatch(String producer, long sequence, Map<String, Double> countsByMatch) {
+    if (recentBatches.recordAttempt(producer, sequence)) {
+      countsByMatch.forEach(gate::sampleCount);
+      gate.recordObservation(countsByMatch);
+      var unused =
+          refusals.countRefusal(producer, sequence, Refusal.Reason.CAPACITY, countsByMatch);
+    }
+  }
+
   private Optional<Refusal> admitBatch(ParsedBatch batch, boolean isLarge) {
     if (shards.isDiskFull()) {
       return Optional.of(DISK_REFUSAL);

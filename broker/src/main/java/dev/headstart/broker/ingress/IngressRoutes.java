@@ -70,13 +70,7 @@ public final class IngressRoutes implements RouteHandler {
     boolean isReported = request.getFlag("reported", false);
     if (isShadow) {
       writer.observeBatch(id, batch, isReported);
-      return completedFuture(
-          ApiResponse.ofJson(
-              202,
-              new ShadowAnswer(
-                  false,
-                  batch.getMessageCount(),
-                  "this is a shadow cluster, which saves no message")));
+      return completedFuture(createShadowResponse(batch.getMessageCount()));
     }
     ApiResponse acknowledgement = ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()));
     long ageMs = request.getWholeNumber("age_ms", 0);
@@ -91,11 +85,22 @@ public final class IngressRoutes implements RouteHandler {
 
   @Override
   public CompletableFuture<ApiResponse> refuseBody(ApiRequest request, ApiResponse refusal) {
+    if (isShadow) {
+      writer.observeUnreadBatch(
+          getProducer(request), getSequence(request), estimator.estimateCountsByMatch(request));
+      return completedFuture(createShadowResponse(0));
+    }
     return writer.refuseUnreadBatch(
         getProducer(request),
         getSequence(request),
         estimator.estimateCountsByMatch(request),
         refusal);
+  }
+
+  private static ApiResponse createShadowResponse(int observedCount) {
+    return ApiResponse.ofJson(
+        202,
+        new ShadowAnswer(false, observedCount, "this is a shadow cluster, which saves no message"));
   }
 
   private static long getSequence(ApiRequest request) {

@@ -253,7 +253,7 @@ public final class RangeReport {
       page = source.readNotes(fromMs, startMs + (durationS + MARGIN_S) * 1000L, page.next());
       page.notes().stream()
           .filter(note -> seenItems.add(note.timeMs() + ":" + note.brokerId()))
-          .forEach(this::addNote);
+          .forEach(note -> addNote(note, finalEndS));
     }
     if (openingSample == null || latestSample == null || durationS == 0) {
       throw new InvalidInputException(
@@ -305,7 +305,7 @@ public final class RangeReport {
     }
   }
 
-  private void addNote(HistoryNote note) {
+  private void addNote(HistoryNote note, int finalEndS) {
     int second = toSecond(note.timeMs());
     budget.chargeBytes(
         MAP_ENTRY_BYTES + (long) ITEM_BYTES * (note.events().size() + note.decisions().size()));
@@ -334,7 +334,7 @@ public final class RangeReport {
                 traffic.countRefused() - traffic.offered(),
                 cohort -> true);
       }
-      addDelayedSaves(second, traffic);
+      addDelayedSaves(second, traffic, second < finalEndS);
     }
     for (ClusterStatus.Event event : note.events()) {
       if (isInRange(toSecond(event.timeMs())) && seenItems.add(event)) {
@@ -374,11 +374,14 @@ public final class RangeReport {
     }
   }
 
-  /** The latencies do not identify a batch, so other messages of its match may stand in for it. */
-  private void addDelayedSaves(int second, HistoryNote.Traffic traffic) {
+  /**
+   * The latencies do not identify a batch, so other messages of its match may stand in for it,
+   * unless the latencies of {@code second} were not read.
+   */
+  private void addDelayedSaves(int second, HistoryNote.Traffic traffic, boolean hasLatencies) {
     String match = traffic.match();
     NavigableMap<Integer, List<Cohort>> cohorts =
-        table.cohortsByMatch.getOrDefault(match, new TreeMap<>());
+        hasLatencies ? table.cohortsByMatch.getOrDefault(match, new TreeMap<>()) : new TreeMap<>();
     long latencyMs = findMinLatencyMs(cohorts.getOrDefault(second, List.of()));
     traffic
         .countsByRetryAgeMs()

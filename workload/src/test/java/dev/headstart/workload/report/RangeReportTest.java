@@ -307,6 +307,14 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
+  void takesNoMessageForAReadmissionThatIsStillUnscored() throws IOException {
+    addSeconds(second -> true, second -> 1000);
+    addRefusal(DURATION_S + 20, Refusal.Reason.CAPACITY, 5000, 5000);
+
+    assertThat(buildReport().totals().offered()).isEqualTo(120_000);
+  }
+
+  @Test
   void shadowReportCountsARefusalOnceWhoseOfferIsInAnotherNote() throws IOException {
     addSeconds(second -> true, second -> 0);
     notes.add(
