@@ -198,6 +198,31 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Test
+  void shadowClusterOnlyCountsTheRefusalOfABodyThatDoesNotFitInMemory() throws Exception {
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS
+            .with("cluster.shadow", "true")
+            .with("limits.max_body_size", "16KiB")
+            .with("limits.max_in_flight_size", "32KiB");
+    try (TestServer small = new TestServer(config);
+        RawConnection first = small.openConnection();
+        RawConnection second = small.openConnection()) {
+      IngressRoutes.registerRoutes(small.router, config, shards, this, small.meters);
+      small.router.addRoute(
+          "PUT", "/unanswered", AccessRole.PRODUCE, request -> new CompletableFuture<>());
+      for (RawConnection connection : List.of(first, second)) {
+        connection.sendText(
+            "PUT /unanswered HTTP/1.1\r\nContent-Length: 16384\r\n\r\n" + "x".repeat(16384));
+      }
+      small.waitForGauge("headstart.http.in.flight.bytes", 32 << 10);
+      byte[] body = BODY.repeat(10).getBytes(UTF_8);
+
+      assertThat(small.sendPut("/v1/producers/p/batches/1", body).statusCode()).isEqualTo(202);
+      assertThat(notedRefusalCount).hasValue(1);
+    }
+  }
+
+  @Test
   void shadowClusterAdmitsALargeBatchInParts() throws Exception {
     byte[] body = "{\"match\":\"m1\",\"text\":\"goal\"}\n".repeat(1000).getBytes(UTF_8);
     try (TestServer shadow = new TestServer(HeadstartConfig.DEFAULTS)) {
