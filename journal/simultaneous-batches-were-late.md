@@ -17,6 +17,9 @@ time, by which the earlier slots' notices have arrived (`AdmissionSchedule`). Th
 
 ## Attempts that failed
 
+The first version still admitted five of six on real brokers: two threads of one broker both asked for their delay before either batch was admitted.
+The gate now counts such undecided batches.
+
 Refusing such a batch instead was rejected by calculation: producers that flush 0.7 s of work to one broker would be refused below the capacity.
 
 ## Cost

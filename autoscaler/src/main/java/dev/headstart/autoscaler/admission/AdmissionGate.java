@@ -58,6 +58,10 @@ public final class AdmissionGate {
   private double unreportedRefundCount;
 
   private double unannouncedCount;
+
+  /** Messages that other threads are about to pass to {@link #admit} without a delay. */
+  private double undecidedCount;
+
   private Map<Refusal.Reason, Double> refusedCounts = new EnumMap<>(Refusal.Reason.class);
   private long intervalStartMs;
   private long overloadMs;
@@ -103,6 +107,7 @@ public final class AdmissionGate {
           Double::sum);
       messageCount += entry.getValue().doubleValue();
     }
+    undecidedCount = Math.max(0, undecidedCount - messageCount);
     long delayMs = limiter.getDelayMs(countsByMatch, nowMs);
     if (delayMs > 0) {
       return createRefusal(Refusal.Reason.CEILING, delayMs);
@@ -126,18 +131,23 @@ public final class AdmissionGate {
    */
   public synchronized long getAdmissionDelayMs(int messageCount, long clusterTimeMs, long nowMs) {
     int peerCount = demand.getBrokerCount() - 1;
-    double unannouncedPeerCount = schedule.estimateUnannouncedCount(messageCount, peerCount, nowMs);
+    double ownCount = undecidedCount + messageCount;
+    double unannouncedPeerCount = schedule.estimateUnannouncedCount(ownCount, peerCount, nowMs);
     double freeCount =
         capacity.predictScoredCount(nowMs, nowMs + budget.getMaxBacklogMs())
-            - backlog.getMessageCount(nowMs)
-            - messageCount;
+            - backlog.getMessageCount(nowMs);
     // Up to the second term, exceedsCapacity allows for the peers' batches.
-    return config.refuseOverCapacity()
-            && freeCount > 0
-            && unannouncedPeerCount
-                > Math.max(freeCount, peerCount * MAX_PEER_BATCH_SECONDS * capacity.getCapacity())
-        ? schedule.deferBatch(demand.getBrokerIndex(brokerId), peerCount + 1, clusterTimeMs, nowMs)
-        : 0;
+    if (config.refuseOverCapacity()
+        && freeCount > messageCount
+        && unannouncedPeerCount
+            > Math.max(
+                freeCount - ownCount,
+                peerCount * MAX_PEER_BATCH_SECONDS * capacity.getCapacity())) {
+      return schedule.deferBatch(
+          demand.getBrokerIndex(brokerId), peerCount + 1, clusterTimeMs, nowMs);
+    }
+    undecidedCount = ownCount;
+    return 0;
   }
 
   /** Returns whether a batch must be admitted in parts, to leave capacity for other batches. */
@@ -234,6 +244,7 @@ public final class AdmissionGate {
             budget.getMaxWaitMs(),
             connectedWorkerCount);
     offeredCounts = new HashMap<>();
+    undecidedCount = 0;
     admittedCount = 0;
     largeBatchCount = 0;
     unannouncedCount = 0;

@@ -340,12 +340,11 @@ class AdmissionGateTest {
     int admittedCount = 0;
     for (int index = 0; index < 6; index++) {
       AdmissionGate gate = gates.get(index % gates.size());
-      long delayMs = gate.getAdmissionDelayMs(batchSize, 250, 250);
-      if (delayMs > 0) {
-        gatesByDelayMs.computeIfAbsent(delayMs, unused -> new ArrayList<>()).add(gate);
-      } else if (gate.admit(Map.of("m1", batchSize), 250).isEmpty()) {
-        admittedCount += batchSize;
-      }
+      // Each batch has its own thread, so all can ask for their delay before any is admitted.
+      gatesByDelayMs
+          .computeIfAbsent(
+              gate.getAdmissionDelayMs(batchSize, 250, 250), unused -> new ArrayList<>())
+          .add(gate);
     }
     for (Map.Entry<Long, List<AdmissionGate>> slot : gatesByDelayMs.entrySet()) {
       long nowMs = 250 + slot.getKey();
