@@ -13,4 +13,4 @@ incarnation. The relay forwards to every connection of a name.
 the instances of a recreated cluster for good.
 
 **Tests.** In `AgentCoreTest`: `unusedSecondAgentWithTheSameIdTerminatesNothing` and `refusedAgentTerminatesOrphansOnlyAfterACommand`. Also
-`ControlServiceTest.secondAgentWithTheSameIdIsReportedAndGetsNoCommand`.
+`ControlServiceTest.secondAgentWithTheSameIdIsReportedAndGetsNoCommand` and `NodeRelayTest`.
