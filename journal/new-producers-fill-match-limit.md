@@ -5,8 +5,11 @@ client's first match got 413. The limits on keys and producers behave alike.
 
 **Cause.** The last fifth of a limit is shared out by producer id, which the client chooses.
 
-**Not fixed.** Without tokens, or with a shared one, the other client's request, a new id with one new match, is the same as each of the first client's.
-Any rule that accepts it accepts those too, until the limit. Source addresses do not separate clients behind a proxy, and evicting old matches would lose their
-`key_score`. Charging the token's name would help clusters that give each client its own token, and was not built.
+**Fix.** New keys and matches are also charged to the client, which is its address and token (`KeySource`). One client gets at most half of that fifth.
+So a cluster whose producers all share one proxy and one token can use only 90% of either limit.
 
-**Test.** `KeyReservationsTest.roomIdsUnderChangingProducerIdsLeaveAMatchForAnotherClient`, which is expected to fail.
+**Not fixed for clients with the same address and token,** as in the tester's script, nor for the limit on producers, which replicated state enforces. Without tokens, or with a shared one, the other client's request, a new id with one new match, is the same as each of the first client's.
+Any rule that accepts it accepts those too, until the limit. Source addresses do not separate clients behind a proxy, and evicting old matches would lose their
+`key_score`.
+
+**Tests.** `KeyReservationsTest.roomIdsUnderChangingProducerIdsLeaveAMatchForAnotherClient`, and `changingProducerIdsLeaveAMatchForAClientWithTheSameAddressAndToken`, which is expected to fail.

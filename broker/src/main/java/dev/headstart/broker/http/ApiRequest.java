@@ -1,10 +1,14 @@
 package dev.headstart.broker.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +22,15 @@ public final class ApiRequest {
   private final Map<String, List<String>> queryParameters;
   private final HttpHeaders headers;
   private final byte[] body;
+  private final @Nullable SocketAddress remoteAddress;
 
   public ApiRequest(
       Map<String, String> pathParameters,
       Map<String, List<String>> queryParameters,
       HttpHeaders headers,
-      byte[] body) {
+      byte[] body,
+      @Nullable SocketAddress remoteAddress) {
+    this.remoteAddress = remoteAddress;
     this.pathParameters = pathParameters;
     this.queryParameters = queryParameters;
     this.headers = headers;
@@ -46,6 +53,12 @@ public final class ApiRequest {
       throw new ApiException(400, "field \"" + name + "\" is required");
     }
     return value;
+  }
+
+  /** Returns a name for the sender's address and token, from which the token cannot be derived. */
+  public String identifyClient() {
+    String host = remoteAddress instanceof InetSocketAddress socket ? socket.getHostString() : "";
+    return host + " " + Objects.hashCode(headers.get(HttpHeaderNames.AUTHORIZATION));
   }
 
   /** Returns the percent-decoded segment that matched {@code {name}} in the route's template. */

@@ -188,7 +188,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       cancelTimeout();
       var unused =
           current
-              .callHandler()
+              .callHandler(channel.remoteAddress())
               .exceptionally(FailureResponses::toResponse)
               .thenAcceptAsync(
                   response -> {

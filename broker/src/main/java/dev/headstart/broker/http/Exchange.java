@@ -2,6 +2,7 @@ package dev.headstart.broker.http;
 
 import dev.headstart.broker.http.HttpRouter.RouteMatch;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,9 +16,10 @@ record Exchange(
     RequestBody body,
     BooleanSupplier isPermitted) {
 
-  CompletableFuture<ApiResponse> callHandler() {
+  CompletableFuture<ApiResponse> callHandler(SocketAddress remoteAddress) {
     ApiRequest request =
-        new ApiRequest(match.pathParameters(), queryParameters, headers, body.takeBytes());
+        new ApiRequest(
+            match.pathParameters(), queryParameters, headers, body.takeBytes(), remoteAddress);
     return match.route().handler().handleRequest(request);
   }
 }

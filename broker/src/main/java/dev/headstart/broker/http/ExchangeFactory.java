@@ -70,7 +70,7 @@ record ExchangeFactory(
             .handler()
             .refuseBody(
                 new ApiRequest(
-                    match.pathParameters(), queryParameters, request.headers(), new byte[0]),
+                    match.pathParameters(), queryParameters, request.headers(), new byte[0], null),
                 refusal);
   }
 

@@ -3,6 +3,7 @@ package dev.headstart.broker.ingress;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardService;
@@ -208,7 +209,7 @@ final class BatchWriter {
       BatchId id, ParsedBatch batch, boolean isLarge) {
     List<ShardBlock> blocks = compressBlocks(id, batch);
     return shards
-        .checkLimits(id.producer(), blocks)
+        .checkLimits(new KeySource(id.producer(), batch.getClient()), blocks)
         .thenCompose(
             limit ->
                 limit.isEmpty()

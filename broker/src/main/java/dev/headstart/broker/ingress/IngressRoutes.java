@@ -64,7 +64,9 @@ public final class IngressRoutes implements RouteHandler {
     String producer = getProducer(request);
     long sequence = getSequence(request);
     byte[] body = request.getBody();
-    ParsedBatch batch = ParsedBatch.parseBody(body, limits, shards.getShardCount());
+    ParsedBatch batch =
+        ParsedBatch.parseBody(body, limits, shards.getShardCount())
+            .withClient(request.identifyClient());
     estimator.recordBatch(request, batch.getMessageCountsByMatch());
     BatchId id = new BatchId(producer, sequence, BODY_HASH.hash(body, 0, body.length, 0));
     boolean isReported = request.getFlag("reported", false);

@@ -2,6 +2,7 @@ package dev.headstart.broker.ingress;
 
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardService;
 import java.util.Arrays;
@@ -164,7 +165,7 @@ final class PacedAppender {
     if (clockNs.getAsLong() - attempt.keysRenewedNs >= KEY_RENEWAL_INTERVAL_NS) {
       attempt.keysRenewedNs = clockNs.getAsLong();
       // The batch is registered, so it continues whatever the result.
-      var unused = shards.checkLimits(attempt.id.producer(), attempt.blocks);
+      var unused = shards.checkLimits(KeySource.ofProducer(attempt.id.producer()), attempt.blocks);
     }
     int admittedCount = gate.admitPart(remainingCount);
     if (admittedCount > 0) {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.ingress;
 
+import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.core.config.LimitsConfig;
@@ -20,11 +21,14 @@ public final class ParsedBatch implements OfferedBatch {
   private final MessageBlockWriter[] blocksByShard;
   private final int[][] lineNumbersByShard;
   private final Map<String, Integer> messageCountsByMatch;
+  private final String client;
 
   private ParsedBatch(
       MessageBlockWriter[] blocksByShard,
       int[][] lineNumbersByShard,
-      Map<String, Integer> messageCountsByMatch) {
+      Map<String, Integer> messageCountsByMatch,
+      String client) {
+    this.client = client;
     this.blocksByShard = blocksByShard;
     this.lineNumbersByShard = lineNumbersByShard;
     this.messageCountsByMatch = messageCountsByMatch;
@@ -52,7 +56,16 @@ public final class ParsedBatch implements OfferedBatch {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read a body from memory", e);
     }
-    return new ParsedBatch(blocks, lineNumbers, matches.getCounts());
+    return new ParsedBatch(blocks, lineNumbers, matches.getCounts(), "");
+  }
+
+  /** Returns the same messages, as sent by {@code sender}; see {@link KeySource#client}. */
+  ParsedBatch withClient(String sender) {
+    return new ParsedBatch(blocksByShard, lineNumbersByShard, messageCountsByMatch, sender);
+  }
+
+  String getClient() {
+    return client;
   }
 
   @Override

@@ -41,7 +41,7 @@ public interface ShardService {
       String producer, long ageMs, List<Integer> blockShards);
 
   /** Returns the limit that saving {@code blocks} would exceed, if any. Saves nothing. */
-  CompletableFuture<Optional<StateLimit>> checkLimits(String producer, List<ShardBlock> blocks);
+  CompletableFuture<Optional<StateLimit>> checkLimits(KeySource source, List<ShardBlock> blocks);
 
   /** Commits {@code batch} as its producer's latest, unless it conflicts. Saves no message. */
   CompletableFuture<Registration> register(BatchId batch);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.HistoryStore;
+import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
@@ -84,7 +85,7 @@ public final class InMemoryShards implements ShardService {
 
   @Override
   public CompletableFuture<Optional<StateLimit>> checkLimits(
-      String producer, List<ShardBlock> blocks) {
+      KeySource source, List<ShardBlock> blocks) {
     limitCheckCount.incrementAndGet();
     return limitCheckAllowed.thenApply(unused -> exceededLimit);
   }

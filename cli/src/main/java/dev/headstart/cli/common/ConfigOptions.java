@@ -1,6 +1,5 @@
 package dev.headstart.cli.common;
 
-import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ConfigLoader;
 import dev.headstart.core.config.HeadstartConfig;
 import java.nio.file.Path;
@@ -31,14 +30,6 @@ public final class ConfigOptions {
 
   /** Applies the file, then the overrides, to {@code base}. */
   public HeadstartConfig loadConfig(HeadstartConfig base) {
-    HeadstartConfig config = file == null ? base : ConfigLoader.loadFile(file, base);
-    for (Map.Entry<String, String> override : overrides.entrySet()) {
-      try {
-        config = config.with(override.getKey(), override.getValue());
-      } catch (InvalidInputException e) {
-        throw new InvalidInputException("--set: " + e.getMessage(), e);
-      }
-    }
-    return config;
+    return ConfigLoader.loadFile(file, overrides, base);
   }
 }

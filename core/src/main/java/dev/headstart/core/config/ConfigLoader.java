@@ -9,7 +9,13 @@ import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.DumperOptions.FlowStyle;
 import org.yaml.snakeyaml.DumperOptions.ScalarStyle;
 import org.yaml.snakeyaml.LoaderOptions;
@@ -20,6 +26,7 @@ import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
+import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
@@ -36,21 +43,64 @@ public final class ConfigLoader {
   private ConfigLoader() {}
 
   public static <T extends Record> T loadFile(Path file, T base) {
-    byte[] content = UserFiles.readBytes(file);
+    return loadFile(file, Map.of(), base);
+  }
+
+  /**
+   * Applies {@code file}, if there is one, and then {@code overrides}, as {@link #applyOverride}
+   * does. Only the result must be valid, so their order matters only for equal keys.
+   */
+  public static <T extends Record> T loadFile(
+      @Nullable Path file, Map<String, String> overrides, T base) {
+    byte[] content = file == null ? new byte[0] : UserFiles.readBytes(file);
+    List<Node> layers = new ArrayList<>();
     try {
-      return bindRoot(composeNodes(decodeText(content)), base);
+      overrides.forEach((key, value) -> layers.add(createOverrideNode(key, value)));
     } catch (InvalidInputException e) {
+      throw new InvalidInputException("--set: " + e.getMessage(), e);
+    }
+    Set<Node> overrideNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+    layers.forEach(layer -> collectNodes(layer, overrideNodes));
+    try {
+      layers.add(0, composeNodes(decodeText(content)));
+      return bindRoot(layers, base);
+    } catch (InvalidInputException e) {
+      boolean isInOverride =
+          file == null
+              || (e instanceof RecordBinder.NodeException error
+                  && overrideNodes.contains(error.node));
       throw new InvalidInputException(
-          file + ": " + e.getMessage() + describeNoBreakSpace(content), e);
+          isInOverride
+              ? "--set: " + e.getMessage()
+              : file + ": " + e.getMessage() + describeNoBreakSpace(content),
+          e);
+    }
+  }
+
+  private static void collectNodes(Node node, Set<Node> nodes) {
+    if (!nodes.add(node)) {
+      return;
+    }
+    if (node instanceof SequenceNode sequence) {
+      sequence.getValue().forEach(element -> collectNodes(element, nodes));
+    } else if (node instanceof MappingNode mapping) {
+      for (NodeTuple entry : mapping.getValue()) {
+        collectNodes(entry.getKeyNode(), nodes);
+        collectNodes(entry.getValueNode(), nodes);
+      }
     }
   }
 
   public static <T extends Record> T parseYaml(String yaml, T base) {
-    return bindRoot(composeNodes(yaml), base);
+    return bindRoot(List.of(composeNodes(yaml)), base);
   }
 
   /** Sets one dotted {@code key}. A {@code value} that starts with [ or { is read as YAML. */
   public static <T extends Record> T applyOverride(T base, String key, String value) {
+    return bindRoot(List.of(createOverrideNode(key, value)), base);
+  }
+
+  private static Node createOverrideNode(String key, String value) {
     Node node =
         value.startsWith("[") || value.startsWith("{") ? composeNodes(value) : createScalar(value);
     String[] names = key.split("\\.", -1);
@@ -59,12 +109,12 @@ public final class ConfigLoader {
           new MappingNode(
               Tag.MAP, List.of(new NodeTuple(createScalar(names[i]), node)), FlowStyle.BLOCK);
     }
-    return bindRoot(node, base);
+    return node;
   }
 
   @SuppressWarnings("unchecked") // The result is an instance of base.getClass().
-  private static <T extends Record> T bindRoot(Node root, T base) {
-    return (T) RecordBinder.bindRecord(root, base.getClass(), base, "");
+  private static <T extends Record> T bindRoot(List<Node> layers, T base) {
+    return (T) RecordBinder.bindRecord(layers, base.getClass(), base, "");
   }
 
   /**

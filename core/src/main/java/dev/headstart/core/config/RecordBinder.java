@@ -12,6 +12,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
@@ -19,6 +20,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -41,41 +43,50 @@ final class RecordBinder {
     return SnakeCaseStrategy.INSTANCE.translate(component.getName());
   }
 
-  static Object bindRecord(Node node, Class<?> type, @Nullable Object base, String path) {
+  /** An error at one node. */
+  static final class NodeException extends InvalidInputException {
+    private static final long serialVersionUID = 1;
+
+    final transient Node node;
+
+    NodeException(Node node, String message) {
+      super(message);
+      this.node = node;
+    }
+  }
+
+  /** Applies {@code layers} in order, and validates only the result. */
+  static Object bindRecord(List<Node> layers, Class<?> type, @Nullable Object base, String path) {
     RecordComponent[] components = type.getRecordComponents();
     List<String> keys = Arrays.stream(components).map(RecordBinder::getKey).toList();
     String prefix = path.isEmpty() ? "" : path + ".";
-    Map<String, NodeTuple> entries = getEntries(node, path);
-    entries.forEach(
-        (key, entry) -> {
-          String upgradeStep = RemovedSettings.UPGRADE_STEPS.get(prefix + key);
-          if (upgradeStep != null) {
-            throw createError(entry.getKeyNode(), prefix + key + " was removed; " + upgradeStep);
-          }
-          if (!keys.contains(key) && !type.isAnnotationPresent(JsonIgnoreProperties.class)) {
-            throw createError(
-                entry.getKeyNode(), "unknown key '" + prefix + key + "'; expected one of " + keys);
-          }
-        });
+    Map<String, List<Node>> valuesByKey = new LinkedHashMap<>();
+    for (Node layer : layers) {
+      getEntries(layer, path)
+          .forEach(
+              (key, entry) -> {
+                String upgradeStep = RemovedSettings.UPGRADE_STEPS.get(prefix + key);
+                if (upgradeStep != null) {
+                  throw createError(
+                      entry.getKeyNode(), prefix + key + " was removed; " + upgradeStep);
+                }
+                if (!keys.contains(key) && !type.isAnnotationPresent(JsonIgnoreProperties.class)) {
+                  throw createError(
+                      entry.getKeyNode(),
+                      "unknown key '" + prefix + key + "'; expected one of " + keys);
+                }
+                valuesByKey
+                    .computeIfAbsent(key, unused -> new ArrayList<>())
+                    .add(entry.getValueNode());
+              });
+    }
     try {
       Object[] values = new Object[components.length];
       for (int i = 0; i < components.length; i++) {
         Object baseValue = base == null ? null : components[i].getAccessor().invoke(base);
-        NodeTuple entry = entries.get(keys.get(i));
-        if (entry != null
-            && components[i].isAnnotationPresent(IdentifierValue.class)
-            && entry.getValueNode() instanceof ScalarNode number
-            && Tag.FLOAT.equals(number.getTag())) {
-          values[i] =
-              Identifiers.parseIdentifier(
-                  keys.get(i), JsonToken.VALUE_NUMBER_FLOAT, number.getValue());
-        } else if (entry != null) {
-          values[i] =
-              bindValue(
-                  entry.getValueNode(),
-                  components[i].getGenericType(),
-                  baseValue,
-                  prefix + keys.get(i));
+        List<Node> nodes = valuesByKey.get(keys.get(i));
+        if (nodes != null) {
+          values[i] = bindComponent(nodes, components[i], baseValue, prefix + keys.get(i));
         } else if (baseValue != null) {
           values[i] = baseValue;
         } else if (components[i].isAnnotationPresent(DefaultValue.class)) {
@@ -84,7 +95,7 @@ final class RecordBinder {
         } else if (components[i].getType() == Optional.class) {
           values[i] = Optional.empty();
         } else {
-          throw createError(node, prefix + keys.get(i) + " is required");
+          throw createError(layers.get(0), prefix + keys.get(i) + " is required");
         }
       }
       Class<?>[] types =
@@ -92,7 +103,13 @@ final class RecordBinder {
       return type.getDeclaredConstructor(types).newInstance(values);
     } catch (InvocationTargetException e) {
       if (e.getCause() instanceof InvalidSettingException invalid) {
-        throw createError(findNearestNode(node, invalid.getKey()), prefix + invalid.getMessage());
+        String key = invalid.getKey().split("\\.", 2)[0];
+        Node layer =
+            layers.stream()
+                .filter(candidate -> getEntries(candidate, path).containsKey(key))
+                .reduce((earlier, later) -> later)
+                .orElse(layers.get(layers.size() - 1));
+        throw createError(findNearestNode(layer, invalid.getKey()), prefix + invalid.getMessage());
       }
       throw new IllegalStateException("cannot construct " + type.getName(), e);
     } catch (ReflectiveOperationException e) {
@@ -100,13 +117,35 @@ final class RecordBinder {
     }
   }
 
+  private static Object bindComponent(
+      List<Node> nodes, RecordComponent component, @Nullable Object base, String path) {
+    if (isSection(component.getType())) {
+      return bindRecord(nodes, component.getType(), base, path);
+    }
+    Object value = base;
+    for (Node node : nodes) {
+      value =
+          component.isAnnotationPresent(IdentifierValue.class)
+                  && node instanceof ScalarNode number
+                  && Tag.FLOAT.equals(number.getTag())
+              ? Identifiers.parseIdentifier(
+                  getKey(component), JsonToken.VALUE_NUMBER_FLOAT, number.getValue())
+              : bindValue(node, component.getGenericType(), value, path);
+    }
+    return Objects.requireNonNull(value);
+  }
+
+  private static boolean isSection(Class<?> type) {
+    return type.isRecord() && type != Rate.class && type != ByteSize.class;
+  }
+
   private static Object bindValue(Node node, Type type, @Nullable Object base, String path) {
     if (type instanceof ParameterizedType container) {
       return bindContainer(node, container, base, path);
     }
     Class<?> rawType = (Class<?>) type;
-    if (rawType.isRecord() && rawType != Rate.class && rawType != ByteSize.class) {
-      return bindRecord(node, rawType, base, path);
+    if (isSection(rawType)) {
+      return bindRecord(List.of(node), rawType, base, path);
     }
     if (!(node instanceof ScalarNode scalar) || isNull(node)) {
       throw createError(
@@ -214,7 +253,7 @@ final class RecordBinder {
 
   private static InvalidInputException createError(Node node, String message) {
     Mark mark = node.getStartMark();
-    return new InvalidInputException(
-        mark == null ? message : "line " + (mark.getLine() + 1) + ": " + message);
+    return new NodeException(
+        node, mark == null ? message : "line " + (mark.getLine() + 1) + ": " + message);
   }
 }

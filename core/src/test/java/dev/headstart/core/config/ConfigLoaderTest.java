@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigLoaderTest {
   @TempDir Path directory;
+
+  @Test
+  void validatesOnlyTheResultOfAFileAndItsOverrides(@TempDir Path root) throws IOException {
+    Path file = Files.writeString(root.resolve("leads.yaml"), "autoscaler: {min_lead: 100s}");
+
+    assertThat(
+            ConfigLoader.loadFile(
+                    file, Map.of("autoscaler.max_lead", "200s"), HeadstartConfig.DEFAULTS)
+                .autoscaler()
+                .minLead())
+        .hasSeconds(100);
+    assertThatThrownBy(
+            () ->
+                ConfigLoader.loadFile(
+                    file, Map.of("autoscaler.max_lead", "95s"), HeadstartConfig.DEFAULTS))
+        .hasMessageStartingWith("--set: autoscaler.max_lead");
+    assertThatThrownBy(
+            () ->
+                ConfigLoader.loadFile(
+                    file, Map.of("cluster.shards", "4"), HeadstartConfig.DEFAULTS))
+        .hasMessageStartingWith(file + ": line 1: autoscaler.max_lead");
+  }
 
   @Test
   void readsByteOrderMarkCrlfAndBlankLines() throws IOException {

@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.StateUsage;
@@ -21,7 +22,7 @@ import java.util.Set;
  * <p>The last fifth of each limit is kept for sources that have used little of it: matches with few
  * keys, and producers that have introduced few matches and hold few keys of that fifth. So free
  * text in {@code player} stops only new players of that match, and a room id in {@code match} only
- * new matches of that producer.
+ * new matches of that producer. All producers of one client get at most half of that fifth.
  *
  * <p>A key enters the key table only when its first message is scored. Until then a reservation
  * counts it, so concurrent batches cannot pass a limit together. It ends when every message that
@@ -35,6 +36,7 @@ final class KeyReservations {
   static final int GUARANTEED_MATCHES_PER_PRODUCER = 32;
   private static final int RESERVE_DIVISOR = 5;
   private static final int PRODUCER_SHARE_DIVISOR = 8;
+  private static final int CLIENT_SHARE_DIVISOR = 2;
   private static final long PRUNE_INTERVAL_MS = 100;
 
   /** The {@code requestId} of a reservation on which several requests rely. */
@@ -50,13 +52,19 @@ final class KeyReservations {
   /** The matches that have reservations and were not in the table. */
   private final Set<String> reservedMatches = new HashSet<>();
 
-  private final Map<String, String> producersByMatch = new HashMap<>();
+  private final Map<String, KeySource> producersByMatch = new HashMap<>();
   private final Map<String, Integer> matchCountsByProducer = new HashMap<>();
 
   /** The keys that were admitted from the last fifth of the limit. */
-  private final Map<MessageKey, String> producersByReserveKey = new HashMap<>();
+  private final Map<MessageKey, KeySource> producersByReserveKey = new HashMap<>();
 
   private final Map<String, Integer> reserveKeyCountsByProducer = new HashMap<>();
+  private final Map<String, Integer> reserveKeyCountsByClient = new HashMap<>();
+
+  /** The matches that were admitted from the last fifth of the limit. */
+  private final Set<String> reserveMatches = new HashSet<>();
+
+  private final Map<String, Integer> reserveMatchCountsByClient = new HashMap<>();
   private long nextPruneMs;
   private int keyCountAtLastPrune;
 
@@ -72,7 +80,7 @@ final class KeyReservations {
    * @param oldestUnscoredClockMs {@link Long#MAX_VALUE} if every saved message is scored
    */
   synchronized Optional<StateLimit> reserveKeys(
-      String producer,
+      KeySource source,
       long requestId,
       List<MessageKey> keys,
       long clockMs,
@@ -111,18 +119,18 @@ final class KeyReservations {
       if (isFull(
           keyCount,
           config.maxKeysPerShard(),
-          matchKeyCount < GUARANTEED_KEYS_PER_MATCH && hasReserveQuota(producer))) {
+          matchKeyCount < GUARANTEED_KEYS_PER_MATCH && hasReserveQuota(source))) {
         excessKeys.add(key);
       } else if (matchKeyCount == 0
-          && !tryReserveMatch(reservation.match(), producer, scoredMatchCount)) {
+          && !tryReserveMatch(reservation.match(), source, scoredMatchCount)) {
         keysOfExcessMatches.add(key);
       } else {
         reservations.put(key, reservation);
         addToCount(reservationCountsByMatch, reservation.match(), 1);
         addedKeys.add(key);
         if (isFull(keyCount, config.maxKeysPerShard(), /* mayUseReserve= */ false)
-            && producersByReserveKey.putIfAbsent(key, producer) == null) {
-          addToCount(reserveKeyCountsByProducer, producer, 1);
+            && producersByReserveKey.putIfAbsent(key, source) == null) {
+          addToReserveKeyCounts(source, 1);
         }
       }
     }
@@ -154,22 +162,42 @@ final class KeyReservations {
         || isFull(matchCount, config.maxMatchesPerShard(), /* mayUseReserve= */ false);
   }
 
-  private boolean hasReserveQuota(String producer) {
-    return reserveKeyCountsByProducer.getOrDefault(producer, 0)
-        < Math.max(1, config.maxKeysPerShard() / RESERVE_DIVISOR / PRODUCER_SHARE_DIVISOR);
+  private boolean hasReserveQuota(KeySource source) {
+    int limit = config.maxKeysPerShard();
+    return isBelowShare(
+            reserveKeyCountsByProducer, source.producer(), limit, PRODUCER_SHARE_DIVISOR)
+        && isBelowShare(reserveKeyCountsByClient, source.client(), limit, CLIENT_SHARE_DIVISOR);
   }
 
-  private boolean tryReserveMatch(String match, String producer, int scoredMatchCount) {
+  private static boolean isBelowShare(
+      Map<String, Integer> counts, String name, int limit, int divisor) {
+    return counts.getOrDefault(name, 0) < Math.max(1, limit / RESERVE_DIVISOR / divisor);
+  }
+
+  private void addToReserveKeyCounts(KeySource source, int delta) {
+    addToCount(reserveKeyCountsByProducer, source.producer(), delta);
+    addToCount(reserveKeyCountsByClient, source.client(), delta);
+  }
+
+  private boolean tryReserveMatch(String match, KeySource source, int scoredMatchCount) {
     releaseMatchIfUnused(match);
+    int matchCount = scoredMatchCount + reservedMatches.size();
+    int limit = config.maxMatchesPerShard();
     if (isFull(
-        scoredMatchCount + reservedMatches.size(),
-        config.maxMatchesPerShard(),
-        matchCountsByProducer.getOrDefault(producer, 0) < GUARANTEED_MATCHES_PER_PRODUCER)) {
+        matchCount,
+        limit,
+        matchCountsByProducer.getOrDefault(source.producer(), 0) < GUARANTEED_MATCHES_PER_PRODUCER
+            && isBelowShare(
+                reserveMatchCountsByClient, source.client(), limit, CLIENT_SHARE_DIVISOR))) {
       return false;
     }
     reservedMatches.add(match);
-    producersByMatch.put(match, producer);
-    addToCount(matchCountsByProducer, producer, 1);
+    producersByMatch.put(match, source);
+    addToCount(matchCountsByProducer, source.producer(), 1);
+    if (isFull(matchCount, limit, /* mayUseReserve= */ false)) {
+      reserveMatches.add(match);
+      addToCount(reserveMatchCountsByClient, source.client(), 1);
+    }
     return true;
   }
 
@@ -208,14 +236,18 @@ final class KeyReservations {
     if (producersByReserveKey.containsKey(key)
         && !reservations.containsKey(key)
         && !table.hasKey(key)) {
-      addToCount(reserveKeyCountsByProducer, requireNonNull(producersByReserveKey.remove(key)), -1);
+      addToReserveKeyCounts(requireNonNull(producersByReserveKey.remove(key)), -1);
     }
   }
 
   private void releaseMatchIfUnused(String match) {
     if (countKeys(match) == 0 && producersByMatch.containsKey(match)) {
       reservedMatches.remove(match);
-      addToCount(matchCountsByProducer, requireNonNull(producersByMatch.remove(match)), -1);
+      KeySource source = requireNonNull(producersByMatch.remove(match));
+      addToCount(matchCountsByProducer, source.producer(), -1);
+      if (reserveMatches.remove(match)) {
+        addToCount(reserveMatchCountsByClient, source.client(), -1);
+      }
     }
   }
 

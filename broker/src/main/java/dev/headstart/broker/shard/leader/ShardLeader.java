@@ -1,6 +1,7 @@
 package dev.headstart.broker.shard.leader;
 
 import dev.headstart.broker.rpc.ClusterTimeSource;
+import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardStatistics;
@@ -122,9 +123,9 @@ public final class ShardLeader implements AutoCloseable {
             : new ShardCommand.DelayedAppend(arrivalTimeMs, command));
   }
 
-  public Optional<StateLimit> reserveKeys(String producer, long requestId, List<MessageKey> keys) {
+  public Optional<StateLimit> reserveKeys(KeySource source, long requestId, List<MessageKey> keys) {
     return reservations.reserveKeys(
-        producer, requestId, keys, clockMs.getAsLong(), state.getOldestUnscoredClockMs());
+        source, requestId, keys, clockMs.getAsLong(), state.getOldestUnscoredClockMs());
   }
 
   public void cancelReservations(long requestId, List<MessageKey> keys) {

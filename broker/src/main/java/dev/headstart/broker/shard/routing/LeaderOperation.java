@@ -6,6 +6,7 @@ import dev.headstart.broker.rpc.Codec;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.KeySummary;
 import dev.headstart.broker.shard.MatchNames;
 import dev.headstart.broker.shard.MessageKey;
@@ -111,7 +112,7 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
               reader -> reader.readList(StateLimit::readFrom).stream().findAny()),
           (replica, leader, request) ->
               CompletableFuture.supplyAsync(
-                  () -> leader.reserveKeys(request.producer(), request.id(), request.keys())));
+                  () -> leader.reserveKeys(request.source(), request.id(), request.keys())));
 
   static final LeaderOperation<KeyRequest, Boolean> CANCEL_RESERVATIONS =
       declare(
@@ -219,16 +220,17 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
 
   record LateRetry(String producer, long ageMs, boolean isHome) {}
 
-  record KeyRequest(String producer, long id, List<MessageKey> keys) {
+  record KeyRequest(KeySource source, long id, List<MessageKey> keys) {
     static KeyRequest readFrom(BinaryReader reader) {
       return new KeyRequest(
-          reader.readString(),
+          new KeySource(reader.readString(), reader.readString()),
           reader.readLong(),
           reader.readList(element -> MessageKey.wrap(element.readBytes())));
     }
 
     void writeTo(BinaryWriter writer) {
-      writer.writeString(producer);
+      writer.writeString(source.producer());
+      writer.writeString(source.client());
       writer.writeLong(id);
       writer.writeList(keys, (key, element) -> element.writeBytes(key.toByteArray()));
     }

@@ -9,6 +9,7 @@ import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.HistoryStore;
+import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.KeySummary;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetGap;
@@ -158,7 +159,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
 
   @Override
   public CompletableFuture<Optional<StateLimit>> checkLimits(
-      String producer, List<ShardBlock> blocks) {
+      KeySource source, List<ShardBlock> blocks) {
     Map<Integer, LeaderOperation.KeyRequest> requestsByShard = new HashMap<>();
     // Keys are cached only if every shard accepts the batch, because a refusal cancels them.
     CompletableFuture<Optional<StateLimit>> result = new CompletableFuture<>();
@@ -170,7 +171,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
                 requestsByShard.put(
                     block.shard(),
                     new LeaderOperation.KeyRequest(
-                        producer, ThreadLocalRandom.current().nextLong(), keys));
+                        source, ThreadLocalRandom.current().nextLong(), keys));
                 return result;
               });
     }

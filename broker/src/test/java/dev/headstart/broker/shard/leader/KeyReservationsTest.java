@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.StateLimit;
@@ -29,6 +30,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyReservationsTest {
   private String producer = "careless";
+  private String client = "";
   private long requestId;
   private long oldestUnscoredClockMs = Long.MAX_VALUE;
   private KeyReservations reservations =
@@ -93,11 +95,25 @@ class KeyReservationsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one client with many producer ids looks like many clients",
-      withExceptions = AssertionError.class)
   void roomIdsUnderChangingProducerIdsLeaveAMatchForAnotherClient() {
     reservations = new KeyReservations(new KeyTable(), StorageConfig.DEFAULTS);
+    for (int index = 0; index < 30_000; index++) {
+      client = "10.0.0.1";
+      producer = "run " + index;
+      var unused = reserveKeys(0, "room " + index, "p");
+    }
+    producer = "gateway";
+    client = "10.0.0.2";
+    assertThat(reserveKeys(0, "final", "p9")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells two clients with one address and one token apart",
+      withExceptions = AssertionError.class)
+  void changingProducerIdsLeaveAMatchForAClientWithTheSameAddressAndToken() {
+    reservations = new KeyReservations(new KeyTable(), StorageConfig.DEFAULTS);
+    client = "10.0.0.1";
     for (int index = 0; index < 30_000; index++) {
       producer = "run " + index;
       var unused = reserveKeys(0, "room " + index, "p");
@@ -176,7 +192,7 @@ class KeyReservationsTest {
 
   private Optional<StateLimit> reserveKeys(long clockMs, String match, String... players) {
     return reservations.reserveKeys(
-        producer,
+        client.isEmpty() ? KeySource.ofProducer(producer) : new KeySource(producer, client),
         ++requestId,
         Stream.of(players).map(player -> createKey(match, player)).toList(),
         clockMs,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.headstart.broker.replication.InMemoryGroup;
 import dev.headstart.broker.rpc.RpcFixtures;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetExpiredException;
 import dev.headstart.broker.shard.OffsetRange;
@@ -360,7 +361,11 @@ class ShardRouterTest {
     ShardBlock knownKeys = ShardFixtures.encodeBlock(0, model.getMessages());
     ShardBlock manyKeys =
         ShardFixtures.encodeBlock(0, ShardFixtures.createMessages(random, 100, 1000));
-    assertThat(cluster.remote.checkLimits("p", List.of(knownKeys, manyKeys)).get())
+    assertThat(
+            cluster
+                .remote
+                .checkLimits(KeySource.ofProducer("p"), List.of(knownKeys, manyKeys))
+                .get())
         .hasValueSatisfying(
             limit -> {
               assertThat(limit)
@@ -368,18 +373,29 @@ class ShardRouterTest {
                   .containsExactly("storage.max_keys_per_shard", 50);
               assertThat(limit.excessKeys()).isNotEmpty().isSubsetOf(manyKeys.keys());
             });
-    assertThat(cluster.remote.checkLimits("p", List.of(knownKeys)).get()).isEmpty();
+    assertThat(cluster.remote.checkLimits(KeySource.ofProducer("p"), List.of(knownKeys)).get())
+        .isEmpty();
   }
 
   @Test
   void refusalByOneShardLeavesNoReservationOnAnother() throws Exception {
     ShardBlock fitting = encodeKeys(0, "first", 30);
-    assertThat(cluster.remote.checkLimits("p", List.of(fitting, encodeKeys(1, "first", 60))).get())
+    assertThat(
+            cluster
+                .remote
+                .checkLimits(
+                    KeySource.ofProducer("p"), List.of(fitting, encodeKeys(1, "first", 60)))
+                .get())
         .isPresent();
 
-    assertThat(cluster.remote.checkLimits("p", List.of(encodeKeys(0, "second", 30))).get())
+    assertThat(
+            cluster
+                .remote
+                .checkLimits(KeySource.ofProducer("p"), List.of(encodeKeys(0, "second", 30)))
+                .get())
         .isEmpty();
-    assertThat(cluster.remote.checkLimits("p", List.of(fitting)).get()).isPresent();
+    assertThat(cluster.remote.checkLimits(KeySource.ofProducer("p"), List.of(fitting)).get())
+        .isPresent();
   }
 
   @Test
