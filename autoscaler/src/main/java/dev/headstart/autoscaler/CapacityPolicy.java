@@ -229,6 +229,7 @@ final class CapacityPolicy {
     if (uptimeMs < START_UP_HOLD_MS
         || (forecast.phase() == Phase.BURST && forecast.rise().onset() != Rise.Onset.WARNED)
         || !forecast.complete()
+        || forecast.paused()
         || !feedback.allowsShrink()) {
       return PoolTarget.Shrink.NONE;
     }

@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertTest {
   private final AutoscalerDriver driver = new AutoscalerDriver(HeadstartConfig.DEFAULTS);
@@ -78,11 +77,12 @@ class AlertTest {
   }
 
   @Test
-  void closesAnAlertWhenItsBurstHasPeaked() {
+  void keepsAnAlertAfterItsBurstUntilTheLongestLeadHasPassed() {
     driver.sendEvent(MatchEventType.RED_CARD);
     driver.runSeconds(15);
     driver.runBurst();
-    assertThat(driver.runSeconds(10)).isEqualTo(Phase.QUIET);
+    assertThat(driver.runSeconds(10)).isEqualTo(Phase.ALERT);
+    assertThat(driver.runSeconds(45)).isEqualTo(Phase.QUIET);
     assertThat(driver.getState().signalOutcomes())
         .containsExactly(new SignalOutcome(SignalKind.EVENT, 1, 0, 0, 15_000));
   }
@@ -140,7 +140,7 @@ class AlertTest {
   @Test
   void opensOneAlertForADuplicatedAndReversedGoal() {
     for (int index = 0; index < 2; index++) {
-      driver.sendEvent(MatchEventType.GOAL);
+      driver.sendEvent(new MatchEvent("m1", "goal", "p9", "g1"));
       driver.runSeconds(5);
       assertThat(driver.getState().warnings().get("m1")).hasSize(1);
     }
@@ -249,9 +249,6 @@ class AlertTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Identical goals without ids within 15 s count as one event",
-      withExceptions = AssertionError.class)
   void keepsTheAlertWhenOneOfTwoIdenticalGoalsIsDisallowed() {
     for (int index = 0; index < 2; index++) {
       driver.sendEvent("m1", "goal");
@@ -263,9 +260,6 @@ class AlertTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A goal in a match without traffic can alert only unnamed live matches",
-      withExceptions = AssertionError.class)
   void hedgesAGoalInAnAnnouncedMatchThatHasNoTrafficYet() {
     driver.sendEvent("m1", "kickoff");
     driver.sendEvent("m2", "kickoff");
@@ -276,9 +270,17 @@ class AlertTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A firing within 5 s of another takes the earlier start time",
-      withExceptions = AssertionError.class)
+  void ignoresAGoalInAMatchWithoutTrafficThatHasEnded() {
+    driver.sendEvent("m1", "kickoff");
+    driver.sendEvent("m2", "kickoff");
+    driver.sendEvent("m2", "full_time");
+
+    driver.sendEvent("m2", "goal");
+
+    assertThat(driver.runSeconds(1)).isEqualTo(Phase.QUIET);
+  }
+
+  @Test
   void hedgesAWarningJustAfterADecoyUntilItsOwnLongestLeadHasPassed() {
     driver.sendWarningText(0.25, 2);
     driver.runSeconds(2);

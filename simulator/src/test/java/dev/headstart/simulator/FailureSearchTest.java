@@ -14,7 +14,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailureSearchTest {
   private static final SearchOptions QUICK =
-      new SearchOptions(List.of(), Optional.empty(), Optional.empty(), Optional.of(100));
+      new SearchOptions(List.of(), Optional.empty(), Optional.empty(), Optional.of(100), 1100);
+
+  private static final SearchOptions ANY_RATE =
+      new SearchOptions(List.of(), Optional.empty(), Optional.empty(), Optional.empty(), 1100);
 
   private static List<BurstResult> listFailures(
       long firstSeed, long lastSeed, SearchOptions options, HeadstartConfig config) {
@@ -34,7 +37,7 @@ class FailureSearchTest {
   @Test
   @Tag("long")
   void findsNoFailureAtAnyTextRate() {
-    assertThat(listFailures(1, 16, SearchOptions.NONE, HeadstartConfig.DEFAULTS)).isEmpty();
+    assertThat(listFailures(1, 16, ANY_RATE, HeadstartConfig.DEFAULTS)).isEmpty();
   }
 
   @Test
@@ -51,6 +54,6 @@ class FailureSearchTest {
       value = "A weak warning in sparse texts raises no alert that lasts until its burst",
       withExceptions = AssertionError.class)
   void findsNoFailureInANightWithAWeakWarningInSparseTexts() {
-    assertThat(listFailures(31, 31, SearchOptions.NONE, HeadstartConfig.DEFAULTS)).isEmpty();
+    assertThat(listFailures(31, 31, ANY_RATE, HeadstartConfig.DEFAULTS)).isEmpty();
   }
 }

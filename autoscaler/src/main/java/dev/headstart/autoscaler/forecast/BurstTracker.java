@@ -29,6 +29,7 @@ final class BurstTracker {
   private final NoiseMargin noise = new NoiseMargin();
   private final GapFilter gaps = new GapFilter();
   private final DipHold dip = new DipHold();
+  private final PauseDetector pause = new PauseDetector();
   private final RateDetector rates = new RateDetector();
   private final double steepRiseOfCeiling;
   private Phase phase = Phase.QUIET;
@@ -64,6 +65,7 @@ final class BurstTracker {
     rates.addRate(
         filteredRate,
         phase == Phase.QUIET || (phase == Phase.DECAY && !isLarge(peakRate, ceiling)));
+    pause.addRate(rates.getRate(1), maxLastingRate, nowMs);
     double significance = rates.getRiseSignificance(MIN_RISE_OF_CEILING * ceiling);
     if (significance >= ONSET_SIGNIFICANCE) {
       if (!isBeforePeak()) {
@@ -124,7 +126,7 @@ final class BurstTracker {
   double getLoad() {
     return gaps.getFlushCapacity()
         + Math.max(
-            dip.getHeldRate(),
+            Math.max(dip.getHeldRate(), pause.getPausedRate()),
             rates.getRate(phase == Phase.QUIET ? 6 : phase == Phase.DECAY ? 2 : 1));
   }
 
@@ -136,6 +138,11 @@ final class BurstTracker {
     }
     double remaining = load + rates.getRise(RISE_SECONDS) / RISE_SECONDS * DECAY_HORIZON_S;
     return Math.min(load, Math.max(rates.getBaselineRate(), remaining));
+  }
+
+  /** Returns the rate before a pause of producers that is in progress, or 0 without one. */
+  double getPausedRate() {
+    return pause.getPausedRate();
   }
 
   RateDetector getRates() {

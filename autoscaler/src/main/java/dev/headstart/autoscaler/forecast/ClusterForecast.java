@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
  * @param alertAgeMs age of the oldest open warning, less its signal's extra lead; empty until a
  *     hedge is due
  * @param complete whether every broker's traffic is known
+ * @param paused whether producers pause in the matches that have most of the load
  */
 public record ClusterForecast(
     Phase phase,
@@ -28,6 +29,7 @@ public record ClusterForecast(
     double driftDeviation,
     OptionalLong alertAgeMs,
     boolean complete,
+    boolean paused,
     List<MatchForecast> matches) {
   private static final int MAX_DESCRIBED_MATCH_COUNT = 3;
 

@@ -11,7 +11,7 @@ import java.util.Optional;
  * One match's recent warning and cancelling events, as warnings. Bounded; not thread-safe.
  *
  * <p>A feed may delay or repeat a cancellation, so one that could refer to two events reverses
- * neither.
+ * neither. Identical events without an id may be two events.
  */
 final class EventHistory {
   private static final int MAX_EVENT_COUNT = 256;
@@ -36,6 +36,7 @@ final class EventHistory {
     if (candidates.isEmpty()
         || repeated
         || !candidates.stream().allMatch(candidates.get(0)::isDuplicateOf)
+        || (candidates.size() > 1 && requireNonNull(candidates.get(0).event()).id() == null)
         || (cancel.player() != null
             && requireNonNull(candidates.get(0).event()).player() == null)) {
       return Optional.empty();

@@ -2,7 +2,10 @@ package dev.headstart.autoscaler.forecast;
 
 import dev.headstart.autoscaler.signal.TextSignals;
 import dev.headstart.autoscaler.signal.TrafficSampler;
+import dev.headstart.core.message.MatchEvent;
+import dev.headstart.core.message.MatchEventType;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -15,21 +18,39 @@ import java.util.Set;
  */
 final class EventRouter {
   private static final int MAX_SILENT_IDS_PER_MATCH = 4;
+  private static final int MAX_NAME_COUNT =
+      TrafficSampler.MAX_MATCH_COUNT * MAX_SILENT_IDS_PER_MATCH;
   // If a fifth of a feed's warnings are for live matches, this many miss them all 1% of the time.
   private static final int MAX_UNEXPLAINED_WARNING_COUNT = 20;
   private static final long FEED_IDLE_TIMEOUT_MS = 3_600_000;
 
   private final Set<String> namedMatches = new HashSet<>();
+  private final Set<String> playingMatches = new LinkedHashSet<>();
   private final Set<String> silentMatches = new HashSet<>();
   private long warningCount;
   private long lastWarningMs;
 
-  /** Records that the feed has named {@code match}. */
-  void recordName(String match, Set<String> trackedMatches) {
-    if (namedMatches.size() >= TrafficSampler.MAX_MATCH_COUNT * MAX_SILENT_IDS_PER_MATCH) {
+  /** Records that the feed has named the match of {@code event}, and whether it is in play. */
+  void recordEvent(MatchEvent event, Set<String> trackedMatches) {
+    if (namedMatches.size() >= MAX_NAME_COUNT) {
       namedMatches.retainAll(trackedMatches);
     }
-    namedMatches.add(match);
+    namedMatches.add(event.match());
+    if (event.event().equals(MatchEventType.FULL_TIME.getWireName())) {
+      playingMatches.remove(event.match());
+    } else if (event.event().equals(MatchEventType.KICKOFF.getWireName())
+        || event.event().equals(MatchEventType.SECOND_HALF.getWireName())) {
+      playingMatches.remove(event.match());
+      if (playingMatches.size() == MAX_NAME_COUNT) {
+        playingMatches.remove(playingMatches.iterator().next());
+      }
+      playingMatches.add(event.match());
+    }
+  }
+
+  /** Returns whether the feed has announced a half of {@code match}, but not its end. */
+  boolean isPlaying(String match) {
+    return playingMatches.contains(match);
   }
 
   /** Returns those of {@code liveMatches} to which an event of {@code silentMatch} may belong. */

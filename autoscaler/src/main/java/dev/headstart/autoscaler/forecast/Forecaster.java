@@ -23,6 +23,8 @@ public final class Forecaster {
   private static final int MAX_MATCH_COUNT = 2 * TrafficSampler.MAX_MATCH_COUNT;
   // Each match adds its own false alarms, and a tiny one has no audience for a large burst.
   private static final double MIN_TEXT_RATE_OF_LARGEST_MATCH = 0.01;
+  // Among many small matches, one always seems to pause.
+  private static final double MIN_PAUSED_SHARE = 0.5;
   private static final long MATCH_IDLE_TIMEOUT_MS = 120_000;
   private static final long RESTORED_BURST_MS = 10_000;
   private static final int MAX_PENDING_DIGEST_COUNT = 256;
@@ -90,6 +92,7 @@ public final class Forecaster {
     Phase phase = nowMs < restoredBurstEndMs ? Phase.BURST : Phase.QUIET;
     double load = 0;
     double lastingLoad = 0;
+    double pausedRate = 0;
     double forecastRate = 0;
     double driftDeviation = 0;
     long alertAgeMs = -1;
@@ -105,6 +108,7 @@ public final class Forecaster {
       phase = forecast.phase().compareTo(phase) > 0 ? forecast.phase() : phase;
       load += match.getBurst().getLoad();
       lastingLoad += match.getBurst().getLastingLoad(ceiling);
+      pausedRate += match.getBurst().getPausedRate();
       forecastRate += forecast.forecastRate();
       rise = rise.addRise(match.getRise(nowMs));
       inWarnedBurst |= match.getBurst().isInWarnedBurst(ceiling);
@@ -127,6 +131,7 @@ public final class Forecaster {
         driftDeviation,
         alertAgeMs < 0 ? OptionalLong.empty() : OptionalLong.of(alertAgeMs),
         merger.isComplete(nowMs),
+        pausedRate > MIN_PAUSED_SHARE * load,
         forecasts);
   }
 
@@ -162,7 +167,7 @@ public final class Forecaster {
 
   private void routeEvent(MatchEvent event, long nowMs) {
     MatchForecaster named = getMatch(event.match(), nowMs);
-    router.recordName(event.match(), matches.keySet());
+    router.recordEvent(event, matches.keySet());
     named.addEvent(event, nowMs);
     if (!named.hasHadTraffic()) {
       double minRate = MIN_TEXT_RATE_OF_LARGEST_MATCH * getLargestBaselineRate();
@@ -173,7 +178,10 @@ public final class Forecaster {
       boolean isWarning = config.signals().getEventAction(event.event()) == EventAction.WARN;
       List<String> targets = router.selectTargets(event.match(), isWarning, liveMatches, nowMs);
       targets.forEach(match -> getMatch(match, nowMs).addEvent(event, nowMs));
-      named.getAlert().setMuted(targets.isEmpty() && !liveMatches.isEmpty());
+      named
+          .getAlert()
+          .setMuted(
+              targets.isEmpty() && !liveMatches.isEmpty() && !router.isPlaying(event.match()));
     }
   }
 

@@ -20,21 +20,20 @@ import java.util.function.Predicate;
  * thread-safe.
  *
  * <p>A warning stays open until a burst that began now would peak later than {@code max_lead} after
- * it. Only a large burst or an unambiguous cancellation closes it sooner.
+ * it. Only an unambiguous cancellation closes it sooner. A burst does not, because a higher step
+ * may follow it.
  */
 final class MatchAlert {
   private static final int MAX_WARNING_COUNT = 16;
   private static final long ONSET_DETECTION_MS = 2000;
-  // A smaller rise may be the first reaction to an incident whose burst is yet to come.
-  private static final double FINAL_BURST_OF_CEILING = 0.5;
-  // From this size, a warned burst explains the texts that began with it.
+  // From these sizes, any burst and a warned one explain the texts that began with them.
+  private static final double LARGE_BURST_OF_CEILING = 0.5;
   private static final double REACTION_RISE_OF_CEILING = 1.0 / 3;
   // A firing that begins later in a rise differs from the reactions.
   private static final long REACTION_DETECTION_MS = 9000;
 
   private final SignalsConfig config;
   private final long lifetimeMs;
-  private final long minLeadMs;
   private final SignalStatistics statistics;
   private final EventHistory history = new EventHistory();
   private final List<OpenWarning> warnings = new ArrayList<>();
@@ -46,7 +45,6 @@ final class MatchAlert {
     this.config = config.signals();
     this.lifetimeMs =
         config.maxLead().minus(config.getShortestRise()).toMillis() + ONSET_DETECTION_MS;
-    this.minLeadMs = config.minLead().toMillis();
     this.statistics = statistics;
   }
 
@@ -97,6 +95,12 @@ final class MatchAlert {
         if (matchesFiring.test(open)) {
           open.confirmed |= firing.confirmed();
           open.lastFiringMs = nowMs;
+          // A real warning may have joined a decoy's incident, at least its own duration ago.
+          open.warning =
+              open.warning.renewAt(
+                  Math.min(
+                      firing.startMs() + TextSignals.SAME_INCIDENT_MS,
+                      nowMs - config.minWarningDuration().toMillis()));
         }
       }
     }
@@ -104,18 +108,16 @@ final class MatchAlert {
   }
 
   /**
-   * Records a burst that has peaked. A final burst closes the warnings of the oldest incident,
-   * unless they are younger than {@code min_lead}.
+   * Records a burst that has peaked, and closes the warnings that are only its reactions.
    *
    * @param riseOfCeiling the burst's added rate, as a fraction of the ceiling
    */
-  void resolveBurst(long onsetMs, double riseOfCeiling, long nowMs) {
+  void resolveBurst(long onsetMs, double riseOfCeiling) {
     List<OpenWarning> earlier =
         warnings.stream().filter(open -> !isReaction(open, onsetMs)).toList();
     boolean hedged = earlier.stream().anyMatch(open -> open.isActive(config, onsetMs));
-    boolean isFinal = riseOfCeiling >= FINAL_BURST_OF_CEILING;
     // Texts that began with a small rise may be a warning that raised the rate.
-    if (isFinal || (hedged && riseOfCeiling >= REACTION_RISE_OF_CEILING)) {
+    if (riseOfCeiling >= (hedged ? REACTION_RISE_OF_CEILING : LARGE_BURST_OF_CEILING)) {
       warnings.retainAll(earlier);
     }
     List<OpenWarning> causes =
@@ -128,12 +130,6 @@ final class MatchAlert {
       if (!open.followedByBurst && signals.add(open.warning.signal())) {
         open.followedByBurst = true;
         statistics.recordHit(open.warning.signal(), onsetMs - open.warning.startMs(), hedged);
-        if (isFinal
-            && nowMs - open.warning.renewedMs() > minLeadMs
-            && open.warning.startMs() - causes.get(0).warning.startMs()
-                <= TextSignals.SAME_INCIDENT_MS) {
-          warnings.remove(open);
-        }
       }
     }
   }

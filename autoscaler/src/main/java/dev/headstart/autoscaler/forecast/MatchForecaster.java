@@ -47,9 +47,7 @@ final class MatchForecaster {
     }
     if (burst.addRate(traffic.rate(), isHedged(), ceiling, nowMs)) {
       alert.resolveBurst(
-          burst.getOnsetMs(),
-          (burst.getLoad() - burst.getRates().getBaselineRate()) / ceiling,
-          nowMs);
+          burst.getOnsetMs(), (burst.getLoad() - burst.getRates().getBaselineRate()) / ceiling);
       ramp.recordRise(burst.getSteepestRise() / ceiling, BurstTracker.RISE_SECONDS * 1000L);
     }
     if (textSignals == null && usesSignals() && !traffic.samples().isEmpty()) {

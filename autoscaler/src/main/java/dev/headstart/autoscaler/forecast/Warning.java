@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param event the match event, if {@code signal} is {@link SignalKind#EVENT}
  * @param startMs when the signal began to fire
- * @param renewedMs when the signal last rose further; the warning's lifetime counts from here
+ * @param renewedMs the latest time at which its incident may have begun; the warning's lifetime
+ *     counts from here
  */
 public record Warning(SignalKind signal, @Nullable MatchEvent event, long startMs, long renewedMs) {
   private static final long DUPLICATE_WINDOW_MS = 15_000;

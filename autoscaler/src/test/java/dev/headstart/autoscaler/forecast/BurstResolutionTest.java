@@ -34,7 +34,7 @@ class BurstResolutionTest {
     alert.addEvent(new MatchEvent("m1", MatchEventType.GOAL, "p9"), 0);
     alert.addFirings(List.of(new TextFiring(SignalKind.KEYWORD, 61_000, true)), 70_000);
 
-    alert.resolveBurst(60_000, 0.15, 75_000);
+    alert.resolveBurst(60_000, 0.15);
     alert.expireWarnings(110_000);
     alert.updateActiveWarnings(110_000);
 
@@ -44,15 +44,14 @@ class BurstResolutionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"19000, 0.9, 1", "33000, 0.9, 0", "33000, 0.3, 1"})
-  void closesAnEventOnlyAfterTheMinimumLeadAndALargeBurst(
-      long peakDetectedMs, double riseOfCeiling, int expectedWarningCount) {
+  @CsvSource({"19000, 0.9", "33000, 0.9", "33000, 0.3"})
+  void keepsAnEventAfterABurstOfAnySize(long peakDetectedMs, double riseOfCeiling) {
     MatchAlert alert = new MatchAlert(AutoscalerConfig.DEFAULTS, new SignalStatistics());
     alert.addEvent(new MatchEvent("m1", MatchEventType.GOAL, "p9"), 0);
 
-    alert.resolveBurst(peakDetectedMs - 13_000, riseOfCeiling, peakDetectedMs);
+    alert.resolveBurst(peakDetectedMs - 13_000, riseOfCeiling);
     alert.updateActiveWarnings(peakDetectedMs);
 
-    assertThat(alert.getActiveWarnings()).hasSize(expectedWarningCount);
+    assertThat(alert.getActiveWarnings()).hasSize(1);
   }
 }

@@ -31,8 +31,8 @@ public final class SearchCommand implements Callable<Integer> {
   @Option(
       names = "--seeds",
       paramLabel = "FIRST-LAST",
-      description = "The nights, of four bursts each (default: 1-125).")
-  String seedRange = "1-125";
+      description = "The nights, of an hour and about ten bursts each (default: 1-50).")
+  String seedRange = "1-50";
 
   @Option(
       names = "--texts",
@@ -90,7 +90,8 @@ public final class SearchCommand implements Callable<Integer> {
         textsFile == null ? List.of() : TraceReader.readTexts(textsFile),
         Optional.ofNullable(formName).map(name -> Names.parseName(WarningForm.class, "form", name)),
         Optional.ofNullable(share),
-        Optional.ofNullable(textRate));
+        Optional.ofNullable(textRate),
+        SearchOptions.DEFAULT_DURATION_S);
   }
 
   private static void printFailure(BurstResult burst) {

@@ -4,7 +4,6 @@ import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.ParallelRuns;
 import dev.headstart.simulator.traffic.Workload;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -106,7 +105,8 @@ public final class Calibrator {
   private void findCandidates() {
     addCandidate(
         new Method("signals", Narrowing.NONE, Optional.empty()), fitLimits(nights, Narrowing.NONE));
-    Narrowing narrowing = selectNarrowing();
+    // A few nights do not show every lead, so the configured leads stay covered by default.
+    Narrowing narrowing = limits.contains(Limit.LEADS) ? Narrowing.ALL_LEADS : Narrowing.SHAPES;
     HeadstartConfig config = fitLimits(nights, narrowing);
     if (addCandidate(new Method("measured", narrowing, Optional.empty()), config).holdsEveryNight()
         || (best.holdsEveryNight() && search.isTooExpensive(nights, config, best.config()))) {
@@ -118,20 +118,6 @@ public final class Calibrator {
           .findCover(nights, config, cover, best.holdsEveryNight() ? best.config() : null)
           .ifPresent(covered -> addCandidate(method, covered));
     }
-  }
-
-  /**
-   * A few nights do not show every lead, so the configured leads stay covered. The exception is a
-   * shortest lead that no resume can meet, which keeps most of the reserve hot all night.
-   */
-  private Narrowing selectNarrowing() {
-    if (limits.contains(Limit.LEADS)) {
-      return Narrowing.ALL_LEADS;
-    }
-    Duration earliestOnset = base.autoscaler().minLead().minus(base.autoscaler().maxRamp());
-    return base.listWarmTiers().get(0).resume().compareTo(earliestOnset) > 0
-        ? Narrowing.SHORTEST_LEAD
-        : Narrowing.SHAPES;
   }
 
   private Candidate addCandidate(Method method, HeadstartConfig config) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.DoubleStream;
 
 /** Turns the recorded bursts and warnings into the limits that the autoscaler plans for. */
@@ -24,7 +25,6 @@ final class LimitEstimator {
   private static final double SHARE_MARGIN = 0.5;
   private static final double SILENCE_MARGIN = 0.5;
   private static final double MIN_SILENCE_S = 5;
-  private static final int MIN_SUSTAINED_COUNT = 16;
   // Rate noise makes a ramp look steeper, and its peak earlier, than it is.
   private static final double NOISE_TOLERANCE = 0.25;
   private static final double TEXT_DETECTION_S = 2;
@@ -107,9 +107,9 @@ final class LimitEstimator {
                 toSeconds(autoscaler.minRamp()),
                 RAMP_MARGIN,
                 NOISE_TOLERANCE));
-    double minLeadS = estimateLeadS(config, bursts);
+    double minLeadS = estimateLeadS(config, bursts, autoscaler.minLead(), NOISE_TOLERANCE);
     double earliestOnsetS = estimateEarliestOnsetS(autoscaler, bursts);
-    if (!narrowing.includes(Narrowing.SHORTEST_LEAD)) {
+    if (!narrowing.includes(Narrowing.ALL_LEADS)) {
       minLeadS = Math.min(minLeadS, toSeconds(autoscaler.minLead()));
       earliestOnsetS =
           Math.min(earliestOnsetS, toSeconds(autoscaler.minLead().minus(autoscaler.maxRamp())));
@@ -128,28 +128,8 @@ final class LimitEstimator {
                 LEAD_MARGIN,
                 0.03));
     double maxLeadS = Math.max(minLeadS, latestOnsetS + Math.min(minRampS, maxRampS));
-    Map<String, String> leadsBySignal = new TreeMap<>();
-    for (String signal :
-        bursts.stream()
-            .flatMap(warned -> warned.warnings().stream().map(RecordedWarning::signal))
-            .distinct()
-            .toList()) {
-      List<WarnedBurst> own =
-          bursts.stream()
-              .map(warned -> warned.filterWarnings(warning -> warning.signal().equals(signal)))
-              .filter(WarnedBurst::hasWarning)
-              .toList();
-      double leadS = Math.min(maxLeadS, estimateLeadS(config, own));
-      if (!narrowing.includes(Narrowing.ALL_LEADS)) {
-        leadS =
-            Math.min(
-                leadS,
-                toSeconds(autoscaler.minLead().plusMillis(autoscaler.getExtraLeadMs(signal))));
-      }
-      if (own.size() >= SampleBounds.MIN_SAMPLE_COUNT && leadS > (1 + LEAD_MARGIN) * minLeadS) {
-        leadsBySignal.put(signal, formatSeconds(leadS));
-      }
-    }
+    Map<String, String> leadsBySignal =
+        estimateSignalLeads(config, bursts, narrowing, minLeadS, maxLeadS);
     // One override, because the keys are validated against each other.
     return config.with(
         "autoscaler",
@@ -162,6 +142,44 @@ final class LimitEstimator {
                 new String(Json.encode(leadsBySignal), StandardCharsets.UTF_8)));
   }
 
+  /**
+   * Returns {@code signal_leads}, between {@code minLeadS} and {@code maxLeadS}. It has a value for
+   * every configured entry, so that none keeps a value that the bursts or the new limits
+   * contradict.
+   */
+  private static Map<String, String> estimateSignalLeads(
+      HeadstartConfig config,
+      List<WarnedBurst> bursts,
+      Narrowing narrowing,
+      double minLeadS,
+      double maxLeadS) {
+    AutoscalerConfig autoscaler = config.autoscaler();
+    Set<String> signals = new TreeSet<>(autoscaler.signalLeads().keySet());
+    bursts.forEach(warned -> warned.warnings().forEach(warning -> signals.add(warning.signal())));
+    Map<String, String> leadsBySignal = new TreeMap<>();
+    for (String signal : signals) {
+      List<WarnedBurst> own =
+          bursts.stream()
+              .map(warned -> warned.filterWarnings(warning -> warning.signal().equals(signal)))
+              .filter(WarnedBurst::hasWarning)
+              .toList();
+      boolean hasEntry = autoscaler.signalLeads().containsKey(signal);
+      Duration configuredLead = autoscaler.signalLeads().getOrDefault(signal, autoscaler.minLead());
+      // An entry delays the hedge by all of its excess, so any earlier burst shortens it.
+      double leadS = estimateLeadS(config, own, configuredLead, hasEntry ? 0 : NOISE_TOLERANCE);
+      if (!narrowing.includes(Narrowing.ALL_LEADS)) {
+        leadS = Math.min(leadS, toSeconds(configuredLead));
+      }
+      leadS = Math.max(minLeadS, Math.min(leadS, maxLeadS));
+      if (hasEntry
+          || (own.size() >= SampleBounds.MIN_SAMPLE_COUNT
+              && leadS > (1 + LEAD_MARGIN) * minLeadS)) {
+        leadsBySignal.put(signal, formatSeconds(leadS));
+      }
+    }
+    return leadsBySignal;
+  }
+
   /** Its margin is small, because min_lead already has one for a burst that is early and steep. */
   private static double estimateEarliestOnsetS(AutoscalerConfig config, List<WarnedBurst> bursts) {
     double configuredS = toSeconds(config.minLead().minus(config.maxRamp()));
@@ -172,14 +190,15 @@ final class LimitEstimator {
     return later || measuredS < (1 - NOISE_TOLERANCE) * configuredS ? measuredS : configuredS;
   }
 
-  private static double estimateLeadS(HeadstartConfig config, List<WarnedBurst> bursts) {
+  private static double estimateLeadS(
+      HeadstartConfig config, List<WarnedBurst> bursts, Duration configuredLead, double tolerance) {
     return estimateLowerLimit(
         bursts.stream()
             .mapToDouble(
                 warned -> measureOnsetLeadS(warned) + measureRiseS(warned.burst(), config)),
-        toSeconds(config.autoscaler().minLead()),
+        toSeconds(configuredLead),
         LEAD_MARGIN,
-        NOISE_TOLERANCE);
+        tolerance);
   }
 
   private static double measureOnsetLeadS(WarnedBurst warned) {
@@ -237,19 +256,12 @@ final class LimitEstimator {
                         .stream())
             .map(seconds -> Math.max(MIN_SILENCE_S, seconds))
             .toArray();
-    // The silence after a warning that fades grows with its lead. After a sustained one it does
-    // not.
-    boolean sustained =
-        silences.length >= MIN_SUSTAINED_COUNT
-            && DoubleStream.of(silences).allMatch(seconds -> seconds == MIN_SILENCE_S);
     AutoscalerConfig autoscaler = config.autoscaler();
     Duration alertDuration = autoscaler.maxLead().minus(autoscaler.getShortestRise());
     double configuredS = toSeconds(autoscaler.signals().maxSilence().orElse(alertDuration));
     double silenceS =
         Math.max(
-            narrowing.includes(sustained ? Narrowing.SHAPES : Narrowing.ALL_LEADS)
-                ? 0
-                : configuredS,
+            narrowing.includes(Narrowing.ALL_LEADS) ? 0 : configuredS,
             estimateUpperLimit(DoubleStream.of(silences), configuredS, SILENCE_MARGIN, 0));
     return config.with(
         "autoscaler.signals.max_silence",

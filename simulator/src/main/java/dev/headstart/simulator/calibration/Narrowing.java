@@ -3,9 +3,8 @@ package dev.headstart.simulator.calibration;
 /** Which configured times a fit may narrow to the recorded ones. Each includes the earlier ones. */
 enum Narrowing {
   NONE,
-  /** The shapes of ramps and text warnings. */
+  /** The shapes of ramps. */
   SHAPES,
-  SHORTEST_LEAD,
   ALL_LEADS;
 
   boolean includes(Narrowing other) {

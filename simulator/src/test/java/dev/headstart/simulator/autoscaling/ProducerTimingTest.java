@@ -14,6 +14,7 @@ import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Producers that pause or flush, with an unchanged demand. */
 class ProducerTimingTest {
@@ -146,38 +146,42 @@ class ProducerTimingTest {
     List<TimelineRow> rows = report.timeline().subList(120, 300);
     // A resume counts in ten rows.
     assertThat(rows.stream().mapToInt(TimelineRow::starting).sum()).isLessThan(200);
-    assertThat(rows.get(rows.size() - 1).hot()).isLessThan(160);
+    IntSummaryStatistics hot = rows.stream().mapToInt(TimelineRow::hot).summaryStatistics();
+    assertThat(hot.getMax()).as("%s", hot).isLessThan(160).isLessThan(hot.getMin() + 20);
     assertThat(report.listFailedWindows()).allMatch(window -> window.startS() < 60);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The noise margin of frequent flushes hides a partial pause",
-      withExceptions = AssertionError.class)
   void aPartialPauseBetweenFrequentFlushesKeepsTheFleet() throws IOException {
-    int periodMs = 600;
-    Report report =
-        simulateRates(
-            220,
-            MatchEventType.GOAL,
-            25,
-            timeMs ->
-                timeMs % periodMs != 0
-                    ? 0
-                    : (40_000.0 + 17 * Math.min(20_000, Math.max(0, timeMs - 45_000)))
-                        * (timeMs >= 180_000 && timeMs < 188_000 ? 0.3 : 1)
-                        * periodMs
-                        / STEP_MS);
+    Report report = simulatePartialPause(600, 0.3);
 
     int hotCountBeforePause = report.timeline().get(175).hot();
     assertThat(report.timeline().subList(175, 215).stream().map(TimelineRow::hot))
         .allMatch(hotCount -> hotCount >= 0.9 * hotCountBeforePause);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 0.3", "100, 0.6", "200, 0.6", "400, 0.6"})
+  void aPartialPauseBetweenFrequentFlushesHasNothingLate(int periodMs, double remainingShare)
+      throws IOException {
+    assertThat(simulatePartialPause(periodMs, remainingShare).totals().late()).isZero();
+  }
+
+  private Report simulatePartialPause(int periodMs, double remainingShare) throws IOException {
+    return simulateRates(
+        220,
+        MatchEventType.GOAL,
+        25,
+        timeMs ->
+            timeMs % periodMs != 0
+                ? 0
+                : (40_000.0 + 17 * Math.min(20_000, Math.max(0, timeMs - 45_000)))
+                    * (timeMs >= 180_000 && timeMs < 188_000 ? remainingShare : 1)
+                    * periodMs
+                    / STEP_MS);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "The first step of the burst closes the goal's alert",
-      withExceptions = AssertionError.class)
   void holdsASecondStepEightySecondsAfterTheGoal() throws IOException {
     Report report =
         simulateRates(

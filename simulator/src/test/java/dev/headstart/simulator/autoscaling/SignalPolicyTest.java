@@ -13,6 +13,8 @@ import dev.headstart.workload.report.Report;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,10 +51,19 @@ class SignalPolicyTest {
 
   @Test
   @Tag("long")
-  void holdsTheReferenceNightBelowFortyPercentOfTheStaticCost() {
-    Report report = simulateScenario(Scenario.REFERENCE_NIGHT);
-    assertThat(report.listFailedWindows()).isEmpty();
-    assertThat(report.cost().coreSeconds()).isLessThan(0.4 * (630 + 24) * report.timeline().size());
+  void holdsReferenceNightsWithoutAColdStartAtHalfOfTheStaticCost() {
+    List<Report> reports =
+        LongStream.range(SEED, SEED + 4)
+            .parallel()
+            .mapToObj(seed -> Scenario.REFERENCE_NIGHT.createPlan(seed, Vocabulary.HELD_OUT))
+            .map(plan -> simulateWorkload(Workload.fromPlan(plan, 1)))
+            .toList();
+
+    assertThat(reports).flatMap(Report::listFailedWindows).isEmpty();
+    assertThat(reports).allMatch(report -> report.totals().coldStarts() == 0);
+    double staticCost = (630 + 24) * reports.get(0).timeline().size();
+    double totalCost = reports.stream().mapToDouble(report -> report.cost().coreSeconds()).sum();
+    assertThat(totalCost / reports.size()).isLessThan(0.5 * staticCost);
   }
 
   @ParameterizedTest

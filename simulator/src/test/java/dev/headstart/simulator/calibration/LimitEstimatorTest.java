@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LimitEstimatorTest {
   private final List<RecordedBurst> bursts = new ArrayList<>();
@@ -115,21 +114,7 @@ class LimitEstimatorTest {
     assertThat(config.signals().maxSilence()).isEmpty();
     assertThat(config.minRamp()).as("the recorded duration of a ramp").hasSeconds(15);
     assertThat(estimateLimits(Narrowing.NONE)).isEqualTo(AutoscalerConfig.DEFAULTS);
-    assertThat(estimateLimits(Narrowing.SHORTEST_LEAD).minLead().toSeconds()).isGreaterThan(40);
-  }
-
-  @Test
-  void limitsTheSilenceByDefaultOnlyIfManyWarningsAllLastUntilTheOnset() {
-    for (int index = 0; index < 16; index++) {
-      assertThat(estimateLimits(Narrowing.SHAPES).signals().maxSilence()).isEmpty();
-      addWarning(RecordedWarning.KEYWORD, 40, 0.1);
-      addBurst(35, 600_000);
-    }
-    assertThat(estimateLimits(Narrowing.SHAPES).signals().maxSilence()).isPresent();
-
-    addWarning(RecordedWarning.KEYWORD, 25, 0.1);
-    addBurst(35, 600_000);
-    assertThat(estimateLimits(Narrowing.SHAPES).signals().maxSilence()).isEmpty();
+    assertThat(estimateLimits(Narrowing.ALL_LEADS).minLead().toSeconds()).isGreaterThan(40);
   }
 
   @Test
@@ -168,9 +153,6 @@ class LimitEstimatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An override cannot remove an entry of signal_leads",
-      withExceptions = AssertionError.class)
   void shortensAConfiguredSignalLeadThatTheBurstsContradict() {
     for (int index = 0; index < 8; index++) {
       addWarning("goal", 0, 0);
@@ -191,9 +173,6 @@ class LimitEstimatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Warnings that all lasted until their onsets narrow max_silence",
-      withExceptions = AssertionError.class)
   void stillHedgesABriefWarningWithTheLongestLeadAfterManyLastingOnes() {
     for (int index = 0; index < 16; index++) {
       addWarning(RecordedWarning.KEYWORD, 40, 0.1);
@@ -206,16 +185,23 @@ class LimitEstimatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Narrowed leads cover only the recorded range",
-      withExceptions = AssertionError.class)
-  void stillCoversTheLongestSpecifiedLeadAfterNarrowingLeads() {
+  void limitsALeftoverSignalLeadToANarrowedMaxLead() {
     for (int index = 0; index < 16; index++) {
       addWarning("goal", 0, 0);
-      addBurst(40, 600_000);
+      addBurst(20, 600_000);
     }
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS.with("autoscaler.signal_leads", "{penalty: 80s}");
+    Set<String> signals = Set.of("goal", "penalty");
+    List<WarnedBurst> warned =
+        new SignalEvidence(List.of(new RecordedNight(bursts, warnings, 0)), config.autoscaler())
+            .listBursts(signals);
 
-    assertThat(getLongestOnsetLeadS()).isGreaterThanOrEqualTo(80);
+    AutoscalerConfig calibrated =
+        LimitEstimator.applySignals(config, signals, warned, Narrowing.ALL_LEADS).autoscaler();
+
+    assertThat(calibrated.maxLead().toSeconds()).isLessThan(80);
+    assertThat(calibrated.signalLeads()).containsEntry("penalty", calibrated.maxLead());
   }
 
   private long getLongestOnsetLeadS() {

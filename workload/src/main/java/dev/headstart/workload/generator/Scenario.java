@@ -12,7 +12,9 @@ public enum Scenario {
   REFERENCE_NIGHT(ReferenceNight.DURATION_S, "10 to 14 bursts and three decoys per burst"),
   REFERENCE_NIGHT_20S(ReferenceNight.DURATION_S, "the same night with linear 20 s ramps only"),
   INDEPENDENT_NIGHT(IndependentNight.DURATION_S, "a night from a second generator"),
-  SEARCH_NIGHT(SearchNight.DURATION_S, "four bursts whose warnings and texts vary with the seed"),
+  SEARCH_NIGHT(
+      SearchOptions.DEFAULT_DURATION_S,
+      "about ten bursts whose warnings and texts vary with the seed"),
   HELD_OUT_NIGHT(
       HeldOutNight.DURATION_S, "a night for final figures, over the texts of --background"),
   STEADY(120, "the baseline alone"),

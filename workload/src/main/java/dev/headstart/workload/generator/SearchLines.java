@@ -34,17 +34,20 @@ final class SearchLines implements LineSource {
             .mapToObj(
                 index ->
                     new SearchTexts(
-                        night.background, night.options.recordedTexts(), random.split()))
+                        night.background,
+                        night.recordedWindow,
+                        night.options.recordedTexts(),
+                        random.split()))
             .toList();
     noises =
         texts.stream()
-            .map(unused -> new RateNoise(SearchNight.DURATION_S, random.split()))
+            .map(unused -> new RateNoise(night.options.durationS(), random.split()))
             .toList();
   }
 
   @Override
   public @Nullable TraceLine readLine() {
-    while (dueLines.isEmpty() && stepCount < (long) SearchNight.DURATION_S * night.textRate) {
+    while (dueLines.isEmpty() && stepCount < (long) night.options.durationS() * night.textRate) {
       addStep(stepCount++ * 1000 / night.textRate);
     }
     return dueLines.poll();

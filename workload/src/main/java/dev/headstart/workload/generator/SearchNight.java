@@ -3,6 +3,7 @@ package dev.headstart.workload.generator;
 import dev.headstart.core.message.MatchEventType;
 import dev.headstart.workload.Names;
 import dev.headstart.workload.generator.SearchTexts.Background;
+import dev.headstart.workload.generator.SearchTexts.RecordedWindow;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
 import java.util.ArrayList;
@@ -13,14 +14,15 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A short night of four warned bursts in two matches, with the reference night's leads, ramps and
- * shares. Its seed draws everything else that must not matter: the texts, the warning's form and
- * shape, what precedes a warning, the feed's faults and the producers' timing. Immutable.
+ * A night of warned bursts in two matches, with the reference night's leads, ramps and shares. Four
+ * bursts follow each other closely, and the later ones after up to ten minutes. Its seed draws
+ * everything else that must not matter: the texts, the warning's form and shape, what precedes a
+ * warning, the feed's faults and the producers' timing. Immutable.
  */
 public final class SearchNight {
-  static final int DURATION_S = 1100;
   static final int MATCH_COUNT = 2;
-  private static final int BURST_COUNT = 4;
+  private static final int OPENING_BURST_COUNT = 4;
+  private static final int LAST_DECAY_S = 60;
   private static final double PAUSE_S = 2;
 
   /** Texts of {@code form} that replace {@code share} of a match's; a null form is link spam. */
@@ -55,6 +57,7 @@ public final class SearchNight {
   final long seed;
   final SearchOptions options;
   final Background background;
+  final RecordedWindow recordedWindow;
   final int textRate;
   final boolean hasRecordedReactions;
   final boolean dilutesWarnings;
@@ -75,7 +78,10 @@ public final class SearchNight {
     this.options = options;
     random = new SplittableRandom(seed);
     boolean hasRecording = !options.recordedTexts().isEmpty();
-    Background drawn = drawElement(Background.values());
+    SplittableRandom driftRandom = new SplittableRandom(~seed);
+    recordedWindow = new RecordedWindow(driftRandom.nextInt(800, 4000), driftRandom.nextInt(3, 7));
+    Background any = drawElement(Background.values());
+    Background drawn = hasRecording && driftRandom.nextBoolean() ? Background.RECORDED : any;
     background = drawn == Background.RECORDED && !hasRecording ? Background.DRIFTING : drawn;
     textRate = options.textRate().orElse(drawElement(50, 100, 200, 500));
     hasRecordedReactions = random.nextDouble() < 0.3 && hasRecording;
@@ -83,10 +89,10 @@ public final class SearchNight {
     chantShare = drawElement(0.0, 0.0, 0.1);
     flushPeriodMs = drawElement(0, 0, 0, 0, 500, 3000);
     hasForeignIds = random.nextDouble() < 0.1;
-    double peakS = 0;
-    for (int index = 0; index < BURST_COUNT; index++) {
-      peakS += random.nextDouble(150, 260);
+    double peakS = random.nextDouble(150, 260);
+    while (peakS + LAST_DECAY_S <= options.durationS()) {
       addIncident(new Incident(random.nextInt(MATCH_COUNT), peakS, random));
+      peakS += random.nextDouble(150, bursts.size() < OPENING_BURST_COUNT ? 260 : 600);
     }
     events.removeIf(event -> event.timeMs() < 0);
     events.sort(Comparator.comparingLong(EventLine::timeMs));
@@ -101,7 +107,7 @@ public final class SearchNight {
             Names.formatName(background),
             List.copyOf(bursts),
             List.of());
-    return new TracePlan(DURATION_S, events, truth, () -> new SearchLines(this, events));
+    return new TracePlan(options.durationS(), events, truth, () -> new SearchLines(this, events));
   }
 
   /**

@@ -14,7 +14,10 @@ public record SearchOptions(
     List<String> recordedTexts,
     Optional<WarningForm> form,
     Optional<Double> share,
-    Optional<Integer> textRate) {
+    Optional<Integer> textRate,
+    int durationS) {
+  public static final int DEFAULT_DURATION_S = 3600;
   public static final SearchOptions NONE =
-      new SearchOptions(List.of(), Optional.empty(), Optional.empty(), Optional.empty());
+      new SearchOptions(
+          List.of(), Optional.empty(), Optional.empty(), Optional.empty(), DEFAULT_DURATION_S);
 }

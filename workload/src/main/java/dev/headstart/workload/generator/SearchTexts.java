@@ -21,6 +21,9 @@ final class SearchTexts {
     RECORDED
   }
 
+  /** The part of a recording that supplies the background, and the speed at which it advances. */
+  record RecordedWindow(int textCount, int textsPerSecond) {}
+
   private static final List<String> COMMON_WORDS = List.of("ball", "now", "box", "here", "run");
   private static final List<String> EMOJI = List.of("😱", "👀", "🚨", "⚡", "💥");
   private static final List<List<String>> MOOD_WORDS =
@@ -33,11 +36,10 @@ final class SearchTexts {
               ("bad awful hate terrible sad horrible dreadful worst pathetic useless angry poor"
                       + " disgraceful embarrassing ugly stupid miserable furious disaster shameful")
                   .split(" ", -1)));
-  private static final int RECORDED_WINDOW_SIZE = 4000;
-  private static final int RECORDED_TEXTS_PER_SECOND = 5;
   private static final double TOPIC_DURATION_S = 240;
 
   private final Background background;
+  private final RecordedWindow recordedWindow;
   private final List<String> recordedTexts;
   private final SplittableRandom random;
   private final MatchTexts english;
@@ -47,8 +49,13 @@ final class SearchTexts {
   private final Episode goal =
       new Episode(0, Topic.GOAL, new Envelope(0, 1, RampShape.LINEAR, 0, 1), 0, 0, 0, 0);
 
-  SearchTexts(Background background, List<String> recordedTexts, SplittableRandom random) {
+  SearchTexts(
+      Background background,
+      RecordedWindow recordedWindow,
+      List<String> recordedTexts,
+      SplittableRandom random) {
     this.background = background;
+    this.recordedWindow = recordedWindow;
     this.recordedTexts = recordedTexts;
     this.random = random;
     english = new MatchTexts(Vocabulary.TUNING.loadGrammar(), random.split());
@@ -97,8 +104,8 @@ final class SearchTexts {
       case RECORDED -> {
         int index =
             recordedStartIndex
-                + (int) (RECORDED_TEXTS_PER_SECOND * timeS)
-                + random.nextInt(RECORDED_WINDOW_SIZE);
+                + (int) (recordedWindow.textsPerSecond() * timeS)
+                + random.nextInt(recordedWindow.textCount());
         yield recordedTexts.get(index % recordedTexts.size());
       }
     };
