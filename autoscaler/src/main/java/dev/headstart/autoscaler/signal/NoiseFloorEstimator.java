@@ -3,7 +3,7 @@ package dev.headstart.autoscaler.signal;
 import java.util.Arrays;
 
 /**
- * Measures the share of a match's texts that seem to be on a new topic at an ordinary time, by
+ * Measures the share of a match's texts that one test attributes to a new topic at an ordinary time, by
  * chance or because topics drift. Not thread-safe.
  *
  * <p>It is a low quantile over the latest blocks, as in an ordered-statistic constant false alarm

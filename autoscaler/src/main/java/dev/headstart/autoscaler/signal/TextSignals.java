@@ -34,8 +34,6 @@ public final class TextSignals {
   private static final double MIN_NEW_TOPIC_SCORE = 2;
   private static final double MIN_DILUTION = 0.15;
   private static final int REPORTED_KEYWORD_COUNT = 5;
-  private static final double TOLERATED_NOISE_FLOOR = 0.012;
-  private static final double MAX_NOISE_SHARE = 0.3;
 
   private final SignalsConfig config;
   private final long maxFiringIntervals;
@@ -45,7 +43,6 @@ public final class TextSignals {
   private final Map<Subset, TopicDetector> againstBaseline = new EnumMap<>(Subset.class);
   private final Map<Subset, TopicDetector> againstContext = new EnumMap<>(Subset.class);
   private final EarlierTopic earlierTopic = new EarlierTopic();
-  private final NoiseFloorEstimator noiseFloor = new NoiseFloorEstimator();
   private final MovingAverage sentiment = new MovingAverage(500);
   private final MovingAverage topicShare = new MovingAverage(SETTLING_INTERVALS);
   private List<String> keywords = List.of();
@@ -94,9 +91,9 @@ public final class TextSignals {
     }
     keywords = listKeywords(samples);
     boolean ordinary = updateState(ordinaryShare, burstRising);
-    // While the baseline adopts an explained topic, only the context shows what else is new.
+    // A baseline that still lacks an explained topic shows no ordinary share.
     if (ordinary || !explained) {
-      noiseFloor.addInterval(getTokenDetector(selectDetectors()).getShare(), texts.size());
+      againstBaseline.values().forEach(detector -> detector.updateNoiseFloor(texts.size()));
     }
     // The older a topic, the slower it fades, and the more gradual a warning can be told from it.
     history.addInterval(texts, topicIntervalCount / 3, ordinary);
@@ -144,12 +141,8 @@ public final class TextSignals {
   /** Runs the tests, and marks the texts that belong to {@link Subset#NEW_TOPIC}. */
   private void testTexts(
       List<char[]> texts, double ordinaryShare, boolean burstRising, long startMs) {
-    double noise =
-        Math.min(
-            MAX_NOISE_SHARE,
-            config.noiseMargin() * Math.max(0, noiseFloor.getShare() - TOLERATED_NOISE_FLOOR));
     Thresholds thresholds =
-        new Thresholds(config.minKeywordShare(), config.warningShare(), noise, 1);
+        new Thresholds(config.minKeywordShare(), config.warningShare(), config.noiseMargin(), 1);
     // A slower test that fires for a confirmed topic would only prolong its alert. Outside a burst,
     // the other signal may be a second warning, which the context would absorb before its test.
     List<SignalKind> confirmedSignals =
@@ -181,7 +174,7 @@ public final class TextSignals {
     double dilution = Math.max(MIN_DILUTION, ordinaryShare);
     // Amid reactions, the share of a warning in their words cannot be measured.
     double strongShare = 1 - ordinaryShare > 2 * config.warningShare() ? 0 : config.warningShare();
-    Thresholds diluted = new Thresholds(thresholds.firing(), strongShare, noise, dilution);
+    Thresholds diluted = new Thresholds(thresholds.firing(), strongShare, config.noiseMargin(), dilution);
     Reference reference = earlierTopic.computeReference(history);
     // Before a burst has settled, new tokens show once the context consists of its reactions.
     boolean hasReactions = explained && reference.contextWeight() < EarlierTopic.MAX_CONTEXT_WEIGHT;
@@ -190,6 +183,9 @@ public final class TextSignals {
         detector.addTexts(texts, reference, settled ? diluted : thresholds, true, startMs);
       } else {
         detector.resetEvidence();
+      }
+      if (settled) {
+        detector.updateNoiseFloor(texts.size());
       }
     }
   }

@@ -13,31 +13,31 @@ import java.util.Optional;
  * so fires after as many texts as the signal's strength requires.
  */
 final class TopicDetector {
-  private static final double THRESHOLD = 6;
+  private static final double THRESHOLD = 5;
   private static final double MAX_STRENGTH = 1.5;
   // Evidence that takes minutes to accumulate is no warning.
-  private static final double LEAK_PER_INTERVAL = 0.06;
+  private static final double LEAK_PER_INTERVAL = 0.02;
   // A test for a small share gains little from each text of a large topic in common words.
   private static final double LARGE_TOPIC_SHARE = 0.22;
+  private static final double TOLERATED_NOISE_FLOOR = 0.012;
+  private static final double MAX_NOISE_SHARE = 0.3;
 
   /**
    * Shares of a match's texts.
    *
    * @param firing the smallest share of a topic that fires
    * @param strong the share at which a firing can be confirmed
-   * @param noise a share that is added to both
+   * @param noiseMargin the multiple of the test's noise floor that is added to both
    * @param dilution the share of the texts that are no reactions, which may be all that a warning
    *     replaces
    */
-  record Thresholds(double firing, double strong, double noise, double dilution) {
-    Thresholds removeNoise() {
-      return new Thresholds(firing, strong, 0, dilution);
-    }
-  }
+  record Thresholds(double firing, double strong, double noiseMargin, double dilution) {}
 
   final Subset subset;
   final TopicModel model;
   private final FiringTracker tracker;
+  // Drift affects each subset and reference differently, so no test takes another's floor.
+  private final NoiseFloorEstimator noiseFloor = new NoiseFloorEstimator();
   // Both span 1 to 3 s, depending on the number of texts.
   private final MovingAverage excessShare = new MovingAverage(100);
   private final MovingAverage referenceShare = new MovingAverage(100);
@@ -59,12 +59,10 @@ final class TopicDetector {
   void addTexts(
       List<char[]> texts,
       Reference reference,
-      Thresholds matchThresholds,
+      Thresholds thresholds,
       boolean mayFire,
       long startMs) {
-    // Drifting topics do not affect the configured keywords.
-    Thresholds thresholds =
-        subset == Subset.CONFIGURED_KEYWORD ? matchThresholds.removeNoise() : matchThresholds;
+    double noise = computeNoise(thresholds.noiseMargin());
     double[] ratios = new double[texts.size()];
     if (!texts.isEmpty()) {
       model.setReference(reference);
@@ -76,16 +74,21 @@ final class TopicDetector {
     }
     // With this ratio, the evidence for a topic of rare tokens grows above thresholds.firing().
     double smallShare = 2.2 * thresholds.dilution() * thresholds.firing();
-    smallTopicEvidence = addEvidence(smallTopicEvidence, ratios, smallShare, thresholds);
+    smallTopicEvidence = addEvidence(smallTopicEvidence, ratios, smallShare, thresholds, noise);
     largeTopicEvidence =
         addEvidence(
-            largeTopicEvidence, ratios, Math.max(smallShare, LARGE_TOPIC_SHARE), thresholds);
+            largeTopicEvidence, ratios, Math.max(smallShare, LARGE_TOPIC_SHARE), thresholds, noise);
     tracker.addInterval(
         mayFire ? getStrength() : 0,
         getShare(),
-        thresholds.strong() + thresholds.noise(),
+        thresholds.strong() + noise,
         texts.size(),
         startMs);
+  }
+
+  /** Counts the latest interval, of {@code textCount} texts, towards the noise floor. */
+  void updateNoiseFloor(int textCount) {
+    noiseFloor.addInterval(getShare(), textCount);
   }
 
   void resetEvidence() {
@@ -109,13 +112,23 @@ final class TopicDetector {
     return tracker.getFiring();
   }
 
+  /** Returns the share that is added to the thresholds. */
+  private double computeNoise(double noiseMargin) {
+    // Drifting topics do not affect the configured keywords.
+    if (subset == Subset.CONFIGURED_KEYWORD) {
+      return 0;
+    }
+    double excess = Math.max(0, noiseFloor.getShare() - TOLERATED_NOISE_FLOOR);
+    return Math.min(MAX_NOISE_SHARE, noiseMargin * excess);
+  }
+
   /** Returns the new sum of the test for a topic of {@code topicShare}. */
   private static double addEvidence(
-      double sum, double[] ratios, double topicShare, Thresholds thresholds) {
+      double sum, double[] ratios, double topicShare, Thresholds thresholds, double noise) {
     double toleratedShare =
         thresholds.dilution() * Math.max(thresholds.firing() / 3, topicShare / 8)
-            + thresholds.noise();
-    double raisedShare = Math.min(0.95, topicShare + 1.5 * thresholds.noise());
+            + noise;
+    double raisedShare = Math.min(0.95, topicShare + 1.5 * noise);
     double evidence = -thresholds.dilution() * LEAK_PER_INTERVAL;
     for (double ratio : ratios) {
       evidence += Math.log((1 + raisedShare * (ratio - 1)) / (1 + toleratedShare * (ratio - 1)));

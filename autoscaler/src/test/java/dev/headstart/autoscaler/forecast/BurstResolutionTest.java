@@ -44,6 +44,18 @@ class BurstResolutionTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"4000, 3000, 0", "20000, 10000, 1", "20000, 20000, 0"})
+  void hedgesAnUnconfirmedWarningThroughASilenceShorterThanItsFiring(
+      long firingMs, long silenceMs, int expectedWarningCount) {
+    MatchAlert alert = new MatchAlert(AutoscalerConfig.DEFAULTS, new SignalStatistics());
+    alert.addFirings(List.of(new TextFiring(SignalKind.KEYWORD, 0, false)), firingMs);
+
+    alert.updateActiveWarnings(firingMs + silenceMs);
+
+    assertThat(alert.getActiveWarnings()).hasSize(expectedWarningCount);
+  }
+
+  @ParameterizedTest
   @CsvSource({"19000, 0.9", "33000, 0.9", "33000, 0.3"})
   void keepsAnEventAfterABurstOfAnySize(long peakDetectedMs, double riseOfCeiling) {
     MatchAlert alert = new MatchAlert(AutoscalerConfig.DEFAULTS, new SignalStatistics());

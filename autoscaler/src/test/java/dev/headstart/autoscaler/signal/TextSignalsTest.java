@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextSignalsTest {
   private static final double BASELINE_RATE = 13_000;
@@ -221,9 +220,6 @@ class TextSignalsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The noise floor of drifting topics raises the threshold above the warning",
-      withExceptions = AssertionError.class)
   void confirmsALastingWarningAfterTenMinutesOfDriftingTopics() {
     Supplier<String> driftingTexts = () -> createText("t" + nowMs / 10_000 + "x", 0.09);
     sendTexts(driftingTexts, 600);
