@@ -90,6 +90,9 @@ final class CapacityPolicy {
     RuntimeSettings settings = observation.settings();
     double ceiling = settings.resolveCeiling(headstart.admission());
     Supply supply = Supply.create(headstart, learned, ceiling, observation.maxWaitMs());
+    if (forecast.countAlertedMatches() > 1) {
+      supply = supply.allowTwoFailovers(config.failoverStall().toMillis());
+    }
     double hotCapacity = fleet.getCapacity(PoolState.HOT);
     feedback.addReading(
         observation.backlog(), observation.capacityRefusedCount(), hotCapacity, nowMs);

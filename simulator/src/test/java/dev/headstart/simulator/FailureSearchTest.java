@@ -21,11 +21,17 @@ class FailureSearchTest {
 
   private static List<BurstResult> listFailures(
       long firstSeed, long lastSeed, SearchOptions options, HeadstartConfig config) {
+    return listBursts(firstSeed, lastSeed, options, config).stream()
+        .filter(burst -> !burst.failedWindows().isEmpty())
+        .toList();
+  }
+
+  private static List<BurstResult> listBursts(
+      long firstSeed, long lastSeed, SearchOptions options, HeadstartConfig config) {
     return LongStream.rangeClosed(firstSeed, lastSeed)
         .parallel()
         .mapToObj(seed -> FailureSearch.runNight(seed, options, config))
         .flatMap(List::stream)
-        .filter(burst -> !burst.failedWindows().isEmpty())
         .toList();
   }
 
@@ -38,6 +44,25 @@ class FailureSearchTest {
   @Tag("long")
   void findsNoFailureAtAnyTextRate() {
     assertThat(listFailures(1, 16, ANY_RATE, HeadstartConfig.DEFAULTS)).isEmpty();
+  }
+
+  /** The seeds are not selected, and the text rate is the search's lowest. */
+  @Test
+  @Tag("long")
+  void failsAtMostTwoPercentOfTheBurstsInSparseTexts() {
+    SearchOptions sparse =
+        new SearchOptions(
+            List.of(),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.of(50),
+            SearchOptions.DEFAULT_DURATION_S);
+
+    List<BurstResult> bursts = listBursts(1, 24, sparse, HeadstartConfig.DEFAULTS);
+
+    assertThat(bursts)
+        .filteredOn(burst -> !burst.failedWindows().isEmpty())
+        .hasSizeLessThanOrEqualTo(bursts.size() / 50);
   }
 
   @Test

@@ -43,6 +43,11 @@ public record ClusterForecast(
     return matches.stream().mapToDouble(match -> match.signals().baselineRate()).sum();
   }
 
+  /** Returns the number of matches with an active warning. */
+  public long countAlertedMatches() {
+    return matches.stream().filter(match -> !match.alertSignals().isEmpty()).count();
+  }
+
   /** Describes the phase and its causes, as in {@code alert on m1 (keyword, event)}. */
   public String describePhase() {
     String name = phase.name().toLowerCase(Locale.ROOT);

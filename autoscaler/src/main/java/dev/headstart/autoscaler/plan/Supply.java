@@ -71,6 +71,16 @@ public record Supply(
         roundToStep(Math.max(0, maxWaitMs - failoverMs)));
   }
 
+  /**
+   * Returns this supply with room for two stalls of {@code stallMs}. Overlapping bursts keep the
+   * load at its peak, where the first stall's backlog has not drained when a second one comes.
+   */
+  public Supply allowTwoFailovers(long stallMs) {
+    long waitMs = Math.min(safeWaitMs, roundToStep(Math.max(0, maxWaitMs - 2 * stallMs)));
+    return new Supply(
+        sources, maxWarmCapacity, reserveCapacity, resumeFailureShare, maxWaitMs, waitMs);
+  }
+
   /** Raises the last of {@code levels} towards {@code totalCapacity}, as far as the tiers allow. */
   public double[] fillWarmTiers(double[] levels, double hotCapacity, double totalCapacity) {
     int last = levels.length - 1;

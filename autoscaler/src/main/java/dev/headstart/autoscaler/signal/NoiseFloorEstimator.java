@@ -3,8 +3,8 @@ package dev.headstart.autoscaler.signal;
 import java.util.Arrays;
 
 /**
- * Measures the share of a match's texts that one test attributes to a new topic at an ordinary time, by
- * chance or because topics drift. Not thread-safe.
+ * Measures the share of a match's texts that one test attributes to a new topic at an ordinary
+ * time, by chance or because topics drift. Not thread-safe.
  *
  * <p>It is a low quantile over the latest blocks, as in an ordered-statistic constant false alarm
  * rate (CFAR) detector. A mean, or a count of false alarms, would let a series of decoys raise the

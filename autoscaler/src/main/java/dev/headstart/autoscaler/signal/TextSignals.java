@@ -174,7 +174,8 @@ public final class TextSignals {
     double dilution = Math.max(MIN_DILUTION, ordinaryShare);
     // Amid reactions, the share of a warning in their words cannot be measured.
     double strongShare = 1 - ordinaryShare > 2 * config.warningShare() ? 0 : config.warningShare();
-    Thresholds diluted = new Thresholds(thresholds.firing(), strongShare, config.noiseMargin(), dilution);
+    Thresholds diluted =
+        new Thresholds(thresholds.firing(), strongShare, config.noiseMargin(), dilution);
     Reference reference = earlierTopic.computeReference(history);
     // Before a burst has settled, new tokens show once the context consists of its reactions.
     boolean hasReactions = explained && reference.contextWeight() < EarlierTopic.MAX_CONTEXT_WEIGHT;

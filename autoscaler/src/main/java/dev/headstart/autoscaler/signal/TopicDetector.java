@@ -126,8 +126,7 @@ final class TopicDetector {
   private static double addEvidence(
       double sum, double[] ratios, double topicShare, Thresholds thresholds, double noise) {
     double toleratedShare =
-        thresholds.dilution() * Math.max(thresholds.firing() / 3, topicShare / 8)
-            + noise;
+        thresholds.dilution() * Math.max(thresholds.firing() / 3, topicShare / 8) + noise;
     double raisedShare = Math.min(0.95, topicShare + 1.5 * noise);
     double evidence = -thresholds.dilution() * LEAK_PER_INTERVAL;
     for (double ratio : ratios) {

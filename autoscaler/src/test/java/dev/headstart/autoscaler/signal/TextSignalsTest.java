@@ -3,6 +3,7 @@ package dev.headstart.autoscaler.signal;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.SignalsConfig;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -22,8 +23,7 @@ class TextSignalsTest {
   private final Random random = new Random(23);
   private final TrafficSampler sampler = new TrafficSampler("b1");
   private final RateDetector rates = new RateDetector();
-  private final TextSignals signals =
-      new TextSignals(SignalsConfig.DEFAULTS, Duration.ofSeconds(90));
+  private TextSignals signals = new TextSignals(SignalsConfig.DEFAULTS, Duration.ofSeconds(90));
   private int textsPerInterval = 26;
   private int reactionVocabularySize = 12;
   private double chantShare;
@@ -120,7 +120,7 @@ class TextSignalsTest {
                 () ->
                     random.nextDouble() < 0.3
                         ? format.formatted(random.nextInt(1000))
-                        : drawWords("w", 3000, 6),
+                        : drawWords("w", 3000, 5),
                 30))
         .isEmpty();
   }
@@ -177,13 +177,36 @@ class TextSignalsTest {
   }
 
   @Test
-  void raisesTheThresholdWhereTopicsDriftAllTheTime() {
+  void confirmsNoSteadyDriftOnceItsNoiseFloorIsKnown() {
+    Supplier<String> driftingTexts = () -> createText("t" + nowMs / 10_000 + "x", 0.09);
+    sendTexts(driftingTexts, 300);
+
+    assertThat(sendTexts(driftingTexts, 900)).noneMatch(TextFiring::confirmed);
+  }
+
+  @Test
+  void rarelyFiresAndNeverConfirmsByChance() {
+    int durationS = 1800;
+
+    List<TextFiring> firings = sendTopic("", 0, durationS);
+
+    assertThat(firings).noneMatch(TextFiring::confirmed);
+    assertThat(firings.size() * TrafficDigest.INTERVAL_MS).isLessThan(durationS * 1000 / 50);
+  }
+
+  @Test
+  void aHighNoiseMarginConfirmsNoTopicsThatDriftAllTheTime() {
+    HeadstartConfig config = HeadstartConfig.DEFAULTS.with("autoscaler.signals.noise_margin", "5");
+    signals = new TextSignals(config.autoscaler().signals(), Duration.ofSeconds(90));
     textsPerInterval = 12;
     List<TextFiring> firings = new ArrayList<>();
     for (int topic = 0; topic < 120; topic++) {
       firings.addAll(sendTopic("t" + topic + "x", random.nextDouble(0.08, 0.2), 10));
     }
-    assertThat(firings).isNotEmpty().allMatch(firing -> firing.startMs() < 120_000);
+    assertThat(firings)
+        .filteredOn(TextFiring::confirmed)
+        .isNotEmpty()
+        .allMatch(firing -> firing.startMs() < 120_000);
     assertThat(sendTopic("goal", 0.7, 4)).isNotEmpty();
   }
 

@@ -24,11 +24,12 @@ import java.util.stream.Stream;
  * @param keywords words that are also counted together, so that a rise spread over them is detected
  *     sooner; words outside this list are detected too
  * @param minKeywordShare smallest share of a match's messages on a new topic that fires
- * @param noiseMargin multiple of a match's noise floor, the share of its messages on a new topic at
- *     ordinary times, that is added to the text thresholds; 0 adds nothing
+ * @param noiseMargin multiple of a text test's noise floor, the share of a match's messages on a
+ *     new topic at ordinary times, that is added to its thresholds. 0 adds nothing; above 1,
+ *     drifting topics cost less but can hide a warning
  * @param warningShare share of a match's messages on a new topic at which a signal is strong
  * @param minWarningDuration time for which a text signal must stay near its peak if its alert is to
- *     outlast it; 0s treats every firing as a full warning
+ *     last until {@code max_lead}; 0s treats every firing as a full warning
  * @param maxSilence time after a text warning stops firing at which its alert ends. Unset by
  *     default, because a warning that fades before its burst would lose its hedge. Set it, to 10s
  *     for example, if recorded traffic shows that text warnings last until the onset: decoys then
@@ -56,7 +57,7 @@ public record SignalsConfig(
           List.of(),
           List.of("goal", "gol", "golazo", "penalty", "penal", "red", "roja", "foul", "scores"),
           0.04,
-          5,
+          1,
           0.1,
           Duration.ofMillis(6500),
           Optional.empty());

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeded closed-loop runs of the {@code signal} policy at its defaults. */
 class SignalPolicyTest {
@@ -171,9 +170,6 @@ class SignalPolicyTest {
 
   @Test
   @Tag("long")
-  @ExpectedToFail(
-      value = "The plan allows for one failover, and overlapping bursts have two",
-      withExceptions = AssertionError.class)
   void holdsOverlappingBurstsThatEachHaveAFailover() {
     Workload night =
         Workload.fromPlan(Scenario.REFERENCE_NIGHT.createPlan(7130, Vocabulary.HELD_OUT), 1);
