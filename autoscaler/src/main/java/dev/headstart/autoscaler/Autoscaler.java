@@ -81,7 +81,7 @@ public final class Autoscaler {
   public Decision decide(Observation received, long nowMs) {
     Observation observation = received.removeIgnoredEvents(headstart.autoscaler().signals());
     if (!started) {
-      adoptState(initialState, nowMs);
+      adoptState(initialState, List.of(), nowMs);
     }
     if (nowMs - lastDecisionMs > MAX_DECISION_GAP_MS) {
       firstDecisionMs = nowMs;
@@ -166,13 +166,24 @@ public final class Autoscaler {
 
   /**
    * Continues from another controller's {@code state}. An instance that has run as a standby keeps
-   * its detector baselines, its own warnings and its measurements of each worker.
+   * its detector baselines, its own text warnings and its measurements of each worker.
+   *
+   * @param handledEvents the latest events that {@code state} reflects, oldest first
    */
-  public void adoptState(AutoscalerState state, long nowMs) {
+  public void adoptState(AutoscalerState state, List<PastEvent> handledEvents, long nowMs) {
     started = true;
     firstDecisionMs = nowMs;
     lastDecisionMs = nowMs;
     lastSaveMs = nowMs;
+    forecaster.clearEvents();
+    for (PastEvent past : handledEvents) {
+      if (!headstart.autoscaler().signals().isEventIgnored(past.event().event())) {
+        // Like the saved warnings, the events do not age between the saving and now.
+        forecaster.restoreEvent(
+            past.event(), Math.max(0, state.wallClockMs() - past.wallClockMs()), nowMs);
+        policy.restoreEvent(past);
+      }
+    }
     forecaster.restoreWarnings(state.warnings(), nowMs);
     bursting = state.bursting();
     if (bursting) {

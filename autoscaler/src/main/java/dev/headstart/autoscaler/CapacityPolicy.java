@@ -104,11 +104,15 @@ final class CapacityPolicy {
     shortage.setRefusing(feedback.isRefusing(nowMs), supply.getSlowestResumeMs());
     List<RuntimeSettings.Fixture> fixtures =
         settings.listFixturesWithin(2 * learned.coldStartMs() + 60_000, observation.wallClockMs());
-    // Unknown traffic counts as live, and no event ends a match: a wrong one must not remove cover.
+    // No event ends a match, because a wrong one must not remove cover. If a report is missing, the
+    // backlog and the refusals show the traffic.
     holds.advanceTime(
         elapsedMs,
+        forecast.complete(),
         forecast.load() > 0
-            || !forecast.complete()
+            || (!forecast.complete()
+                && (observation.backlog().messageCount() > 0
+                    || observation.capacityRefusedCount() > 0))
             || !observation.events().isEmpty()
             || !fixtures.isEmpty(),
         forecast.alertAgeMs().isPresent() || feedback.isRefusing(nowMs));
@@ -177,6 +181,10 @@ final class CapacityPolicy {
             : Double.POSITIVE_INFINITY,
         chooseShrink(forecast, levels[levels.length - 1] >= supply.getPeakCapacity(limits)),
         forecast.describePhase() + ": " + reason);
+  }
+
+  void restoreEvent(PastEvent past) {
+    kickoffs.recordEvent(past.event(), past.wallClockMs());
   }
 
   /** Returns the highest total rate for which the latest target was sized. */

@@ -1,9 +1,12 @@
 package dev.headstart.autoscaler;
 
 import dev.headstart.autoscaler.forecast.ClusterForecast;
+import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -17,8 +20,16 @@ final class KickoffCover {
   private static final double MARGIN = 1.5;
   private static final double BEGUN_OF_EXPECTED_RATE = 0.1;
 
-  private String eventMatch = "";
-  private long eventEndMs;
+  private final Map<String, Long> eventEndMsByMatch = new HashMap<>();
+
+  void recordEvent(MatchEvent event, long wallClockMs) {
+    if (event.event().equals(MatchEventType.KICKOFF.getWireName())) {
+      eventEndMsByMatch.values().removeIf(endMs -> endMs <= wallClockMs);
+      if (eventEndMsByMatch.size() < TrafficSampler.MAX_MATCH_COUNT) {
+        eventEndMsByMatch.put(event.match(), wallClockMs + HOLD_MS / 5);
+      }
+    }
+  }
 
   /** Returns the messages per second to hold, or 0, if a match brings {@code expectedRate}. */
   double getCapacity(
@@ -33,15 +44,15 @@ final class KickoffCover {
                 .filter(match -> match.match().equals(name))
                 .noneMatch(match -> match.signals().rate() > BEGUN_OF_EXPECTED_RATE * expectedRate);
     for (MatchEvent event : observation.events()) {
-      if (event.event().equals(MatchEventType.KICKOFF.getWireName())
-          && isSilent.test(event.match())) {
-        eventMatch = event.match();
-        eventEndMs = nowMs + HOLD_MS / 5;
+      if (isSilent.test(event.match())) {
+        recordEvent(event, nowMs);
       }
     }
     List<String> announced =
         Stream.concat(
-                Stream.of(eventMatch).filter(unused -> nowMs < eventEndMs),
+                eventEndMsByMatch.entrySet().stream()
+                    .filter(entry -> nowMs < entry.getValue())
+                    .map(Map.Entry::getKey),
                 fixtures.stream()
                     .filter(fixture -> nowMs < fixture.startMs() + HOLD_MS)
                     .map(RuntimeSettings.Fixture::match))

@@ -30,6 +30,7 @@ final class AutoscalerDriver {
   private final TrafficSampler sampler = new TrafficSampler("b1");
   private final Map<String, PoolWorker> workers = new LinkedHashMap<>();
   private final List<MatchEvent> events = new ArrayList<>();
+  private final List<PastEvent> handledEvents = new ArrayList<>();
   private final HeadstartConfig config;
   private Autoscaler autoscaler;
 
@@ -77,10 +78,11 @@ final class AutoscalerDriver {
     }
   }
 
-  /** Replaces the autoscaler by a new one that has only the JSON-encoded state. */
+  /** Replaces the autoscaler by a new one that has only the JSON-encoded state and the events. */
   void failOver() {
-    autoscaler =
-        new Autoscaler(config, Json.decode(Json.encode(getState()), AutoscalerState.class));
+    AutoscalerState state = Json.decode(Json.encode(getState()), AutoscalerState.class);
+    autoscaler = new Autoscaler(config, AutoscalerState.INITIAL);
+    autoscaler.adoptState(state, handledEvents, nowMs);
   }
 
   AutoscalerState getState() {
@@ -111,6 +113,7 @@ final class AutoscalerDriver {
                   settings,
                   nowMs),
               nowMs);
+      events.forEach(event -> handledEvents.add(new PastEvent(event, nowMs)));
       events.clear();
       decision.actions().forEach(this::applyAction);
     }

@@ -135,7 +135,7 @@ class LearnedStateTest {
         """;
     AutoscalerState saved = Json.decode(json.getBytes(UTF_8), AutoscalerState.class);
     Autoscaler autoscaler = new Autoscaler(HeadstartConfig.DEFAULTS, AutoscalerState.INITIAL);
-    autoscaler.adoptState(saved, 0);
+    autoscaler.adoptState(saved, List.of(), 0);
 
     LearnedValues expected =
         new LearnedValues(

@@ -8,7 +8,6 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.message.MatchEventType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReserveTest {
   private final AutoscalerDriver driver = new AutoscalerDriver(HeadstartConfig.DEFAULTS);
@@ -112,9 +111,6 @@ class ReserveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The checkpoint lacks the kickoff event",
-      withExceptions = AssertionError.class)
   void successorKeepsTheHotWorkersOfAnAnnouncedKickoff() {
     driver.rate = 0;
     driver.runSeconds(1300);
@@ -129,9 +125,19 @@ class ReserveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A missing report counts as a live match",
-      withExceptions = AssertionError.class)
+  void keepsTheReserveWhileReportsAreMissing() {
+    driver.rate = 0;
+    driver.runSeconds(60);
+    driver.sendDigests = false;
+    driver.runSeconds(1300);
+    driver.sendDigests = true;
+    driver.runSeconds(60);
+
+    assertThat(driver.countWorkers(PoolState.HOT) + driver.countWorkers(PoolState.WARM))
+        .isEqualTo(630);
+  }
+
+  @Test
   void launchesNothingWhenABrokerOfAnIdleClusterPauses() {
     driver.rate = 0;
     driver.runSeconds(1300);

@@ -160,6 +160,19 @@ public final class Forecaster {
                         .addConfirmedWarning(warning.shiftTimes(nowMs), nowMs)));
   }
 
+  /** Discards the events of an earlier period as the controller, and their warnings. */
+  public void clearEvents() {
+    matches.values().forEach(match -> match.getAlert().clearEvents());
+  }
+
+  /** Records an event that another controller handled {@code ageMs} ago. It opens no warning. */
+  public void restoreEvent(MatchEvent event, long ageMs, long nowMs) {
+    router.recordEvent(event, matches.keySet());
+    if (ageMs <= MatchEvent.MAX_CANCELLATION_DELAY_MS) {
+      getMatch(event.match(), nowMs).getAlert().restoreEvent(event, nowMs - ageMs);
+    }
+  }
+
   /** Reports another controller's burst until this instance has the rate history to see it. */
   public void restoreBurst(long nowMs) {
     restoredBurstEndMs = nowMs + RESTORED_BURST_MS;

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -35,8 +36,8 @@ final class MatchAlert {
   private final SignalsConfig config;
   private final long lifetimeMs;
   private final SignalStatistics statistics;
-  private final EventHistory history = new EventHistory();
   private final List<OpenWarning> warnings = new ArrayList<>();
+  private EventHistory history = new EventHistory();
   private long lastUpdateMs = Long.MIN_VALUE;
   private List<Warning> activeWarnings = List.of();
   private boolean muted;
@@ -70,12 +71,30 @@ final class MatchAlert {
         addConfirmedWarning(added, nowMs);
       }
       case CANCEL ->
-          history
-              .findReversedEvent(
-                  added, Objects.requireNonNull(config.cancelEvents().get(event.event())))
+          findReversedEvent(added, event)
               .ifPresent(reversed -> closeWarnings(open -> open.warning.isDuplicateOf(reversed)));
       case IGNORE -> {}
     }
+  }
+
+  /** Adds {@code event} only to the history, from which later cancellations are resolved. */
+  void restoreEvent(MatchEvent event, long timeMs) {
+    Warning restored = new Warning(SignalKind.EVENT, event, timeMs, timeMs);
+    switch (config.getEventAction(event.event())) {
+      case WARN -> history.addEvent(restored);
+      case CANCEL -> findReversedEvent(restored, event);
+      case IGNORE -> {}
+    }
+  }
+
+  void clearEvents() {
+    history = new EventHistory();
+    warnings.removeIf(OpenWarning::isEvent);
+  }
+
+  private Optional<Warning> findReversedEvent(Warning cancellation, MatchEvent event) {
+    return history.findReversedEvent(
+        cancellation, Objects.requireNonNull(config.cancelEvents().get(event.event())));
   }
 
   /** Opens one warning for each signal of a new incident, and updates the others. */

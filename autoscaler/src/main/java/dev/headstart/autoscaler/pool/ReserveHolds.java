@@ -27,9 +27,10 @@ public final class ReserveHolds {
     this.wasAlerted = alerted;
   }
 
-  /** Advances the holds by {@code elapsedMs}. */
-  public void advanceTime(long elapsedMs, boolean matchLive, boolean alerted) {
-    idleMs = matchLive ? 0 : idleMs + elapsedMs;
+  /** Advances the holds by {@code elapsedMs}. The idle time stops unless {@code trafficKnown}. */
+  public void advanceTime(
+      long elapsedMs, boolean trafficKnown, boolean matchLive, boolean alerted) {
+    idleMs = matchLive ? 0 : idleMs + (trafficKnown ? elapsedMs : 0);
     coverHoldMs = Math.max(0, coverHoldMs - elapsedMs);
     if (alerted) {
       coverHoldMs =

@@ -111,8 +111,10 @@ public final class Controller {
     term =
         new ControllerTerm(
             epoch, new AgentCommander(epoch, state, commandedTiers, agents, output, nowMs));
-    autoscaler.adoptState(state.checkpoint().autoscaler(), nowMs);
-    eventCursor.resumeAfter(state.checkpoint().handledEventCount());
+    autoscaler.adoptState(
+        state.checkpoint().autoscaler(),
+        eventCursor.resumeAfter(state.checkpoint().handledEventCount(), state.events()),
+        nowMs);
     listeningSinceMs = nowMs;
   }
 
@@ -218,10 +220,11 @@ public final class Controller {
     calibration = next;
     HeadstartConfig calibrated = CalibrationFormat.applyCalibration(next, config);
     policy = calibrated.autoscaler().policy();
-    autoscaler = new Autoscaler(calibrated, autoscaler.getState(nowMs));
+    AutoscalerState saved = autoscaler.getState(nowMs);
+    autoscaler = new Autoscaler(calibrated, saved);
     long handledCount = eventCursor.getHandledCount();
     eventCursor = new EventCursor(calibrated.autoscaler().signals());
-    eventCursor.resumeAfter(handledCount);
+    autoscaler.adoptState(saved, eventCursor.resumeAfter(handledCount, state.events()), nowMs);
     status = new StatusCalculator(calibrated);
   }
 

@@ -1,31 +1,38 @@
 package dev.headstart.broker.control.controller;
 
+import dev.headstart.autoscaler.PastEvent;
 import dev.headstart.broker.control.state.RecentItems;
 import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.core.config.SignalsConfig;
 import dev.headstart.core.message.MatchEvent;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Selects the recorded events that the autoscaler has yet to handle. Not thread-safe.
  *
- * <p>The autoscaler knows neither stale events nor those that its predecessor handled. A
- * cancellation that may refer to one of them is withheld, or it would close a later event's alert.
+ * <p>The autoscaler does not know stale events. A cancellation that may refer to one is withheld,
+ * or it would close a later event's alert.
  */
 final class EventCursor {
   private final SignalsConfig config;
   private long handledCount;
-  private long inheritedCount;
 
   EventCursor(SignalsConfig config) {
     this.config = config;
   }
 
-  /** Continues after {@code eventCount} events that another autoscaler has handled. */
-  void resumeAfter(long eventCount) {
+  /**
+   * Continues after {@code eventCount} events that another autoscaler has handled, and returns the
+   * retained ones.
+   */
+  List<PastEvent> resumeAfter(long eventCount, RecentItems<RecordedEvent> events) {
     handledCount = eventCount;
-    inheritedCount = eventCount;
+    int retainedCount =
+        events.items().size() - events.getLastItems(events.totalCount() - eventCount).size();
+    return selectEffective(events.items().subList(0, retainedCount), events)
+        .map(recorded -> new PastEvent(recorded.event(), recorded.timeMs()))
+        .toList();
   }
 
   long getHandledCount() {
@@ -35,20 +42,21 @@ final class EventCursor {
   List<MatchEvent> pollEvents(RecentItems<RecordedEvent> events) {
     List<RecordedEvent> added = events.getLastItems(events.totalCount() - handledCount);
     handledCount = events.totalCount();
-    return added.stream()
-        .filter(recorded -> !recorded.stale() && !mayCancelUnknownEvent(recorded, events))
-        .map(RecordedEvent::event)
-        .toList();
+    return selectEffective(added, events).map(RecordedEvent::event).toList();
+  }
+
+  private Stream<RecordedEvent> selectEffective(
+      List<RecordedEvent> candidates, RecentItems<RecordedEvent> events) {
+    return candidates.stream()
+        .filter(recorded -> !recorded.stale() && !mayCancelUnknownEvent(recorded, events));
   }
 
   private boolean mayCancelUnknownEvent(RecordedEvent recorded, RecentItems<RecordedEvent> events) {
     String name = recorded.event().event();
-    List<RecordedEvent> items = events.items();
-    long firstKnownIndex = inheritedCount - (events.totalCount() - items.size());
+
     return config.getEventAction(name) == SignalsConfig.EventAction.CANCEL
-        && IntStream.range(0, items.size())
-            .filter(index -> index < firstKnownIndex || items.get(index).stale())
-            .mapToObj(items::get)
+        && events.items().stream()
+            .filter(RecordedEvent::stale)
             .filter(
                 unknown ->
                     recorded.timeMs() - unknown.timeMs() <= MatchEvent.MAX_CANCELLATION_DELAY_MS)

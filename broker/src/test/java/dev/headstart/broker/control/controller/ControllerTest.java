@@ -154,7 +154,7 @@ class ControllerTest {
     harness.commitEntry(
         new ControlEntry.AddEvent(
             harness.state.events().totalCount(),
-            new RecordedEvent(0, new MatchEvent("m1", type, null), stale)));
+            new RecordedEvent(harness.nowMs, new MatchEvent("m1", type, null), stale)));
     harness.advanceTime(1000);
   }
 
@@ -551,9 +551,6 @@ class ControllerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The successor lacks the event history, so it withholds the cancellation",
-      withExceptions = AssertionError.class)
   void successorCancelsAGoalThatItsPredecessorHandled() {
     buildReserve();
     commitEvent(MatchEventType.GOAL, false);

@@ -1,0 +1,15 @@
+# A cancellation was ignored after a failover
+
+**Found by** an independent tester (a model): after a controller change, `goal_disallowed` did not close its goal's alert, for any match with a goal in the last hour.
+
+**Cause.** The event history was not restored, so such cancellations were withheld. The matches that the feed had named were forgotten too, and a former
+controller kept warnings that its successor had cancelled.
+
+**Fix.** On taking over, and after a calibration, the autoscaler discards its own events and replays the replicated ones into the history. Only the checkpoint
+opens warnings. No stored format changes.
+
+**Limits.** The control group retains 1,000 events. An event that was routed to a match with another id is not replayed there, so that alert runs to its end.
+
+**Tests.** `ControllerTest.successorCancelsAGoalThatItsPredecessorHandled`. `FailoverEquivalenceTest` compares 30 seeded nights with and without a failover
+at a random second: alerts and cold starts are equal within 3 s, and the hot pool within 2 of 63 workers. Two bounds had to be wider, because the rate history
+is not stored: a successor does not shrink for 15 s, and in the six minutes after the traffic begins the bound is 9 workers, mostly for a provisional volatility that it inherits.
