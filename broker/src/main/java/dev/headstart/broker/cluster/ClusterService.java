@@ -2,6 +2,7 @@ package dev.headstart.broker.cluster;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.headstart.broker.cluster.core.ClusterCore;
 import dev.headstart.broker.cluster.core.ClusterView;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterService implements Replication, ShardReports, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterService.class);
   private static final long HANDOVER_TIMEOUT_MS = 3000;
+  private static final long HANDOVER_CHECK_INTERVAL_MS = 10;
 
   private final ResourceStack resources = new ResourceStack();
   private final AtomicReference<ClusterView> view;
@@ -159,23 +162,38 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
    * Hands every leadership to another broker, so that stopping costs no election timeout. Blocks.
    */
   public void handOverLeadership() {
+    long startNs = System.nanoTime();
+    long deadlineNs = startNs + MILLISECONDS.toNanos(HANDOVER_TIMEOUT_MS);
     sampler.setLeadershipVeto(() -> Optional.of("it is stopping"));
-    CompletableFuture<?>[] handovers =
-        replicas.getNodes().stream()
-            .filter(RaftNode::isLeader)
-            .map(node -> node.getLeaderOperations().resign())
-            .toArray(CompletableFuture<?>[]::new);
-    try {
-      CompletableFuture.allOf(handovers).orTimeout(HANDOVER_TIMEOUT_MS, MILLISECONDS).join();
-    } catch (CompletionException e) {
-      LOG.info("Stopping without a complete handover: {}", e.getMessage());
+    resignLeaderships(deadlineNs);
+    // Peers learn of the veto at their next poll, and may move a leadership here until then.
+    while (System.nanoTime() - deadlineNs < 0
+        && (getView().mayReceiveLeadership(startNs)
+            || replicas.getNodes().stream().anyMatch(RaftNode::isAssumingLeadership))) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(HANDOVER_CHECK_INTERVAL_MS));
     }
+    resignLeaderships(deadlineNs);
   }
 
   /** Stops without a handover, as a crash would. */
   @Override
   public void close() {
     resources.close();
+  }
+
+  private void resignLeaderships(long deadlineNs) {
+    CompletableFuture<?>[] handovers =
+        replicas.getNodes().stream()
+            .filter(RaftNode::isLeader)
+            .map(node -> node.getLeaderOperations().resign())
+            .toArray(CompletableFuture<?>[]::new);
+    try {
+      CompletableFuture.allOf(handovers)
+          .orTimeout(deadlineNs - System.nanoTime(), NANOSECONDS)
+          .join();
+    } catch (CompletionException e) {
+      LOG.info("Stopping without a complete handover: {}", e.getMessage());
+    }
   }
 
   private void registerGauges(MeterRegistry meters, GroupId group) {

@@ -83,6 +83,21 @@ class ReplicationTest extends ClusterTestBase {
   }
 
   @Test
+  void stoppingBrokerWaitsUntilNoPeerWouldMoveALeadershipToIt() throws Exception {
+    cluster.startAll(3);
+    int leaderId = cluster.awaitLeader();
+    int followerId = (leaderId + 1) % 3;
+    ClusterService follower = cluster.getBroker(followerId);
+    cluster.waitUntil(
+        "the follower's peers answer",
+        () -> follower.isReachable(leaderId) && follower.isReachable((leaderId + 2) % 3));
+    follower.handOverLeadership();
+
+    assertThat(cluster.getBroker(leaderId).getView().describeLayout().findBroker(followerId))
+        .hasValueSatisfying(broker -> assertThat(broker.acceptsLeadership()).isFalse());
+  }
+
+  @Test
   void restartedFollowerOfAnIdleGroupCatchesUp() throws Exception {
     cluster.setOption("replication.snapshot_interval", "1h");
     cluster.startAll(3);

@@ -292,6 +292,7 @@ public final class ClusterCore {
         moves.getResignedKinds(),
         moves.getStalledIds(),
         view.listReachableIds(),
+        view.listIneligibleIds(),
         commands.getRecoverySteps());
   }
 

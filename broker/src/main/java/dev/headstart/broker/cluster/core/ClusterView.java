@@ -108,6 +108,36 @@ public final class ClusterView {
     return peers.keySet().stream().filter(this::isReachable).toList();
   }
 
+  List<Integer> listIneligibleIds() {
+    return peers.keySet().stream()
+        .filter(
+            id ->
+                findSample(id)
+                    .flatMap(sample -> sample.health().findIneligibilityReason())
+                    .isPresent())
+        .toList();
+  }
+
+  /**
+   * True if a peer that answered after {@code sinceNs} is handing a leadership to this broker, or
+   * may start to because it considers this broker eligible. A silent peer counts until it is
+   * unreachable.
+   */
+  public boolean mayReceiveLeadership(long sinceNs) {
+    int selfId = getSelfId();
+    return listReachableIds().stream()
+        .filter(id -> id != selfId)
+        .map(id -> requireNonNull(peers.get(id)))
+        .anyMatch(
+            peer ->
+                peer.requestedAtNs() - sinceNs < 0
+                    || (peer.response().reachableIds().contains(selfId)
+                        && !peer.response().ineligibleIds().contains(selfId))
+                    || peer.response().moves().stream()
+                        .anyMatch(
+                            move -> move.kind() == Move.Kind.LEADERSHIP && move.toId() == selfId));
+  }
+
   /** Returns the replicas of {@code group} on reachable brokers, by ascending broker id. */
   public Map<Integer, ReplicaReport> collectReplicas(GroupId group) {
     Map<Integer, ReplicaReport> replicas = new TreeMap<>();

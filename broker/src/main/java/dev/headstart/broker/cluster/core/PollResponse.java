@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param resignedKinds the kinds of group that the broker has recently been unfit to lead
  * @param stalledIds the brokers on which a move of this broker has recently made no progress
  * @param reachableIds the brokers that answer this broker's polls
+ * @param ineligibleIds the brokers that this broker knows to be unfit to lead any group
  * @param recoverySteps those that the broker asks the named replicas to carry out
  */
 public record PollResponse(
@@ -31,6 +32,7 @@ public record PollResponse(
     Set<GroupId.Kind> resignedKinds,
     Set<Integer> stalledIds,
     List<Integer> reachableIds,
+    List<Integer> ineligibleIds,
     List<RecoveryStep> recoverySteps) {
   /** Returns the broker that is being added to {@code group}. Reporting it starts its replica. */
   @Nullable Integer findIncomingId(GroupId group) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MoveCoordinatorTest {
   private static final GroupId GROUP = GroupId.CONTROL;
@@ -61,6 +62,38 @@ class MoveCoordinatorTest {
     advanceSeconds(1);
     assertThat(moves.listMoves())
         .containsExactly(new Move(shard, 1, Move.Kind.LEADERSHIP, 0, 3, "test"));
+  }
+
+  @Test
+  void aStoppingBrokerExpectsALeadershipUntilItsPeersKnowAndHaveEndedTheirMoves() {
+    cluster.brokers.get(1).leadershipVeto = "it is stopping";
+    assertThat(cluster.buildView(1).mayReceiveLeadership(cluster.nowNs)).isTrue();
+
+    List<Integer> ineligibleIds = cluster.buildView(0).listIneligibleIds();
+    cluster.brokers.forEach(broker -> broker.ineligibleIds = ineligibleIds);
+    cluster.brokers.get(0).moves = List.of(new Move(GROUP, 1, Move.Kind.LEADERSHIP, 0, 1, "test"));
+    assertThat(cluster.buildView(1).mayReceiveLeadership(cluster.nowNs)).isTrue();
+
+    cluster.brokers.get(0).moves = List.of();
+    assertThat(cluster.buildView(1).mayReceiveLeadership(cluster.nowNs)).isFalse();
+    assertThat(cluster.buildView(1).mayReceiveLeadership(cluster.nowNs + 1)).isTrue();
+  }
+
+  /** A dispatcher reports silent workers after 350 ms, and plans allow a stall of 600 ms. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/leader-without-workers-stalls.md",
+      withExceptions = AssertionError.class)
+  void aLeaderThatHasLostItsWorkersHandsOverWithinThePlannedStall() {
+    cluster.brokers.forEach(broker -> broker.reachableCounts.put(GroupId.Kind.SHARD, 17));
+    advanceSeconds(1);
+    cluster.brokers.get(0).reachableCounts.put(GroupId.Kind.SHARD, 0);
+    for (long stallMs = 350; stallMs <= 600; stallMs += ClusterCore.TICK_INTERVAL_MS) {
+      advanceSeconds(0);
+      cluster.nowNs += MILLISECONDS.toNanos(ClusterCore.TICK_INTERVAL_MS);
+    }
+
+    assertThat(moves.listMoves()).extracting(Move::reason).contains("it reaches 0 of 17 workers");
   }
 
   private void advanceSeconds(int seconds) {

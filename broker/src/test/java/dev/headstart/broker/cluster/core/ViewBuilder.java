@@ -40,6 +40,8 @@ final class ViewBuilder {
     long fetchedBytes;
     boolean reachesPeers = true;
     Set<Integer> stalledIds = Set.of();
+    List<Move> moves = List.of();
+    List<Integer> ineligibleIds = List.of();
     long reachableForNs = HOUR_NS;
   }
 
@@ -120,10 +122,11 @@ final class ViewBuilder {
               true,
               null,
               sample,
-              List.of(),
+              broker.moves,
               Set.of(),
               broker.stalledIds,
               IntStream.range(0, broker.reachesPeers ? brokers.size() : 0).boxed().toList(),
+              broker.ineligibleIds,
               List.of());
       peers.put(
           peers.size(),
