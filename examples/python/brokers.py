@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import contextlib
 import http.client
 import json
 import re
@@ -15,6 +16,7 @@ from typing import Any, BinaryIO
 # An idle stream carries a keep-alive about every 200 ms, so 600 ms of silence is a failure.
 ATTEMPT_TIMEOUT_S = 0.6
 MAX_ATTEMPT_TIMEOUT_S = 10
+POLL_TIMEOUT_S = 0.2
 DISCOVERY_TIMEOUT_S = 15
 RETRY_TIMEOUT_S = 120
 MIN_REPORTED_AGE_MS = 1000
@@ -125,8 +127,9 @@ class Brokers:
             age_ms = 0 if start_time is None else int(1000 * (time.time() - start_time))
             query = f"?age_ms={age_ms}" if age_ms >= MIN_REPORTED_AGE_MS else ""
             try:
-                self._connection = self._connection or self._create_connection()
-                self._connection.response_class = _StrictResponse
+                self._connection = self._connection or self._create_connection(
+                    self._urls[0], self._get_timeout_s()
+                )
                 self._connection.request(method, target + query, body, self._headers)
                 response = self._connection.getresponse()
                 if response.status != 408 and response.status < 500:
@@ -150,19 +153,42 @@ class Brokers:
             raise RequestError(f"no answer for {self._retry_timeout_s} s; {self._urls[0]}: {cause}")
         self._failure_count += 1
         self.total_failure_count += 1
+        self.select_next_broker()
+        if self._failure_count % len(self._urls) == 0:
+            time.sleep(0.1)
+
+    def select_next_broker(self) -> None:
         if self._connection:
             self._connection.close()
             self._connection = None
         self._urls.append(self._urls.pop(0))
-        if self._failure_count % len(self._urls) == 0:
-            time.sleep(0.1)
 
-    def _create_connection(self) -> http.client.HTTPConnection:
-        url = urllib.parse.urlsplit(self._urls[0])
+    def list_urls(self) -> list[str]:
+        return list(self._urls)
+
+    def fetch_header(self, url: str, target: str, name: str) -> str:
+        """Asks one broker once, and returns "" after any failure. Any thread may call this."""
+        with contextlib.closing(self._create_connection(url, POLL_TIMEOUT_S)) as connection:
+            try:
+                connection.request("GET", target, headers=self._headers)
+                with connection.getresponse() as response:
+                    return response.getheader(name, "")
+            except NETWORK_ERRORS:
+                return ""
+
+    def _get_timeout_s(self) -> float:
+        round_count = self._failure_count // len(self._urls)
+        return min(ATTEMPT_TIMEOUT_S * (1 + round_count), MAX_ATTEMPT_TIMEOUT_S)
+
+    def _create_connection(self, broker_url: str, timeout_s: float) -> http.client.HTTPConnection:
+        url = urllib.parse.urlsplit(broker_url)
         if url.scheme != "https" and (url.scheme != "http" or self._tls_context):
             raise RequestError(f"{url.geturl()}: expected https://, or http:// without credentials")
-        round_count = self._failure_count // len(self._urls)
-        timeout = min(ATTEMPT_TIMEOUT_S * (1 + round_count), MAX_ATTEMPT_TIMEOUT_S)
         if url.scheme == "http":
-            return http.client.HTTPConnection(url.netloc, timeout=timeout)
-        return http.client.HTTPSConnection(url.netloc, timeout=timeout, context=self._tls_context)
+            connection = http.client.HTTPConnection(url.netloc, timeout=timeout_s)
+        else:
+            connection = http.client.HTTPSConnection(
+                url.netloc, timeout=timeout_s, context=self._tls_context
+            )
+        connection.response_class = _StrictResponse
+        return connection

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints scored messages as JSON Lines, each exactly once, through broker failures.
 
-It leaves a silent broker, but not a slow one; docs/http-api.md has the rule for that.
+It leaves a broker that is silent or slow.
 """
 
 from __future__ import annotations
@@ -10,11 +10,13 @@ import argparse
 import json
 import re
 import sys
+import time
 import urllib.parse
 from collections.abc import Iterator
 from typing import Any
 
 from brokers import NETWORK_ERRORS, Brokers, RequestError, add_broker_arguments
+from lag import LagDetector, start_polling
 
 
 def read_scores(brokers: Brokers, position: str) -> Iterator[dict[str, Any]]:
@@ -22,6 +24,17 @@ def read_scores(brokers: Brokers, position: str) -> Iterator[dict[str, Any]]:
 
     Raises RequestError if a recovery of the cluster has removed records that were yielded.
     """
+    detector = LagDetector()
+    stop_event = start_polling(brokers, detector)
+    try:
+        yield from _follow_streams(brokers, position, detector)
+    finally:
+        stop_event.set()
+
+
+def _follow_streams(
+    brokers: Brokers, position: str, detector: LagDetector
+) -> Iterator[dict[str, Any]]:
     while True:
         response = brokers.open_response("GET", f"/v1/scores?from={urllib.parse.quote(position)}")
         if response.status != 200:
@@ -40,18 +53,30 @@ def read_scores(brokers: Brokers, position: str) -> Iterator[dict[str, Any]]:
         if not entries:
             raise RequestError("the response lacks Headstart-Resume-From, which brokers send from 0.4")
         cause = "the stream ended"
+        is_slow = False
+        detector.reset_windows()
         try:
-            # A line without its line feed was cut off, and the next broker sends it again.
-            while (line := response.readline()).endswith(b"\n"):
+            while not is_slow:
+                read_start_s = time.monotonic()
+                line = response.readline()
+                arrival_s = time.monotonic()
+                detector.add_read_time(arrival_s - read_start_s)
+                # A line without its line feed was cut off, and the next broker sends it again.
+                if not line.endswith(b"\n"):
+                    break
                 brokers.record_success()
                 if line.strip():
                     record = json.loads(line)
                     time_ms = max(entries[record["shard"]][1], record.get("received_ms", 0))
                     entries[record["shard"]] = (record["offset"] + 1, time_ms)
+                    is_slow = detector.check_arrival(record["shard"], record["offset"], arrival_s)
                     yield record
         except NETWORK_ERRORS as error:
             cause = error
-        brokers.record_failure(cause)
+        if is_slow:
+            brokers.select_next_broker()
+        else:
+            brokers.record_failure(cause)
         position = ",".join(
             f"{shard}:{offset}@{time_ms}" for shard, (offset, time_ms) in entries.items()
         )

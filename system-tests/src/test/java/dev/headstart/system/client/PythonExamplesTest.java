@@ -93,6 +93,78 @@ class PythonExamplesTest {
   }
 
   @Test
+  void theConsumerLeavesABrokerThatSendsATenthOfTheRecords() throws Exception {
+    String program =
+        """
+        import http.server, itertools, json, sys, threading, time, urllib.parse
+        sys.path.insert(0, "../examples/python")
+        import brokers, consumer
+
+        # Only the lag, and no pause of this machine, may cause the move.
+        brokers.ATTEMPT_TIMEOUT_S = brokers.MAX_ATTEMPT_TIMEOUT_S = 600
+        start_s = time.monotonic()
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                position = urllib.parse.unquote(self.path).split("from=")[1]
+                offset = 0 if "latest" in position else int(position[2:].split("@")[0])
+                self.send_response_only(200)
+                self.send_header("Headstart-Resume-From", f"0:{offset}@0")
+                self.send_header("Headstart-End-Offsets", f"0:{int(500 * (time.monotonic() - start_s))}")
+                self.end_headers()
+                while "latest" not in position:
+                    record = {"shard": 0, "offset": offset, "slow": self.server is servers[0]}
+                    self.wfile.write(json.dumps(record).encode() + b"\\n")
+                    offset += 1
+                    time.sleep(0.02)
+
+        servers = [http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(2)]
+        for server in servers:
+            server.handle_error = lambda *_: None
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+        urls = [f"http://127.0.0.1:{server.server_port}" for server in servers]
+        records = consumer.read_scores(brokers.Brokers(urls, None, "consume", False), "0:0")
+        for offset, record in enumerate(itertools.islice(records, 2000)):
+            assert record["offset"] == offset, record
+            if not record["slow"]:
+                print("moved")
+                break
+        """;
+    try (CommandProcess python = startPython("slow-broker", List.of("-c", program))) {
+      python.waitForExit();
+      assertThat(python.readOutput()).isEqualTo("moved\n");
+    }
+  }
+
+  @Test
+  void theConsumerStaysWhileItCatchesUpReadsHistoryOrIsSlowItself() throws Exception {
+    String program =
+        """
+        import sys
+        sys.path.insert(0, "../examples/python")
+        import lag
+
+        def count_moves(first_offset: int, rate: int, read_fraction: float) -> int:
+            detector = lag.LagDetector()
+            move_count = 0
+            for step in range(100):
+                detector.add_sample(0, 100_000 + 100 * step, step / 10)
+                if step >= 30:
+                    detector.add_read_time(read_fraction / 10)
+                    offset = first_offset + rate * (step - 30) // 10
+                    move_count += detector.check_arrival(0, offset, step / 10)
+            return move_count
+
+        print(count_moves(100_000, 500, 1), count_moves(100_000, 2000, 1),
+              count_moves(0, 500, 1), count_moves(100_000, 500, 0.1))
+        """;
+    try (CommandProcess python = startPython("lag", List.of("-c", program))) {
+      python.waitForExit();
+      assertThat(python.readOutput()).isEqualTo("4 0 0 0\n");
+    }
+  }
+
+  @Test
   void discoveryIgnoresARemoteClustersLoopbackAddressesAndOtherSchemes() throws Exception {
     String program =
         """
