@@ -39,6 +39,13 @@ public interface ReplicatedGroup {
    */
   CompletableFuture<Void> awaitReadBarrier(Duration timeout);
 
+  /**
+   * Completes at once if a majority has answered this leader within the last election timeout, and
+   * otherwise when one does. Fails with {@link NotLeaderException} if none does. It shows that the
+   * leader is not cut off, but unlike {@link #awaitReadBarrier} it orders no read.
+   */
+  CompletableFuture<Void> awaitMajorityContact();
+
   /** True between {@code onLeadershipGained} and {@code onLeadershipLost}. */
   boolean isLeader();
 

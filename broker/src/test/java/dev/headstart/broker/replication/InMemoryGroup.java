@@ -121,7 +121,12 @@ public final class InMemoryGroup implements ReplicatedGroup {
     return barrierGate.thenCompose(opened -> submit(() -> null));
   }
 
-  /** Delays every read barrier until {@code gate} completes. */
+  @Override
+  public CompletableFuture<Void> awaitMajorityContact() {
+    return barrierGate.copy();
+  }
+
+  /** Delays every read barrier and every contact with the majority until {@code gate} completes. */
   public void setBarrierGate(CompletableFuture<Void> gate) {
     barrierGate = gate;
   }

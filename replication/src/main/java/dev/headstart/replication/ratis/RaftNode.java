@@ -190,6 +190,11 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> awaitMajorityContact() {
+    return readBarrier.awaitMajorityContact();
+  }
+
+  @Override
   public boolean isLeader() {
     return adapter.getLeaderTerm() != StateMachineAdapter.NOT_LEADER;
   }
@@ -210,6 +215,11 @@ public final class RaftNode implements ReplicatedGroup, AutoCloseable {
   @Override
   public CompletableFuture<Void> repairFile(String name) {
     return context.fileRepairer().apply(name);
+  }
+
+  /** True from winning an election until {@link #isLeader} is true. */
+  public boolean isAssumingLeadership() {
+    return division.getInfo().isLeader() && !isLeader();
   }
 
   public boolean isLeaderOfTerm(long term) {

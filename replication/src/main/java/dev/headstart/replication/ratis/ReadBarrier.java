@@ -57,6 +57,16 @@ final class ReadBarrier {
         .thenApply(confirmed -> commitIndex);
   }
 
+  CompletableFuture<Void> awaitMajorityContact() {
+    long sinceNs = System.nanoTime() - context.getElectionTimeoutNs();
+    return quorum.hasMajoritySince(adapter.getLeaderTerm(), sinceNs, division.getRaftConf())
+        ? CompletableFuture.allOf()
+        : confirmCommitIndex()
+            .thenAccept(commitIndex -> {})
+            .exceptionallyCompose(
+                failure -> CompletableFuture.failedFuture(new NotLeaderException(context.group())));
+  }
+
   private void attemptBarrier(CompletableFuture<Void> result) {
     var unused =
         fetchReadIndex()

@@ -24,6 +24,7 @@ import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.record.SegmentRecord;
+import dev.headstart.core.record.StoredRecords;
 import dev.headstart.replication.ReplicatedGroup;
 import dev.headstart.replication.ReplicatedStateMachine;
 import dev.headstart.replication.StateSnapshot;
@@ -155,6 +156,20 @@ public final class ShardReplica implements ReplicatedStateMachine {
 
   public ReplicaReader getReader() {
     return reader;
+  }
+
+  /**
+   * Reads on the leader. An empty result tells consumers that they are current, so a leader that is
+   * cut off from its followers must not return one.
+   */
+  public CompletableFuture<StoredRecords> readAsLeader(ReadRequest request) {
+    return reader
+        .read(request)
+        .thenCompose(
+            records ->
+                records.isEmpty()
+                    ? group.awaitMajorityContact().thenApply(ignored -> records)
+                    : completedFuture(records));
   }
 
   /** Returns the offsets after every entry that was committed before this call. */

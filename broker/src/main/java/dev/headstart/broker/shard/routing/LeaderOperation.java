@@ -77,7 +77,7 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           ReadRequest::writeTo,
           ReadRequest::readFrom,
           createCodec(StoredRecords::writeTo, StoredRecords::readFrom),
-          (replica, leader, request) -> replica.getReader().read(request));
+          (replica, leader, request) -> replica.readAsLeader(request));
 
   static final LeaderOperation<String, Optional<BatchId>> FIND_LATEST_BATCH =
       declareQuery(

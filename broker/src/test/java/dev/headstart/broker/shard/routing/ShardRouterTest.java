@@ -116,6 +116,20 @@ class ShardRouterTest {
   }
 
   @Test
+  void leaderReportsAnEmptyReadOnlyWhileAMajorityAnswers() throws Exception {
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    cluster.getGroup(0).setBarrierGate(gate);
+    CompletableFuture<ScoredRecords> read = cluster.leader.read(0, 0, 1024, Duration.ZERO);
+    while (gate.getNumberOfDependents() == 0 && !read.isDone()) {
+      Thread.sleep(1);
+    }
+    assertThat(read).isNotDone();
+    gate.complete(null);
+
+    assertThat(read.get().isEmpty()).isTrue();
+  }
+
+  @Test
   void lateRetryIsCheckedOnEveryShardOfItsBatch() throws Exception {
     cluster.close();
     cluster =
