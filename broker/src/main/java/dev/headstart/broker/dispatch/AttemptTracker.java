@@ -19,7 +19,8 @@ import java.util.Set;
  * which adds load when capacity is shortest.
  *
  * <p>Output is ordered, so a straggler stalls its shard for that whole timeout. While workers are
- * idle, a small share of the tasks is therefore reissued earlier.
+ * idle, a small share of the tasks is therefore reissued earlier. A new task of a worker that is
+ * known to be slow is reissued at once: it only measures whether that worker has recovered.
  */
 final class AttemptTracker {
   private static final long BASE_TIMEOUT_MS = 150;
@@ -68,7 +69,11 @@ final class AttemptTracker {
     TextBatch texts = task.segment().texts.selectTexts(task.indexes());
     TaskAttempt attempt =
         new TaskAttempt(++lastAttemptId, task, worker, texts.getTextBytes(), nowMs);
-    timedAttempts.add(attempt);
+    if (worker.slow && task.kind() == TaskKind.BATCH) {
+      reissueOnce(attempt);
+    } else {
+      timedAttempts.add(attempt);
+    }
     // The tasks of a new session are short and often slow, so each of them may be reissued.
     stragglerBudget =
         Math.min(

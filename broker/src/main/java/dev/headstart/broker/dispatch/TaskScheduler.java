@@ -187,6 +187,9 @@ public final class TaskScheduler {
       }
       int size = deferring ? 1 : getTaskSize(worker);
       attempts.startAttempt(Task.coverSegment(feed.cutSegment(size, nowMs)), worker, nowMs);
+      if (worker.slow) {
+        assignRetries(nowMs);
+      }
     }
   }
 

@@ -91,10 +91,14 @@ final class WorkerRegistry {
     return findFirstAvailable(worker -> !excludedIds.contains(worker.workerId));
   }
 
-  /** Prefers a worker that has returned a result, because a session's first task is often slow. */
+  /**
+   * Skips slow workers, and prefers one that has returned a result, because a session's first task
+   * is often slow.
+   */
   @Nullable WorkerSession findAvailableForReissue() {
-    WorkerSession established = findFirstAvailable(worker -> worker.scoredMessages > 0);
-    return established != null ? established : findAvailable(Set.of());
+    WorkerSession established =
+        findFirstAvailable(worker -> !worker.slow && worker.scoredMessages > 0);
+    return established != null ? established : findFirstAvailable(worker -> !worker.slow);
   }
 
   private @Nullable WorkerSession findFirstAvailable(Predicate<WorkerSession> filter) {
@@ -129,13 +133,14 @@ final class WorkerRegistry {
     boolean isOutage =
         2 * sessionsById.values().stream().filter(WorkerSession::isScorerReady).count()
             <= getWorkerCount();
+    boolean hasUsableNormalWorker =
+        sessionsById.values().stream()
+            .anyMatch(worker -> worker.isUsable() && hasNormalRate(worker, medianRatesByModel));
     List<WorkerStatistics> statistics = new ArrayList<>(getWorkerCount());
     for (WorkerSession worker : sessionsById.values()) {
-      double rate = Math.max(worker.ratePerSecond, worker.lastTaskRatePerSecond);
-      if (rate
-              >= SLOW_FRACTION_OF_MEDIAN
-                  * Objects.requireNonNull(medianRatesByModel.get(worker.model))
-          || rate >= TaskSizer.MAX_DISTINGUISHED_RATE) {
+      boolean normal = hasNormalRate(worker, medianRatesByModel);
+      worker.slow = !normal && hasUsableNormalWorker;
+      if (normal) {
         worker.lastNormalRateMs = nowMs;
       }
       if (worker.isScorerReady()) {
@@ -164,6 +169,15 @@ final class WorkerRegistry {
       }
     }
     return Collections.unmodifiableList(statistics);
+  }
+
+  private static boolean hasNormalRate(
+      WorkerSession worker, Map<String, Double> medianRatesByModel) {
+    double rate = Math.max(worker.ratePerSecond, worker.lastTaskRatePerSecond);
+    return rate
+            >= SLOW_FRACTION_OF_MEDIAN
+                * Objects.requireNonNull(medianRatesByModel.get(worker.model))
+        || rate >= TaskSizer.MAX_DISTINGUISHED_RATE;
   }
 
   private static double computeMedianRate(List<WorkerSession> workers) {

@@ -47,6 +47,9 @@ final class WorkerSession {
   long lastNormalRateMs;
   boolean draining;
 
+  /** Whether the worker is far slower than its peers, and one of those can do its work. */
+  boolean slow;
+
   String model;
   private ScorerState scorerState;
   private long recoveryEndMs = Long.MIN_VALUE;
@@ -105,12 +108,17 @@ final class WorkerSession {
 
   /** A worker with an overdue attempt gets no task until it responds. */
   boolean canAcceptTask() {
+    return isUsable() && attempts.size() < credits;
+  }
+
+  /** Returns whether the worker accepts tasks whenever it has a credit. */
+  boolean isUsable() {
     for (TaskAttempt attempt : attempts) {
       if (attempt.overdue) {
         return false;
       }
     }
-    return !draining && isScorerReady() && attempts.size() < credits;
+    return !draining && isScorerReady();
   }
 
   long getOldestAttemptAgeMs(long nowMs) {

@@ -78,6 +78,34 @@ class TaskSchedulerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void workersThatAreKnownToBeSlowDoNotDelayTheOutput(int slowCount) {
+    SimulatedFleet fleet = new SimulatedFleet(88, 75);
+    fleet.runLoad(6000, 2000);
+    List<SimulatedWorker> slowWorkers = fleet.workers.subList(0, slowCount);
+    slowWorkers.forEach(worker -> worker.ratePerSecond = 3.75);
+    fleet.runLoad(6000, 2000);
+    fleet.maxLatencyMs = 0;
+    fleet.runLoad(6000, 5000);
+
+    assertThat(fleet.maxLatencyMs).isLessThan(60);
+    assertThat(fleet.getWorkersToReplace())
+        .isEqualTo(slowWorkers.stream().map(worker -> worker.id).toList());
+  }
+
+  @Test
+  void aSlowWorkerTakesTheReissuesOfTheOnlyOtherWorker() {
+    SimulatedFleet fleet = new SimulatedFleet(1, 1000);
+    fleet.addWorker(100);
+    fleet.runLoad(40, 1000);
+    fleet.workers.get(0).frozen = true;
+    fleet.runLoad(40, 3000);
+
+    assertThat(fleet.maxLatencyMs).isLessThan(500);
+    assertThat(fleet.getUnscoredCount()).isLessThan(5);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 30})
   void doesNotReportAWorkerForOneStalledTask(int laterTaskCount) {
     SimulatedFleet fleet = new SimulatedFleet(3, 1000);
