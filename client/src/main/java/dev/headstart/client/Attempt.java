@@ -80,6 +80,14 @@ final class Attempt implements Closeable {
     httpRequest.setHeader("Accept", BlockFrameEncoder.MEDIA_TYPE + ", application/x-ndjson;q=0.5");
   }
 
+  /** Restarts the timeout while the upload progresses. Must precede {@link #sendRequest}. */
+  void excludeUploadTime() {
+    if (httpRequest.getEntity() != null) {
+      httpRequest.setEntity(
+          new ProgressEntity(httpRequest.getEntity(), () -> waitStartNs.set(System.nanoTime())));
+    }
+  }
+
   boolean hasBlockResponse() {
     return String.valueOf(findHeader("Content-Type")).startsWith(BlockFrameEncoder.MEDIA_TYPE);
   }

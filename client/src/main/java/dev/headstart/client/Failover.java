@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The retry state of one request: the next broker, its timeout, and the overall deadline. After
  * each round over all brokers it pauses briefly; from the third round on the attempt timeout
- * doubles, so that a slow link still succeeds. Not thread-safe.
+ * doubles, so that a slow link still succeeds. For the same reason, only the first round counts the
+ * time of an upload that progresses. Not thread-safe.
  */
 final class Failover {
   private static final Logger LOG = LoggerFactory.getLogger(Failover.class);
@@ -58,7 +59,12 @@ final class Failover {
       Endpoint endpoint = selectEndpoint();
       IOException failure;
       try {
-        Response response = transport.sendRequest(endpoint, request, scaleTimeout(attemptTimeout));
+        Response response =
+            transport.sendRequest(
+                endpoint,
+                request,
+                scaleTimeout(attemptTimeout),
+                /* excludesUploadTime= */ roundCount > 0);
         if (!response.isUnavailable()) {
           return response;
         }

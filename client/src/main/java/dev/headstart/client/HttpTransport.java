@@ -99,7 +99,16 @@ final class HttpTransport implements AutoCloseable {
 
   /** Makes one attempt and reads its whole response. */
   Response sendRequest(Endpoint endpoint, Request request, Duration timeout) throws IOException {
+    return sendRequest(endpoint, request, timeout, /* excludesUploadTime= */ false);
+  }
+
+  Response sendRequest(
+      Endpoint endpoint, Request request, Duration timeout, boolean excludesUploadTime)
+      throws IOException {
     try (Attempt attempt = createAttempt(endpoint, request, timeout)) {
+      if (excludesUploadTime) {
+        attempt.excludeUploadTime();
+      }
       long startNs = System.nanoTime();
       startAttempt(attempt);
       Response response = attempt.readResponse();

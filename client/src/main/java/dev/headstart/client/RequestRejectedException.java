@@ -13,19 +13,26 @@ public final class RequestRejectedException extends IOException {
   private final transient Set<Integer> lineNumbers;
   private final long latestSequence;
   private final long retryAfterMs;
+  private final String limit;
 
   RequestRejectedException(int status, String detail) {
-    this(status, detail, Set.of(), -1, 0);
+    this(status, detail, Set.of(), -1, 0, "");
   }
 
   RequestRejectedException(
-      int status, String detail, Set<Integer> lineNumbers, long latestSequence, long retryAfterMs) {
+      int status,
+      String detail,
+      Set<Integer> lineNumbers,
+      long latestSequence,
+      long retryAfterMs,
+      String limit) {
     super(detail + " (HTTP " + status + ")");
     this.status = status;
     this.detail = detail;
     this.lineNumbers = lineNumbers;
     this.latestSequence = latestSequence;
     this.retryAfterMs = retryAfterMs;
+    this.limit = limit;
   }
 
   public int getStatus() {
@@ -35,6 +42,11 @@ public final class RequestRejectedException extends IOException {
   /** Returns whether the token was missing, wrong or of another role. */
   public boolean isUnauthorized() {
     return status == 401 || status == 403;
+  }
+
+  /** Returns whether this is a broker's 413 for {@code limits.max_body_size}. */
+  public boolean exceedsBodyLimit() {
+    return limit.equals("limits.max_body_size");
   }
 
   /** Returns the broker's explanation. */

@@ -58,6 +58,7 @@ final class Response {
         getField("detail").asText("the response is not from a Headstart broker"),
         lineNumbers,
         getField("latest_sequence").asLong(-1),
-        getField("retry_after_ms").asLong(DEFAULT_RETRY_AFTER_MS));
+        getField("retry_after_ms").asLong(DEFAULT_RETRY_AFTER_MS),
+        getField("limit").asText());
   }
 }

@@ -3,11 +3,17 @@ package dev.headstart.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
@@ -48,6 +54,41 @@ class AttemptTest {
       } else {
         assertThat(transport.startAttempt(attempt)).isEqualTo(200);
       }
+    }
+  }
+
+  @Test
+  void uploadMayExceedTheLongestTimeoutWhileItProgresses() throws IOException {
+    byte[] body = new byte[48 << 20];
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    ExecutorService handlers = Executors.newCachedThreadPool();
+    server.setExecutor(handlers);
+    server.createContext(
+        "/",
+        exchange -> {
+          while (exchange.getRequestBody().readNBytes(1 << 20).length > 0) {
+            LockSupport.parkNanos(50_000_000);
+          }
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    server.start();
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    try (HttpTransport transport = new HttpTransport(ClientConfig.of(List.of(url)))) {
+      // The upload takes 2.4 s, and the timeout doubles to 1.6 s at most.
+      Response response =
+          new Failover(transport, Affinity.createRandom(), Duration.ofSeconds(40))
+              .sendRequest(
+                  new Request(
+                      Role.PRODUCE, "PUT", "/", new ByteArrayEntity(body, ContentType.TEXT_PLAIN)),
+                  Duration.ofMillis(100),
+                  () -> {});
+
+      assertThat(response.status).isEqualTo(200);
+    } finally {
+      server.stop(0);
+      handlers.shutdownNow();
     }
   }
 

@@ -91,8 +91,7 @@ final class BatchBody {
   /** A 400 names one line. This finds the commonest others without a request for each. */
   private void excludeMalformedLines() {
     for (int index = 0; !checkedLocally && index < values.size(); index++) {
-      // A shared factory's table of field names would let one record's names fail another.
-      try (JsonParser parser = new JsonFactory().createParser(values.get(index))) {
+      try (JsonParser parser = createParser(values.get(index))) {
         JsonNode message = MAPPER.readTree(parser);
         if (message == null || !message.hasNonNull("match") || !message.hasNonNull("text")) {
           excludeLine(index, "expected a JSON object with the fields \"match\" and \"text\"");
@@ -102,6 +101,14 @@ final class BatchBody {
       }
     }
     checkedLocally = true;
+  }
+
+  /** Accepts the field names that a broker accepts. A shared factory would retain them. */
+  static JsonParser createParser(byte[] json) throws IOException {
+    return JsonFactory.builder()
+        .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+        .build()
+        .createParser(json);
   }
 
   /** A line end becomes a tab, which JSON allows and forbids at the same positions. */

@@ -13,6 +13,9 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -101,14 +104,19 @@ final class ClusterConnection implements AutoCloseable {
   /** Sends an idempotent request with the produce role, and returns the response's body. */
   byte[] sendRequest(String method, String target, byte @Nullable [] body)
       throws RequestRejectedException, InterruptedException {
-    return sendRequest(method, () -> target, body);
+    return sendRequest(method, () -> target, body, Duration.ZERO);
   }
 
-  byte[] sendRequest(String method, HeadstartClient.TargetSource target, byte @Nullable [] body)
+  /** An attempt may take {@code minTimeout}, if that exceeds the client's attempt timeout. */
+  byte[] sendRequest(
+      String method,
+      HeadstartClient.TargetSource target,
+      byte @Nullable [] body,
+      Duration minTimeout)
       throws RequestRejectedException, InterruptedException {
+    Duration timeout = Collections.max(List.of(minTimeout, config.attemptTimeout()));
     return retryCall(
-        connected ->
-            connected.requestJson(Role.PRODUCE, method, target, body, config.attemptTimeout()));
+        connected -> connected.requestJson(Role.PRODUCE, method, target, body, timeout));
   }
 
   @Override

@@ -33,9 +33,17 @@ final class CommitWatermark {
     return messageProducerId + ":end";
   }
 
-  /** Returns the stored offset, or 0. Unlike the other methods, this one is thread-safe. */
+  /** Returns the stored offset, or 0. Thread-safe. */
   long fetchOffset() throws RequestRejectedException, InterruptedException {
     return raiseOffset(0);
+  }
+
+  /** Stores the offset again, because Headstart forgets an idle producer. Thread-safe. */
+  void refreshOffset() throws RequestRejectedException, InterruptedException {
+    long offset = fetchOffset();
+    if (offset > 0) {
+      raiseOffset(offset);
+    }
   }
 
   /** Stores {@code offset} in the background, so that an outage delays no commit. */

@@ -64,6 +64,11 @@ final class ContinuityCheck {
     storeTopicId();
   }
 
+  /** Returns whether {@link #checkStoredIds} has passed. */
+  boolean isVerified() {
+    return topicId != null;
+  }
+
   /** Must be repeated while the task runs, because Headstart forgets an idle producer. */
   void storeTopicId() throws RequestRejectedException, InterruptedException {
     Uuid id = topicId;

@@ -1,12 +1,5 @@
 package dev.headstart.connect;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.headstart.client.RequestRejectedException;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,9 +20,6 @@ record EventForwarder(
     DeadLetterQueue deadLetters,
     CommitWatermark watermark)
     implements TaskThreads.Loop {
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-
   @Override
   public void run() throws IOException, InterruptedException, ExecutionException {
     long committedOffset = watermark.fetchOffset();
@@ -47,27 +37,19 @@ record EventForwarder(
   /** Returns the error of an invalid event, at index 0. */
   private Map<Integer, String> sendEvent(PartitionBuffer.Entry entry)
       throws IOException, InterruptedException {
-    ObjectNode event;
-    // A shared factory's table of field names would let one record's names fail another.
-    try (JsonParser parser = new JsonFactory().createParser(entry.json())) {
-      if (!(MAPPER.readTree(parser) instanceof ObjectNode object)) {
-        return Map.of(0, "expected a JSON object");
-      }
-      event = object;
+    // The timestamp distinguishes the records of a recreated topic.
+    String id = producerId + ":" + entry.getOffset() + ":" + entry.record().timestamp();
+    byte[] body;
+    try {
+      body =
+          EventBody.addMissingFields(
+              entry.json(), ClusterConnection.shortenIdentifier(id), entry.record().timestamp());
     } catch (IOException e) {
       return Map.of(0, "invalid JSON: " + e.getMessage());
     }
-    if (!event.hasNonNull("id")) {
-      // The timestamp distinguishes the records of a recreated topic.
-      String id = producerId + ":" + entry.getOffset() + ":" + entry.record().timestamp();
-      event.put("id", ClusterConnection.shortenIdentifier(id));
-    }
-    if (!event.hasNonNull("time_ms")) {
-      event.put("time_ms", entry.record().timestamp());
-    }
     while (true) {
       try {
-        connection.sendRequest("POST", "/v1/events", event.toString().getBytes(UTF_8));
+        connection.sendRequest("POST", "/v1/events", body);
         return Map.of();
       } catch (RequestRejectedException e) {
         if (e.getStatus() == 400 || e.getStatus() == 413) {

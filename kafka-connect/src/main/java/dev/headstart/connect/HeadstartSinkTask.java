@@ -7,6 +7,7 @@ import dev.headstart.client.RequestRejectedException;
 import dev.headstart.client.Role;
 import dev.headstart.connect.MessageForwarder.RequestSender;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -108,6 +109,7 @@ public final class HeadstartSinkTask extends SinkTask {
     var unused = threads.startLoop("the lag consumer", lagReporter::reportLag);
     unused = threads.startLoop("the timeline check", this::checkTimeline);
     unused = threads.startLoop("the topic check", this::checkTopics);
+    unused = threads.startLoop("the watermark refresh", this::refreshWatermarks);
     // Without records, Connect would first call put() after offset.flush.interval.ms.
     context.timeout(POLL_TIMEOUT_MS);
   }
@@ -125,7 +127,7 @@ public final class HeadstartSinkTask extends SinkTask {
               partition,
               "kafka:" + producerPrefix + ":" + partition.topic() + ":id",
               kafka,
-              (method, target, body) -> sendBatch(method, () -> target, body));
+              (method, target, body) -> sendBatch(method, () -> target, body, Duration.ZERO));
       Function<String, RequestSender> senderFactory =
           id -> new ProducerSender(id, this::sendBatch, continuity, this::fetchTimelineId);
       CommitWatermark watermark =
@@ -287,6 +289,17 @@ public final class HeadstartSinkTask extends SinkTask {
     }
   }
 
+  private void refreshWatermarks() throws RequestRejectedException, InterruptedException {
+    while (true) {
+      Thread.sleep(CHECK_INTERVAL_MS * CHECKS_PER_TOPIC_ID_WRITE);
+      for (Assignment assignment : assignments.values()) {
+        if (assignment.continuity().isVerified()) {
+          assignment.watermark().refreshOffset();
+        }
+      }
+    }
+  }
+
   private String fetchTimelineId() throws RequestRejectedException, InterruptedException {
     byte[] body = connection.sendRequest("GET", "/v1/timeline", null);
     try {
@@ -297,10 +310,11 @@ public final class HeadstartSinkTask extends SinkTask {
   }
 
   /** A 2xx from a shadow cluster or from another server must not advance the committed offset. */
-  private void sendBatch(String method, TargetSource target, byte[] body)
+  private void sendBatch(String method, TargetSource target, byte[] body, Duration minTimeout)
       throws RequestRejectedException, InterruptedException {
     Acknowledgement acknowledgement =
-        Acknowledgement.parseBody(connection.sendRequest(method, target, body)).orElse(null);
+        Acknowledgement.parseBody(connection.sendRequest(method, target, body, minTimeout))
+            .orElse(null);
     if (acknowledgement == null) {
       throw new ConnectException(
           "the response to a batch is not an acknowledgement of a Headstart broker");

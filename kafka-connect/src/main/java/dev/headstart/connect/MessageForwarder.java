@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class MessageForwarder implements TaskThreads.Loop {
 
   private static final Logger LOG = LoggerFactory.getLogger(MessageForwarder.class);
   private static final int MIN_REFUSED_BATCH_COUNT = 64;
+  private static final long SLOW_SAVE_NS = TimeUnit.SECONDS.toNanos(1);
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(1);
 
   interface RequestSender {
@@ -103,12 +105,24 @@ final class MessageForwarder implements TaskThreads.Loop {
       throws RequestRejectedException, InterruptedException, ExecutionException {
     long committedEnd = watermark.fetchOffset();
     long latestSequence = raiseSequence(sender, producerId, 0);
+    if (latestSequence == 0 && startOffset < committedEnd) {
+      // Headstart has forgotten the idle partition's producer, so no 409 would reveal the rewind.
+      buffer.skipToOffset(committedEnd);
+      return;
+    }
     if (latestSequence == 0
         || startOffset < latestSequence
         || (latestSequence <= committedEnd && committedEnd <= startOffset)) {
       return;
     }
-    completeRegisteredBatch(startOffset + 1, latestSequence);
+    try {
+      completeRegisteredBatch(startOffset + 1, latestSequence);
+    } catch (ConnectException e) {
+      // The task commits no partition while this one is before its start.
+      buffer.skipToOffset(startOffset);
+      buffer.waitForSeek();
+      throw e;
+    }
     if (buffer.findSavedOffset().orElseThrow() < startOffset) {
       buffer.skipToOffset(startOffset);
     }
@@ -118,6 +132,7 @@ final class MessageForwarder implements TaskThreads.Loop {
   private void saveNewBatch(List<Entry> batch)
       throws RequestRejectedException, InterruptedException, ExecutionException {
     try {
+      long startNs = System.nanoTime();
       BatchBody body = createBody(batch);
       if (deadLetters.hasTopic()) {
         saveBatch(batch, body);
@@ -127,7 +142,7 @@ final class MessageForwarder implements TaskThreads.Loop {
         endBeforeInvalidRecord(batch, body.getErrorsByIndex().firstEntry());
         return;
       }
-      maxCount = Math.min(MAX_BATCH_COUNT, Math.max(maxCount, 2 * batch.size()));
+      adjustMaxCount(batch.size(), System.nanoTime() - startNs);
     } catch (RequestRejectedException e) {
       if (e.getStatus() == 429) {
         buffer.setRefused(true);
@@ -142,7 +157,9 @@ final class MessageForwarder implements TaskThreads.Loop {
         // A limit depends on the cluster's state, so a successor could not tell which lines to
         // exclude. A rejected record therefore becomes a batch of its own.
         maxCount = Math.max(1, firstLine > 0 ? firstLine - 1 : batch.size() / 2);
-      } else if (firstLine > 0 || batch.get(0).json().length > MAX_BATCH_BYTES) {
+      } else if (firstLine > 0
+          || e.exceedsBodyLimit()
+          || batch.get(0).json().length > MAX_BATCH_BYTES) {
         if (!deadLetters.hasTopic()) {
           throw DeadLetterQueue.createMissingTopicError(batch.get(0).record(), e.getDetail());
         }
@@ -153,6 +170,17 @@ final class MessageForwarder implements TaskThreads.Loop {
       }
     }
     buffer.setRefused(false);
+  }
+
+  /** Keeps a save near {@link #SLOW_SAVE_NS} at most, whatever the link's bandwidth. */
+  private void adjustMaxCount(int savedCount, long durationNs) {
+    if (durationNs < SLOW_SAVE_NS / 2) {
+      maxCount = Math.min(MAX_BATCH_COUNT, Math.max(maxCount, 2 * savedCount));
+    } else if (durationNs > SLOW_SAVE_NS) {
+      maxCount = Math.max(MIN_REFUSED_BATCH_COUNT, maxCount / 2);
+    } else {
+      maxCount = Math.max(MIN_REFUSED_BATCH_COUNT, maxCount);
+    }
   }
 
   /** The task will fail, so nothing after the record may be saved: it could not be committed. */

@@ -130,10 +130,20 @@ final class PartitionBuffer {
     seekOffset = OptionalLong.of(offset);
   }
 
+  /** Waits until Connect has applied the last {@link #skipToOffset}. */
+  synchronized void waitForSeek() throws InterruptedException {
+    while (seeking) {
+      waitUntil(() -> !seeking, Duration.ofMinutes(1));
+    }
+  }
+
   /** Returns the offset from which the next records must come, once. Call it in each put. */
   synchronized OptionalLong pollSeekOffset() {
     OptionalLong offset = seekOffset;
     seekOffset = OptionalLong.empty();
+    if (seeking && offset.isEmpty()) {
+      notifyAll();
+    }
     seeking = offset.isPresent();
     return offset;
   }

@@ -6,6 +6,7 @@ import dev.headstart.connect.ContinuityCheck.TimelineSource;
 import dev.headstart.connect.MessageForwarder.RequestSender;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 
 /**
  * Sends one producer's batches, and guards each attempt that follows an interval without answers.
@@ -20,8 +21,13 @@ final class ProducerSender implements RequestSender {
   /** Shorter than any restore, which starts the brokers and then runs a command. */
   private static final long MAX_SILENCE_MS = 2000;
 
+  /** The next batch may have twice the size, and the other partitions share its link. */
+  private static final int TIMEOUT_PER_SAVE_DURATION = 4;
+
+  private static final long MAX_BATCH_TIMEOUT_MS = 20_000;
+
   interface BatchTransport {
-    void sendBatch(String method, TargetSource target, byte[] body)
+    void sendBatch(String method, TargetSource target, byte[] body, Duration minTimeout)
         throws RequestRejectedException, InterruptedException;
   }
 
@@ -32,6 +38,9 @@ final class ProducerSender implements RequestSender {
 
   /** A Unix time at which the producer's shard was available in the expected timeline. */
   private volatile long verifiedMs;
+
+  /** Follows the last save's duration, because an upload that times out only wastes bandwidth. */
+  private volatile long batchTimeoutMs;
 
   ProducerSender(
       String producerId,
@@ -49,8 +58,12 @@ final class ProducerSender implements RequestSender {
       throws RequestRejectedException, InterruptedException {
     Attempts attempts = new Attempts(target, body.length > 0);
     try {
-      transport.sendBatch(method, attempts, body);
+      transport.sendBatch(method, attempts, body, Duration.ofMillis(batchTimeoutMs));
       verifiedMs = attempts.lastStartMs;
+      if (attempts.hasRecords) {
+        long durationMs = System.currentTimeMillis() - attempts.lastStartMs;
+        batchTimeoutMs = Math.min(MAX_BATCH_TIMEOUT_MS, TIMEOUT_PER_SAVE_DURATION * durationMs);
+      }
     } catch (RequestRejectedException e) {
       if (e.getStatus() == 410) {
         throw continuity.recordUnknownOutcome();
@@ -88,7 +101,8 @@ final class ProducerSender implements RequestSender {
     /** The probe comes first, because a restored broker has the old id until it is recovered. */
     private void verifyTimeline() throws RequestRejectedException, InterruptedException {
       try {
-        transport.sendBatch("PUT", () -> appendAge(probeTarget), new byte[0]);
+        transport.sendBatch(
+            "PUT", () -> appendAge(probeTarget), new byte[0], Duration.ofMillis(batchTimeoutMs));
       } catch (RequestRejectedException e) {
         if (e.findLatestSequence().isEmpty()) {
           throw e;

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -324,6 +325,102 @@ class HeadstartSinkTaskTest {
     forwardRecords(EVENTS, List.of(EVENT));
 
     assertThat(harness.savedLines).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void skipsTheRecordsOfAnIdlePartitionAfterARewind() throws InterruptedException {
+    forwardRecords(QUIET, createMessages(0, 4));
+    forwardRecords(EVENTS, List.of(EVENT));
+    harness.expireIdleProducers();
+    harness.startTask();
+    harness.pollUntil(
+        () ->
+            harness.isActive("kafka:sink:messages-1:end")
+                && harness.isActive("kafka:sink:events-0:end"));
+    harness.stopTask();
+    harness.expireIdleProducers();
+
+    harness.committedOffsets.clear();
+    forwardRecords(QUIET, createMessages(4, 5));
+    forwardRecords(EVENTS, List.of());
+
+    assertThat(harness.savedLines).hasSize(6).containsAll(createMessages(0, 5));
+  }
+
+  @Test
+  void adaptsItsTimeoutAndBatchSizeToSlowSaves() throws InterruptedException {
+    List<String> bodies = new CopyOnWriteArrayList<>();
+    harness.interceptor =
+        (path, body) -> {
+          if (!body.contains("text")) {
+            return null;
+          }
+          bodies.add(body);
+          return new CompletableFuture<Reply>()
+              .completeOnTimeout(null, 1100, TimeUnit.MILLISECONDS)
+              .join();
+        };
+
+    forwardRecords(QUIET, createMessages(0, 512 + 256 + 128));
+
+    assertThat(bodies.stream().dropWhile(bodies.get(0)::equals).map(body -> body.lines().count()))
+        .containsExactly(256L, 128L);
+  }
+
+  @Test
+  void writesARecordAboveTheBodyLimitToTheDeadLetterTopic() throws InterruptedException {
+    addDeadLetterTopic();
+    harness.interceptor =
+        (path, body) ->
+            body.length() > 1000 ? new Reply(413, "{\"limit\":\"limits.max_body_size\"}") : null;
+    harness.appendRecords(QUIET, createMessages(0, 1));
+    harness.appendRecords(
+        QUIET, List.of("{\"match\":\"m1\",\"text\":\"" + "x".repeat(1000) + "\"}"));
+
+    forwardRecords(QUIET, createMessages(1, 2));
+
+    assertThat(harness.savedLines).isEqualTo(createMessages(0, 2));
+    assertThat(deadOffsets).containsExactly(1L);
+  }
+
+  @Test
+  void keepsTheTextOfAnEventsIdentifiers() throws InterruptedException {
+    addDeadLetterTopic();
+    String numbers = "{\"match\":12345678.0,\"event\":\"goal\",\"player\":1.10,\"id\":1.50}";
+
+    forwardRecords(
+        EVENTS, List.of(numbers, "{\"id\":null,\"match\":\"q\\uD83D\"}", "[]", "{} {}", "{", ""));
+
+    assertThat(harness.savedLines)
+        .containsExactly(numbers, "{\"match\":\"q\\uD83D\",\"id\":\"kafka:sink:events-0:1:null\"}");
+    assertThat(deadOffsets).containsExactly(2L, 3L, 4L, 5L);
+  }
+
+  @Test
+  void commitsTheOtherPartitionsWhenARebuildFails() throws InterruptedException {
+    forwardRecords(QUIET, createMessages(0, 4));
+    harness.committedOffsets.put(QUIET, new OffsetAndMetadata(2));
+    CompletableFuture<Reply> rebuildReply = new CompletableFuture<>();
+    CompletableFuture<Reply> saveReply = new CompletableFuture<>();
+    harness.interceptor =
+        (path, body) ->
+            body.isEmpty()
+                ? null
+                : (path.contains(QUIET.toString()) ? rebuildReply : saveReply).join();
+    harness.appendRecords(BURSTING, createMessages(4, 8));
+    harness.requestTargets.clear();
+    harness.startTask();
+    harness.pollUntil(() -> hasRequest(".*messages-1/batches/1([?].*)?"));
+    saveReply.complete(null);
+    harness.pollUntil(() -> harness.savedLines.size() == 8);
+    rebuildReply.complete(new Reply(409, "{\"latest_sequence\":1}"));
+
+    assertThatThrownBy(() -> harness.pollUntil(() -> false))
+        .hasMessageContaining("differ from the batch");
+    harness.stopTask();
+
+    assertThat(harness.getCommittedOffset(QUIET)).isEqualTo(2);
+    assertThat(harness.getCommittedOffset(BURSTING)).isEqualTo(4);
   }
 
   @Test

@@ -67,6 +67,7 @@ final class SinkHarness implements KafkaMetadata {
 
   private final Map<TopicPartition, List<String>> logs = new ConcurrentHashMap<>();
   private final Map<String, Batch> latestBatches = new HashMap<>();
+  private final Set<String> activeProducers = new HashSet<>();
   private final Map<TopicPartition, Long> seekOffsets = new HashMap<>();
   private final ExecutorService handlers = Executors.newCachedThreadPool();
   private final HttpServer broker;
@@ -195,6 +196,16 @@ final class SinkHarness implements KafkaMetadata {
     timelineId = "replaced";
   }
 
+  /** Expires the producers that have no accepted request since the previous call. */
+  synchronized void expireIdleProducers() {
+    latestBatches.keySet().retainAll(activeProducers);
+    activeProducers.clear();
+  }
+
+  synchronized boolean isActive(String producer) {
+    return activeProducers.contains(producer);
+  }
+
   synchronized long getLatestSequence(String producer) {
     return latestBatches.get(producer).sequence();
   }
@@ -289,6 +300,7 @@ final class SinkHarness implements KafkaMetadata {
     } else if (!batch.equals(latest)) {
       return new Reply(409, "{\"latest_sequence\":" + latest.sequence() + "}");
     }
+    activeProducers.add(producer);
     return accepted;
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -110,11 +111,12 @@ final class RequestBody {
 
   private void requireAllowedSize(long requiredBytes) {
     if (requiredBytes > maxBytes) {
-      throw new ApiException(
-          413,
+      String detail =
           "the body exceeds limits.max_body_size of "
               + maxBytes
-              + " bytes (after decompression); send smaller batches");
+              + " bytes (after decompression); send smaller batches";
+      throw new ApiException(
+          detail, ApiResponse.ofProblem(413, detail, Map.of("limit", "limits.max_body_size")));
     }
   }
 

@@ -156,7 +156,7 @@ class HttpServerTest {
                     "Content-Encoding",
                     "gzip")
                 .body())
-        .contains("413", "limits.max_body_size");
+        .contains("413", "\"limit\":\"limits.max_body_size\"");
     assertThat(
             server
                 .sendPut(
