@@ -22,7 +22,8 @@ public record Event(
     return new Event(match, event, player, null, null);
   }
 
-  byte[] encodeJson() throws IOException {
+  /** The cluster ignores a second request with the same {@code requestId}. */
+  byte[] encodeJson(long requestId) throws IOException {
     ObjectNode json =
         Response.MAPPER
             .createObjectNode()
@@ -30,7 +31,8 @@ public record Event(
             .put("event", event)
             .put("player", player)
             .put("id", id)
-            .put("time_ms", timeMs);
+            .put("time_ms", timeMs)
+            .put("headstart_request_id", requestId);
     return Response.MAPPER.writeValueAsBytes(json.removeNulls());
   }
 }

@@ -102,13 +102,14 @@ public final class HeadstartClient implements AutoCloseable {
   }
 
   /**
-   * Sends a match event with failover, and returns once it is replicated.
+   * Sends a match event with failover, and returns once it is replicated. Its retries record it
+   * once.
    *
    * @throws RequestRejectedException if the event is invalid, as with an unknown name
    */
   public void sendEvent(Event event) throws IOException {
-    requestJson(
-        Role.PRODUCE, "POST", "/v1/events", event.encodeJson(), transport.config.attemptTimeout());
+    byte[] body = event.encodeJson(UUID.randomUUID().getLeastSignificantBits());
+    requestJson(Role.PRODUCE, "POST", "/v1/events", body, transport.config.attemptTimeout());
   }
 
   /** Opens a stream. When this returns, the consumer's starting offsets are fixed. */

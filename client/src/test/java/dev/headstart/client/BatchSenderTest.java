@@ -45,6 +45,20 @@ class BatchSenderTest {
   }
 
   @Test
+  void onlyTheRetriesOfAnEventShareItsRequestId() throws IOException {
+    try (StubBroker broker = new StubBroker(replyWith(503, "{}"), ACCEPTED);
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker))) {
+      client.sendEvent(Event.of("m1", "goal", "p9"));
+      client.sendEvent(Event.of("m1", "goal", "p9"));
+
+      assertThat(broker.requests.get(0))
+          .contains("headstart_request_id")
+          .isEqualTo(broker.requests.get(1))
+          .isNotEqualTo(broker.requests.get(2));
+    }
+  }
+
+  @Test
   void resendsTheSameBytesUnderTheSameSequence() throws IOException {
     try (StubBroker broker =
             new StubBroker(replyWith(503, ""), replyWith(408, ""), REFUSED, ACCEPTED);

@@ -47,7 +47,8 @@ final class EventRoute {
       @Nullable Value event,
       @Nullable Value player,
       @Nullable Value id,
-      @Nullable JsonNode timeMs) {}
+      @Nullable JsonNode timeMs,
+      @Nullable Long headstartRequestId) {}
 
   /** The first token of a value, as it was written. */
   @JsonDeserialize(using = ValueDeserializer.class)
@@ -87,6 +88,9 @@ final class EventRoute {
           MatchEvent event = createEvent(body, maxBytes);
           long nowMs = clusterTimeMs.getAsLong();
           long timeMs = body.timeMs() == null ? 0 : body.timeMs().asLong();
+          long requestId =
+              Objects.requireNonNullElseGet(
+                  body.headstartRequestId(), ControlClient::createRequestId);
           return client
               .appendDerivedRequest(
                   settings -> {
@@ -95,7 +99,7 @@ final class EventRoute {
                     boolean stale =
                         timeMs >= MIN_UNIX_TIME_MS && nowMs - timeMs > config.maxLead().toMillis();
                     return new ControlEntry.AddEvent(
-                        ControlClient.createRequestId(), new RecordedEvent(nowMs, event, stale));
+                        requestId, new RecordedEvent(nowMs, event, stale));
                   })
               .thenApply(
                   committed -> {

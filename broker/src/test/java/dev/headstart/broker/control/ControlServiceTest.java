@@ -160,7 +160,9 @@ class ControlServiceTest {
             .formatted(System.currentTimeMillis() - 600_000);
     String duplicated = "{\"match\": \"new\", \"event\": \"wicket\", \"id\": 17}";
     String last = "{\"match\": \"last\", \"event\": \"kickoff\"}";
-    for (String body : List.of(stale, duplicated, duplicated, last)) {
+    String retried =
+        "{\"match\": \"retried\", \"event\": \"kickoff\", \"headstart_request_id\": -5}";
+    for (String body : List.of(stale, duplicated, duplicated, retried, retried, last)) {
       assertThat(sendRequest("POST", "/v1/events", body).statusCode()).isEqualTo(200);
     }
     waitUntil(
@@ -169,7 +171,7 @@ class ControlServiceTest {
 
     assertThat(control.getStatus().events())
         .extracting(event -> event.match())
-        .containsExactlyInAnyOrder("old", "new", "last");
+        .containsExactlyInAnyOrder("old", "new", "retried", "last");
     assertThat(control.getStatus().matches())
         .filteredOn(match -> match.signals().getOrDefault("event", 0.0) > 0)
         .extracting(match -> match.match())
