@@ -94,7 +94,8 @@ paths:
             earliest, latest, the next offset of each requested shard, such as 0:18,1:43, or a time in
             ISO 8601 or Unix milliseconds. A time starts at the first retained record with that or a
             later received_ms, or else like latest. An offset may have the suffix @TIME_MS, a received_ms
-            that no earlier record of the shard exceeded, which detects reused offsets.
+            that no earlier record of the shard exceeded, and after it the restart marks of Headstart-Resume-From.
+            Both detect reused offsets.
           schema: {type: string, default: earliest}
         - {name: match, in: query, schema: {type: string}, example: m1}
         - {name: player, in: query, schema: {type: string}, example: p9}
@@ -571,6 +572,7 @@ components:
         player: {$ref: "#/components/schemas/Identifier"}
         id: {$ref: "#/components/schemas/Identifier"}
         time_ms: {type: integer, description: Unix time. An event older than autoscaler.max_lead raises no alert.}
+        headstart_request_id: {type: integer, format: int64, description: A random number that makes a retry idempotent.}
     Accepted:
       type: object
       required: [accepted]
@@ -639,7 +641,7 @@ components:
         retry_after_ms: {type: integer}
         latest_sequence: {type: integer}
         lines: {type: array, items: {type: integer}, description: "The first invalid line, or all lines whose keys exceed limit, from 1."}
-        limit: {type: string, description: The storage setting that caused a 413.}
+        limit: {type: string, description: "The storage setting that caused a 413, or limits.max_body_size."}
         shard: {type: integer}
         earliest_offset: {type: integer}
         resume_offset: {type: integer, description: The first offset of shard that a recovery or a restore has removed.}

@@ -18,6 +18,8 @@ import org.slf4j.LoggerFactory;
 public final class ScoreConsumer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ScoreConsumer.class);
 
+  private static final String RESUME_HEADER = "Headstart-Resume-From";
+
   private record OpenStream(Attempt attempt, StreamDecoder decoder) {}
 
   /**
@@ -171,16 +173,15 @@ public final class ScoreConsumer implements AutoCloseable {
       return;
     }
     try {
+      boolean hasTimes = attempt.findHeader(RESUME_HEADER) != null;
       if (position.isEmpty()) {
-        ScorePosition start =
-            attempt.parsePosition(
-                attempt.findHeader("Headstart-Resume-From") != null
-                    ? "Headstart-Resume-From"
-                    : "Headstart-Offsets");
+        ScorePosition start = attempt.parsePosition(hasTimes ? RESUME_HEADER : "Headstart-Offsets");
         if (!subscription.follow()) {
           endOffsets.putAll(attempt.parsePosition("Headstart-End-Offsets").copyOffsets());
         }
         position.advanceTo(start, Map.of());
+      } else if (hasTimes) {
+        position.copyRestartMarks(attempt.parsePosition(RESUME_HEADER));
       }
     } catch (IOException e) {
       attempt.close();

@@ -2,6 +2,7 @@ package dev.headstart.client;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -14,10 +15,12 @@ import java.util.stream.Collectors;
  * #toString} is the value of {@code from}. Not thread-safe.
  */
 public final class ScorePosition {
-  private static final Pattern ENTRY = Pattern.compile("(\\d{1,9}):(\\d{1,18})(?:@(\\d{1,18}))?");
+  private static final Pattern ENTRY =
+      Pattern.compile("(\\d{1,9}):(\\d{1,18})(?:@(\\d{1,18})(~[0-9~-]+)?)?");
 
   private final Map<Integer, Long> offsets = new TreeMap<>();
   private final Map<Integer, Long> timesMs = new TreeMap<>();
+  private final Map<Integer, String> restartMarks = new TreeMap<>();
 
   ScorePosition() {}
 
@@ -33,6 +36,7 @@ public final class ScorePosition {
       position.offsets.put(shard, Long.valueOf(parts.group(2)));
       if (parts.group(3) != null) {
         position.timesMs.put(shard, Long.valueOf(parts.group(3)));
+        position.restartMarks.put(shard, Objects.requireNonNullElse(parts.group(4), ""));
       }
     }
     return position;
@@ -47,6 +51,19 @@ public final class ScorePosition {
   public OptionalLong findTimeMs(int shard) {
     Long timeMs = timesMs.get(shard);
     return timeMs == null ? OptionalLong.empty() : OptionalLong.of(timeMs);
+  }
+
+  /** Returns the text after the time of the shard's entry, which is empty without a restart. */
+  public String getRestartMarks(int shard) {
+    return restartMarks.getOrDefault(shard, "");
+  }
+
+  /**
+   * Takes the restart marks of {@code other}. Call it on a copy of a consumer's position after a
+   * poll, which may have reconnected to a restored cluster.
+   */
+  public void copyRestartMarks(ScorePosition other) {
+    restartMarks.putAll(other.restartMarks);
   }
 
   /** Moves the entry of the message's shard to the offset after {@code message}. */
@@ -66,6 +83,7 @@ public final class ScorePosition {
             offsets.merge(
                 shard, Math.min(offset, endOffsets.getOrDefault(shard, offset)), Math::max));
     other.timesMs.forEach((shard, timeMs) -> timesMs.merge(shard, timeMs, Math::max));
+    copyRestartMarks(other);
   }
 
   boolean isEmpty() {
@@ -89,7 +107,9 @@ public final class ScorePosition {
                 shard
                     + ":"
                     + getOffset(shard)
-                    + (timesMs.containsKey(shard) ? "@" + timesMs.get(shard) : ""))
+                    + (timesMs.containsKey(shard)
+                        ? "@" + timesMs.get(shard) + getRestartMarks(shard)
+                        : ""))
         .collect(Collectors.joining(","));
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -223,6 +224,27 @@ class ScoreConsumerTest {
         assertThat(truncation.get()).isTrue();
         assertThat(consumer.formatPosition()).isEqualTo("0:1680");
       }
+    }
+  }
+
+  @Test
+  void resumesWithTheRestartMarksOfTheLatestResponse() throws IOException {
+    Function<String, StubBroker.Reply> createReply =
+        position ->
+            exchange -> {
+              exchange.getResponseHeaders().add("Headstart-Resume-From", position);
+              streamBody("0:5,1:9", "", "", END).writeTo(exchange);
+            };
+    try (StubBroker broker =
+            new StubBroker(
+                createReply.apply("0:5@100~7-90,1:9@100"),
+                createReply.apply("0:5@300,1:9@300~3-40~9-200"),
+                StubBroker.replyWith(409, "{}"));
+        HeadstartClient client = HeadstartClient.connect(createConfig(broker));
+        ScoreConsumer consumer = client.openConsumer(EARLIEST)) {
+      assertThatThrownBy(() -> readOffsets(consumer, 1)).hasMessageContaining("HTTP 409");
+      assertThat(broker.requests.get(1)).contains("from=0:5@100~7-90,1:9@100");
+      assertThat(broker.requests.get(2)).contains("from=0:5@100,1:9@100~3-40~9-200");
     }
   }
 

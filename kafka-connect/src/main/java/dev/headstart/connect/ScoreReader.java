@@ -10,10 +10,10 @@ import dev.headstart.client.Subscription;
 import dev.headstart.connect.TransactionAudit.Repair;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -37,6 +37,8 @@ record ScoreReader(
 
   /** With this time, a broker detects that a recovery has reused earlier offsets. */
   private static final String RECEIVED_MS = "received_ms";
+
+  private static final String RESTART_MARKS = "restart_marks";
 
   void readShard(int shard) throws IOException, InterruptedException {
     Map<String, Object> stored = offsets.offset(Map.of("shard", shard));
@@ -91,7 +93,9 @@ record ScoreReader(
         ScorePosition position = consumer.getPosition();
         resumeFrom.set(position.toString());
         List<SourceRecord> records = new ArrayList<>();
-        for (ScoredMessage message : consumer.pollMessages()) {
+        List<ScoredMessage> messages = consumer.pollMessages();
+        position.copyRestartMarks(consumer.getPosition());
+        for (ScoredMessage message : messages) {
           position.advancePast(message);
           if (!repair.isWritten(message)) {
             var key = new SourceRecords.RecordKey(message.match(), message.player());
@@ -109,12 +113,15 @@ record ScoreReader(
   private SourceRecord createRecord(
       int shard, ScorePosition position, SourceRecords.RecordKey key, Object value)
       throws IOException {
-    OptionalLong timeMs = position.findTimeMs(shard);
+    Map<String, Object> offset = new HashMap<>();
+    offset.put(NEXT_OFFSET, position.getOffset(shard));
+    position.findTimeMs(shard).ifPresent(timeMs -> offset.put(RECEIVED_MS, timeMs));
+    if (!position.getRestartMarks(shard).isEmpty()) {
+      offset.put(RESTART_MARKS, position.getRestartMarks(shard));
+    }
     return SourceRecords.createRecord(
         Map.of("shard", shard),
-        timeMs.isPresent()
-            ? Map.of(NEXT_OFFSET, position.getOffset(shard), RECEIVED_MS, timeMs.getAsLong())
-            : Map.of(NEXT_OFFSET, position.getOffset(shard)),
+        offset,
         settings.getString(HeadstartSourceConnector.SCORES_TOPIC),
         key,
         value);
@@ -127,6 +134,9 @@ record ScoreReader(
 
   private static String formatPosition(int shard, Map<String, Object> stored) {
     Object timeMs = stored.get(RECEIVED_MS);
-    return shard + ":" + stored.get(NEXT_OFFSET) + (timeMs == null ? "" : "@" + timeMs);
+    return shard
+        + ":"
+        + stored.get(NEXT_OFFSET)
+        + (timeMs == null ? "" : "@" + timeMs + stored.getOrDefault(RESTART_MARKS, ""));
   }
 }

@@ -120,7 +120,7 @@ class HeadstartSourceTaskTest {
     startTask();
 
     assertThatThrownBy(() -> pollUntil(() -> hasStoredOffset(8)))
-        .hasMessageContainingAll("reused after 0:3@1002", "{\"shard\": 0}");
+        .hasMessageContainingAll("reused after 0:3@1002~0-900", "{\"shard\": 0}");
   }
 
   @Test
@@ -237,7 +237,7 @@ class HeadstartSourceTaskTest {
         };
     exchange
         .getResponseHeaders()
-        .add("Headstart-Resume-From", "0:" + offset + "@" + (999 + offset));
+        .add("Headstart-Resume-From", "0:" + offset + "@" + (999 + offset) + "~0-900");
     exchange.sendResponseHeaders(200, 0);
     try (exchange) {
       while (true) {

@@ -22,11 +22,13 @@ final class ContinuityCheck {
   static final Duration MAX_UNCHECKED_SPAN = Duration.ofSeconds(1);
 
   private final ShardService shards;
+  private final GapSkipper gaps;
   private final long openCheckNs;
   private final Map<Integer, Long> previousStartNsByShard = new HashMap<>();
 
   /** The stream's starting offsets were checked after {@code openCheckNs}. */
-  ContinuityCheck(ShardService shards, long openCheckNs) {
+  ContinuityCheck(ShardService shards, GapSkipper gaps, long openCheckNs) {
+    this.gaps = gaps;
     this.shards = shards;
     this.openCheckNs = openCheckNs;
   }
@@ -39,10 +41,19 @@ final class ContinuityCheck {
     return shards
         .read(shard, readOffset, maxBytes, maxWait)
         .thenCompose(
-            records ->
-                System.nanoTime() - previousStartNs < MAX_UNCHECKED_SPAN.toNanos()
-                    ? completedFuture(records)
-                    : requireValidPosition(shard, position).thenApply(unused -> records));
+            records -> {
+              if (System.nanoTime() - previousStartNs < MAX_UNCHECKED_SPAN.toNanos()) {
+                return completedFuture(records);
+              }
+              // The position's check does not cover the offsets that the read has skipped.
+              gaps.discardGaps(shard);
+              CompletableFuture<ScoredRecords> contiguous =
+                  readOffset == position.offset()
+                      ? completedFuture(records)
+                      : shards.read(shard, position.offset(), maxBytes, maxWait);
+              return contiguous.thenCompose(
+                  result -> requireValidPosition(shard, position).thenApply(unused -> result));
+            });
   }
 
   private CompletableFuture<Void> requireValidPosition(int shard, ShardPosition position) {

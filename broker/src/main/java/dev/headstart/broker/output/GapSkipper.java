@@ -2,16 +2,17 @@ package dev.headstart.broker.output;
 
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.ShardService;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Moves one stream's reads past offsets that lack its match. Not thread-safe. */
+/** Moves one stream's reads past offsets that lack its match. Thread-safe. */
 final class GapSkipper {
   private final ShardService shards;
   private final RecordFilter filter;
-  private final Map<Integer, CompletableFuture<List<OffsetGap>>> gapsByShard = new HashMap<>();
+  private final Map<Integer, CompletableFuture<List<OffsetGap>>> gapsByShard =
+      new ConcurrentHashMap<>();
 
   GapSkipper(ShardService shards, RecordFilter filter) {
     this.shards = shards;
@@ -32,6 +33,11 @@ final class GapSkipper {
       }
     }
     return offset;
+  }
+
+  /** Makes the next read fetch the gaps again, because a recovery may have filled them. */
+  void discardGaps(int shard) {
+    gapsByShard.remove(shard);
   }
 
   private CompletableFuture<List<OffsetGap>> fetchGaps(int shard) {

@@ -78,7 +78,8 @@ public final class OutputRoutes {
                                     Math.max(offset, check.available().earliest()),
                                     check.available().end()),
                                 check.timeMs(),
-                                check.resumeOffset())));
+                                check.resumeOffset(),
+                                check.restarts())));
   }
 
   /**
@@ -149,6 +150,7 @@ public final class OutputRoutes {
       PositionCheck check = checks.get(index);
       start.setOffset(shard, query.start().selectOffset(shard, check.available()));
       start.raiseTime(shard, check.timeMs());
+      start.setRestarts(shard, check.restarts());
       end.setOffset(shard, query.follow() ? Long.MAX_VALUE : check.available().end());
     }
     if (!consumerPermits.tryAcquire()) {

@@ -87,7 +87,7 @@ final class ScoreStream implements BodyStream {
     this.format = format;
     this.budget = new ReadBudget(resources.largeReadPermits());
     this.gaps = new GapSkipper(resources.shards(), filter);
-    this.continuity = new ContinuityCheck(resources.shards(), openCheckNs);
+    this.continuity = new ContinuityCheck(resources.shards(), gaps, openCheckNs);
     this.executor = new StreamExecutor(resources.pool());
     this.closeListener = closeListener;
   }

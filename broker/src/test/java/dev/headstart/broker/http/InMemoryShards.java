@@ -15,6 +15,7 @@ import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.PositionCheck;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.Registration.Outcome;
+import dev.headstart.broker.shard.RestartMark;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardPosition;
@@ -46,6 +47,8 @@ public final class InMemoryShards implements ShardService {
   /** A recovery at {@link #timeMs} has replaced the records of shard 0 from this offset. */
   public volatile long firstReusedOffset = Long.MAX_VALUE;
 
+  public volatile List<RestartMark> restarts = List.of();
+  public volatile ShardPosition checkedPosition = ShardPosition.START;
   public volatile List<OffsetGap> shardZeroGaps = List.of();
   public volatile BiFunction<Long, Long, ScoredRecords> recordSource =
       (firstOffset, endOffset) -> new SyntheticRecords(firstOffset, endOffset, "goal");
@@ -147,11 +150,13 @@ public final class InMemoryShards implements ShardService {
 
   @Override
   public CompletableFuture<PositionCheck> checkPosition(int shard, ShardPosition position) {
+    checkedPosition = position;
     long resumeOffset =
         shard == 0 && position.timeMs() < timeMs
             ? Math.min(position.offset(), firstReusedOffset)
             : position.offset();
-    return getOffsets(shard).thenApply(range -> new PositionCheck(range, timeMs, resumeOffset));
+    return getOffsets(shard)
+        .thenApply(range -> new PositionCheck(range, timeMs, resumeOffset, restarts));
   }
 
   @Override

@@ -12,7 +12,9 @@ import dev.headstart.broker.http.RawConnection;
 import dev.headstart.broker.http.SyntheticRecords;
 import dev.headstart.broker.http.TestServer;
 import dev.headstart.broker.shard.OffsetGap;
+import dev.headstart.broker.shard.RestartMark;
 import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.ShardPosition;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.record.KeyState;
@@ -192,6 +194,48 @@ class OutputRoutesTest {
       assertThatThrownBy(() -> lines.lines().dropWhile(String::isEmpty).findFirst())
           .isInstanceOf(UncheckedIOException.class);
     }
+  }
+
+  @Test
+  void exchangesRestartMarksWithTheShards() throws Exception {
+    shards.restarts = List.of(new RestartMark(1, 5), new RestartMark(2, 6));
+
+    HttpResponse<String> response =
+        server.sendGet("/v1/scores?follow=false&shard=0&from=0:4@7~3-4");
+
+    assertThat(shards.checkedPosition)
+        .isEqualTo(new ShardPosition(4, 7, List.of(new RestartMark(3, 4))));
+    assertThat(response.headers().firstValue("Headstart-Resume-From")).contains("0:4@7~1-5~2-6");
+    for (String marks : List.of("~", "~3", "~3-x", "~3-4".repeat(RestartMark.MAX_COUNT + 1))) {
+      assertThat(server.sendGet("/v1/scores?shard=0&from=0:4@7" + marks).statusCode())
+          .isEqualTo(400);
+    }
+  }
+
+  @Test
+  void readsAGapThatARecoveryHasFilled() throws Exception {
+    shards.endOffsets.set(0, 10);
+    shards.shardZeroGaps = List.of(new OffsetGap(2, 10));
+    shards.recordSource =
+        (firstOffset, endOffset) -> {
+          if (shards.timeMs == 7) {
+            shards.timeMs = 8;
+            shards.shardZeroGaps = List.of();
+            long recoveryEndNs = System.nanoTime() + ContinuityCheck.MAX_UNCHECKED_SPAN.toNanos();
+            while (System.nanoTime() < recoveryEndNs) {
+              LockSupport.parkNanos(recoveryEndNs - System.nanoTime());
+            }
+          }
+          return new SyntheticRecords(firstOffset, Math.min(endOffset, firstOffset + 2), "goal");
+        };
+    String target = "/v1/scores?follow=false&shard=0&match=m1";
+
+    List<String> lines =
+        server.sendGet(target).body().lines().filter(line -> !line.isEmpty()).toList();
+
+    assertThat(lines)
+        .isNotEmpty()
+        .isEqualTo(server.sendGet(target).body().lines().filter(line -> !line.isEmpty()).toList());
   }
 
   @Test

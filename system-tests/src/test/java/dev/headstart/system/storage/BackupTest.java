@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows the backup, restore and rollback procedures of docs/deployment.md. */
 @Tag("long")
@@ -78,9 +77,6 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a position's time is an upper bound, which the records of a newer backup satisfy",
-      withExceptions = AssertionError.class)
   void refusesAPositionAfterANewerBackupReplacesAnOlderOne(
       @TempDir Path olderDirectory, @TempDir Path newerDirectory) throws Exception {
     try (TestCluster cluster =
@@ -98,12 +94,14 @@ class BackupTest {
       }
       restoreBackup(cluster, older, brokers);
       cluster.startStoppedNodes();
+      String commonPosition = fetchLatestPosition(cluster);
       sendAndReadOutput(cluster, "between the restores", totalCount);
       String position = fetchLatestPosition(cluster);
       restoreBackup(cluster, newer, brokers);
       cluster.startStoppedNodes();
 
       assertThat(readAfterConflict(cluster, position)).hasSize(BATCH_SIZE);
+      assertThat(readFromPosition(cluster, commonPosition)).hasSize(BATCH_SIZE);
     }
   }
 
@@ -134,13 +132,18 @@ class BackupTest {
               RequestRejectedException.class,
               () -> client.openConsumer(Subscription.startFrom(position)).close());
       assertThat(conflict).hasMessageEndingWith("(HTTP 409)");
-      String resumeFrom = conflict.getDetail().replaceFirst(".* ", "");
+      return readFromPosition(cluster, conflict.getDetail().replaceFirst(".* ", ""));
+    }
+  }
+
+  private static List<ScoredMessage> readFromPosition(TestCluster cluster, String position)
+      throws IOException {
+    try (HeadstartClient client = cluster.connectClient();
+        ScoreConsumer consumer =
+            client.openConsumer(Subscription.startFrom(position).withFollow(false))) {
       List<ScoredMessage> output = new ArrayList<>();
-      try (ScoreConsumer consumer =
-          client.openConsumer(Subscription.startFrom(resumeFrom).withFollow(false))) {
-        while (!consumer.isFinished()) {
-          output.addAll(consumer.pollMessages());
-        }
+      while (!consumer.isFinished()) {
+        output.addAll(consumer.pollMessages());
       }
       return output;
     }

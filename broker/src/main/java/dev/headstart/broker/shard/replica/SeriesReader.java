@@ -8,6 +8,7 @@ import dev.headstart.broker.shard.MatchNames;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.PositionCheck;
+import dev.headstart.broker.shard.RestartMark;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
 import dev.headstart.broker.shard.ShardPosition;
@@ -130,7 +131,11 @@ public final class SeriesReader {
             resumeOffset -> {
               // The time is read last, so that it covers every record of the range.
               OffsetRange available = state.getOffsets();
-              return new PositionCheck(available, state.getTimeMs(), resumeOffset);
+              return new PositionCheck(
+                  available,
+                  state.getTimeMs(),
+                  resumeOffset,
+                  state.getRestartMarks().listMarks(available.earliest()));
             });
   }
 
@@ -138,6 +143,7 @@ public final class SeriesReader {
     long offset = position.offset();
     return offset <= state.getOffsets().earliest()
         || (offset <= state.getAdmittedCount()
+            && listForeignMarks(position).isEmpty()
             && state.getMessageLog().readTail(offset - 1, offset, 1).stream()
                 .anyMatch(previous -> previous.getTimeMs() <= position.timeMs()));
   }
@@ -145,10 +151,27 @@ public final class SeriesReader {
   /** Includes unscored messages, because a recovery can lose a score and keep its message. */
   private long findResumeOffset(ShardPosition position) throws IOException {
     long endOffset = Math.min(position.offset(), state.getAdmittedCount());
+    long earliestOffset = state.getOffsets().earliest();
+    SegmentLog log = state.getMessageLog();
+    for (RestartMark mark : listForeignMarks(position)) {
+      long offset = Math.max(mark.offset(), earliestOffset);
+      if (offset < endOffset
+          && searchOffset(log, new OffsetRange(offset, offset + 1), mark.timeMs()) > offset) {
+        endOffset = offset;
+      }
+    }
     return searchOffset(
-        state.getMessageLog(),
-        new OffsetRange(Math.min(state.getOffsets().earliest(), endOffset), endOffset),
+        log,
+        new OffsetRange(Math.min(earliestOffset, endOffset), endOffset),
         Math.min(position.timeMs(), Long.MAX_VALUE - 1) + 1);
+  }
+
+  /** Returns the marks before {@code position} that only a record can confirm. */
+  private List<RestartMark> listForeignMarks(ShardPosition position) {
+    return position.restarts().stream()
+        .filter(mark -> mark.offset() < position.offset())
+        .filter(mark -> !state.getRestartMarks().impliesMark(mark))
+        .toList();
   }
 
   /** Must be called on the apply thread after each entry. */

@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.state;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.RestartMark;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.segment.SegmentLog;
@@ -60,6 +61,7 @@ public final class ShardState {
   private final ExpiryClock keyClock = new ExpiryClock();
 
   private final ExpiryMarks scoreMarks = new ExpiryMarks();
+  private final RestartMarks restartMarks = new RestartMarks();
 
   /** The latest log clock at which an attempt can have been made that the shard has forgotten. */
   private volatile long forgottenThroughMs = -1;
@@ -191,6 +193,10 @@ public final class ShardState {
     return arrivalTimes.getTimeMs(offset);
   }
 
+  public RestartMarks getRestartMarks() {
+    return restartMarks;
+  }
+
   public KeyTable getKeys() {
     return keys;
   }
@@ -279,6 +285,9 @@ public final class ShardState {
     long missedMs = timeMs == SegmentRecord.NO_TIME ? 0 : entry.timeMs() - timeMs - stepMs;
     timeMs = Math.max(timeMs, entry.timeMs());
     if (entry.outageMs() != LogEntry.NO_OUTAGE_TOTAL) {
+      if (missedMs > MIN_DOWNTIME_MS) {
+        restartMarks.addMark(new RestartMark(getAdmittedCount(), timeMs));
+      }
       if (entry.isNewTerm() && missedMs > MIN_DOWNTIME_MS) {
         downtimeClockMs = downtimeMs == 0 ? clockMs : downtimeClockMs;
         downtimeMs = Math.addExact(downtimeMs, missedMs);
@@ -296,6 +305,7 @@ public final class ShardState {
     writer.writeLong(forgottenThroughMs);
     writer.writeLong(downtimeMs);
     writer.writeLong(downtimeClockMs);
+    restartMarks.writeTo(writer);
     return writer.toByteArray();
   }
 
@@ -308,6 +318,7 @@ public final class ShardState {
       forgottenThroughMs = reader.readLong();
       downtimeMs = reader.readLong();
       downtimeClockMs = reader.readLong();
+      restartMarks.restoreFrom(reader);
     }
   }
 

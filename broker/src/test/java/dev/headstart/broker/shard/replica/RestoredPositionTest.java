@@ -1,0 +1,176 @@
+package dev.headstart.broker.shard.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.PositionCheck;
+import dev.headstart.broker.shard.RestartMark;
+import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.ShardPosition;
+import dev.headstart.broker.shard.state.FileRepairer;
+import dev.headstart.broker.shard.state.LogEntry;
+import dev.headstart.broker.shard.state.ShardCommand;
+import dev.headstart.broker.shard.state.ShardState;
+import dev.headstart.replication.StateSnapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup is a copy of the log, and a restore applies it to an empty shard a minute later. */
+class RestoredPositionTest {
+  private static final long RETENTION_MS = 3_600_000;
+  private static final LogEntry.Settings SETTINGS =
+      new LogEntry.Settings(RETENTION_MS, RETENTION_MS, 1 << 20, 100, 100, RETENTION_MS);
+  private static final FileRepairer REPAIRER = new FileRepairer(name -> completedFuture(null));
+
+  @TempDir Path directory;
+  private final ReadExecutors executors = new ReadExecutors();
+  private List<LogEntry> log;
+  private ShardState state;
+  private long timeMs = 1_800_000_000_000L;
+
+  @AfterEach
+  void stopExecutors() {
+    executors.close();
+  }
+
+  @Test
+  void findsWhereANewerBackupDiffersFromTheRestoredOlderOne() throws IOException {
+    restoreBackup(List.of());
+    List<LogEntry> older = saveBatches(2);
+    List<LogEntry> newer = saveBatches(3);
+    restoreBackup(older);
+    saveBatches(1);
+    // An ordinary restart must not hide the restore.
+    restoreBackup(log);
+    saveBatches(5);
+    List<ShardPosition> positions = listPositions();
+
+    restoreBackup(newer);
+    saveBatches(5);
+
+    assertThat(positions)
+        .allSatisfy(
+            position ->
+                assertThat(checkPosition(position).resumeOffset())
+                    .isEqualTo(Math.min(20, position.offset())));
+  }
+
+  @Test
+  void acceptsEveryPositionWithinTheRestoredBackup() throws IOException {
+    restoreBackup(List.of());
+    saveBatches(1);
+    restoreBackup(log);
+    List<LogEntry> backup = saveBatches(2);
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      restoreBackup(log);
+      saveBatches(1);
+    }
+    List<ShardPosition> positions = listPositions();
+
+    restoreBackup(backup);
+    for (int restartCount = 0; restartCount <= RestartMark.MAX_COUNT; restartCount++) {
+      saveBatches(1);
+      assertThat(positions)
+          .allSatisfy(
+              position ->
+                  assertThat(checkPosition(position).resumeOffset())
+                      .isEqualTo(Math.min(30, position.offset())));
+      restoreBackup(log);
+    }
+  }
+
+  @Test
+  void acceptsAPositionWhoseMarksAndRecordsHaveExpired() throws IOException {
+    restoreBackup(List.of());
+    saveBatches(1);
+    restoreBackup(log);
+    saveBatches(2);
+    List<ShardPosition> positions = new ArrayList<>(listPositions());
+    applyEntry(2 * RETENTION_MS, List.of());
+    List<LogEntry> backup = saveBatches(2);
+    positions.addAll(listPositions());
+    assertThat(state.getOffsets().earliest()).isEqualTo(30);
+
+    restoreBackup(backup);
+    for (int restartCount = 0; restartCount <= RestartMark.MAX_COUNT; restartCount++) {
+      saveBatches(1);
+      restoreBackup(log);
+    }
+
+    assertThat(positions)
+        .allSatisfy(
+            position ->
+                assertThat(checkPosition(position).resumeOffset()).isEqualTo(position.offset()));
+  }
+
+  @Test
+  void keepsTheMarksInACheckpoint() throws IOException {
+    restoreBackup(List.of());
+    applyEntry(1, List.of());
+    restoreBackup(log);
+    Optional<StateSnapshot> snapshot = Optional.of(state.captureSnapshot().get());
+
+    state = new ShardState(directory, 1 << 20, REPAIRER, snapshot);
+
+    assertThat(checkPosition(ShardPosition.START).restarts())
+        .containsExactly(new RestartMark(0, timeMs));
+  }
+
+  /** Returns a position for every offset, as a stream that opens now would give it. */
+  private List<ShardPosition> listPositions() {
+    PositionCheck check = checkPosition(ShardPosition.START);
+    List<ShardPosition> positions = new ArrayList<>();
+    for (long offset = 0; offset <= check.available().end(); offset++) {
+      positions.add(new ShardPosition(offset, check.timeMs(), check.restarts()));
+    }
+    return positions;
+  }
+
+  private PositionCheck checkPosition(ShardPosition position) {
+    return new SeriesReader(state, REPAIRER, executors, () -> completedFuture(null))
+        .checkPosition(position)
+        .join();
+  }
+
+  private void restoreBackup(List<LogEntry> backup) throws IOException {
+    state =
+        new ShardState(
+            Files.createTempDirectory(directory, "shard"), 1 << 20, REPAIRER, Optional.empty());
+    for (LogEntry entry : backup) {
+      state.apply(entry);
+    }
+    log = new ArrayList<>(backup);
+    timeMs += 60_000;
+    applyEntry(1, List.of());
+  }
+
+  /** Saves and scores batches of ten messages, and returns a backup. */
+  private List<LogEntry> saveBatches(int batchCount) throws IOException {
+    for (int index = 0; index < batchCount; index++) {
+      var block = ShardFixtures.encodeBlock(0, ShardFixtures.createMessages(new Random(1), 10, 1));
+      applyEntry(
+          100,
+          List.of(
+              new ShardCommand.Append(new BatchId("p", log.size(), 0), block.sliceChunks(0, 10)),
+              new ShardCommand.Scores(state.getScoredCount(), new float[10])));
+    }
+    return List.copyOf(log);
+  }
+
+  private void applyEntry(long stepMs, List<ShardCommand> commands) throws IOException {
+    long clockMs = state.getClockMs() + stepMs;
+    timeMs += stepMs;
+    LogEntry entry = new LogEntry(clockMs, clockMs, timeMs, SETTINGS, commands);
+    log.add(entry);
+    state.apply(entry);
+  }
+}
