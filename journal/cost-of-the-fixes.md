@@ -9,3 +9,14 @@
 
 The mean is higher in each pair, by 3% to 5%. The fixes were not measured one by one. Those on the message path are a search for each line's end, a parser
 table for each request, budgets that are charged as bytes arrive, another allocator for HTTP, and one more checksum at each snapshot.
+
+## With the hot leader frozen
+
+`bin/benchmark burst --scenario steepest-burst --fault pause --seed 1`, in the same way. Every run held, with nothing late, refused or lost.
+
+| Commit | Burst p99, ms | Brokers' mean cores |
+|---|---|---|
+| c00031d3 (0.3) | 1,159, 1,135, 1,183 | 3.42, 3.05, 3.18 |
+| 22fbb19f | 1,231, 1,087, 1,167 | 3.28, 3.29, 3.37 |
+
+Two earlier runs of b84accff with random seeds, on the development machine, held with 56,000 and 28,000 refused, where one of 0.3 refused none. That was not explained.

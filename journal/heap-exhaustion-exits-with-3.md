@@ -20,4 +20,4 @@ Rejected on paper: dropping the option. A future can swallow the error, and the 
 
 ## Test
 
-None; the status comes from the JVM.
+`BlockedOutputTest.brokerWithoutHeapExitsWithTheDocumentedStatus`, which runs a JVM with the broker's options.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,19 @@ class BlockedOutputTest {
       }
       process.getOutputStream().close();
       assertThat(process.waitFor(5, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  @Test
+  void brokerWithoutHeapExitsWithTheDocumentedStatus() throws Exception {
+    Process process = startJvm("broker", "-Xmx64m", Allocator.class);
+    try {
+      process.getOutputStream().close();
+      process.getInputStream().transferTo(OutputStream.nullOutputStream());
+
+      assertThat(process.waitFor()).isEqualTo(3);
     } finally {
       process.destroyForcibly();
     }
