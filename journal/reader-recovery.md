@@ -108,3 +108,14 @@ cannot tell a full link from one slow consumer, which could then keep all others
 Neither run of [fault-testing.md](fault-testing.md) was reproduced for this entry, so **neither cause is established**.
 Both were one uncompressed JSON stream, on brokers with up to 18% steal. Two limits that are now measured each suffice at such rates: a single encoder, which a9698f2e
 removes, and one connection's 196 MB/s on those machines, which is about 650,000 lines/s.
+
+## What remains open
+
+The rest is from reading the code and the runs above; nothing was measured again.
+
+- **Without spare CPU**, `CatchUpTracker` sees only a stream's age. A current stream that the broker delays by 4 s joins the class of those that catch up, and its share of the
+  encoding falls from seven eighths to about half. `CatchUpTrackerTest.aCurrentStreamThatTheBrokerServesTooSlowlyKeepsItsPriority` is expected to fail.
+  Keeping its priority was not built. With too many current streams, all would then fall behind together and get 410, while now the least delayed ones reach the tail again.
+  The ten readers also lagged by 14 s without any others, so no order of service meets the deadline there.
+- **On a full link**, TCP decides the shares, as above.
+- **The rolling restart's 95.1%** needs its 150,000 messages/s on separate machines, and was not repeated.
