@@ -59,9 +59,12 @@ public final class TextSignals {
     long minDurationMs = config.minWarningDuration().toMillis();
     for (Subset subset : Subset.values()) {
       if (subset.signal == SignalKind.KEYWORD || config.sentiment()) {
-        againstBaseline.put(subset, new TopicDetector(history, subset, minDurationMs));
+        againstBaseline.put(
+            subset, new TopicDetector(history, subset, minDurationMs, config.warningShare()));
         // A signal enters the context soon, and so seems shorter than it is.
-        againstContext.put(subset, new TopicDetector(history, subset, 2 * minDurationMs / 3));
+        againstContext.put(
+            subset,
+            new TopicDetector(history, subset, 2 * minDurationMs / 3, config.warningShare()));
       }
     }
   }

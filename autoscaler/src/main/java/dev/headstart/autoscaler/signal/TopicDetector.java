@@ -44,10 +44,10 @@ final class TopicDetector {
   private double smallTopicEvidence;
   private double largeTopicEvidence;
 
-  TopicDetector(TextHistory history, Subset subset, long minDurationMs) {
+  TopicDetector(TextHistory history, Subset subset, long minDurationMs, double warningShare) {
     this.subset = subset;
     model = new TopicModel(history, subset);
-    tracker = new FiringTracker(subset.signal, minDurationMs);
+    tracker = new FiringTracker(subset.signal, minDurationMs, warningShare);
   }
 
   /**

@@ -177,6 +177,19 @@ class TextSignalsTest {
   }
 
   @Test
+  void startsANewFiringForAWarningAfterALongWeakOne() {
+    FiringTracker tracker = new FiringTracker(SignalKind.KEYWORD, 6500, 0.1);
+    long warningMs = 60_000;
+
+    for (long timeMs = 0; timeMs < warningMs + 10_000; timeMs += TrafficDigest.INTERVAL_MS) {
+      tracker.addInterval(1.5, timeMs < warningMs ? 0.05 : 0.15, 0.1, 100, timeMs);
+    }
+
+    assertThat(tracker.getFiring().orElseThrow())
+        .matches(firing -> firing.confirmed() && firing.startMs() >= warningMs);
+  }
+
+  @Test
   void confirmsNoSteadyDriftOnceItsNoiseFloorIsKnown() {
     Supplier<String> driftingTexts = () -> createText("t" + nowMs / 10_000 + "x", 0.09);
     sendTexts(driftingTexts, 300);
