@@ -44,11 +44,11 @@ def _follow_streams(
                 brokers.record_failure(f"HTTP {response.status}: {error}")
                 continue
         # The header also covers the shards that send no record before the broker fails.
-        # Each shard's time lets the next broker detect that a recovery has reused offsets.
+        # Each shard's time and restart marks let the next broker detect reused offsets.
         header = response.getheader("Headstart-Resume-From", "")
         entries = {
-            int(shard): (int(offset), int(time_ms))
-            for shard, offset, time_ms in re.findall(r"(\d+):(\d+)@(\d+)", header)
+            int(shard): (int(offset), int(time_ms), marks)
+            for shard, offset, time_ms, marks in re.findall(r"(\d+):(\d+)@(\d+)([^,]*)", header)
         }
         if not entries:
             raise RequestError("the response lacks Headstart-Resume-From, which brokers send from 0.4")
@@ -67,8 +67,9 @@ def _follow_streams(
                 brokers.record_success()
                 if line.strip():
                     record = json.loads(line)
-                    time_ms = max(entries[record["shard"]][1], record.get("received_ms", 0))
-                    entries[record["shard"]] = (record["offset"] + 1, time_ms)
+                    _, time_ms, marks = entries[record["shard"]]
+                    time_ms = max(time_ms, record.get("received_ms", 0))
+                    entries[record["shard"]] = (record["offset"] + 1, time_ms, marks)
                     is_slow = detector.check_arrival(record["shard"], record["offset"], arrival_s)
                     yield record
         except NETWORK_ERRORS as error:
@@ -78,7 +79,7 @@ def _follow_streams(
         else:
             brokers.record_failure(cause)
         position = ",".join(
-            f"{shard}:{offset}@{time_ms}" for shard, (offset, time_ms) in entries.items()
+            f"{shard}:{offset}@{time_ms}{marks}" for shard, (offset, time_ms, marks) in entries.items()
         )
 
 

@@ -199,6 +199,9 @@ public final class ShardReplica implements ReplicatedStateMachine {
                     ? completedFuture(false)
                     : table
                         .findLatestBatch(producer, dependencies.executors().getDiskExecutor())
+                        // A probe with sequence 0 creates a registration for a forgotten producer.
+                        .thenApply(
+                            latest -> latest.filter(batch -> !isHome || batch.sequence() > 0))
                         .thenApply(
                             latest ->
                                 latest.isEmpty() && state.mayHaveExpired(ageMs - getEntryAgeMs())));

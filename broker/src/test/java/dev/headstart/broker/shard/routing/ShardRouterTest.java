@@ -148,6 +148,10 @@ class ShardRouterTest {
               && !cluster.remote.mayHaveForgotten("producer", 3_600_000, List.of()).get();
     }
     assertThat(cluster.remote.mayHaveForgotten("producer", 0, List.of(0)).get()).isFalse();
+
+    waitUntil(() -> cluster.remote.mayHaveForgotten("producer", 3_600_000, List.of()).join());
+    cluster.leader.register(new BatchId("producer", 0, 0)).get();
+    assertThat(cluster.remote.mayHaveForgotten("producer", 3_600_000, List.of()).get()).isTrue();
   }
 
   @Test
