@@ -13,6 +13,7 @@ The search missed it, because its nights lasted 18 minutes and its real texts dr
 - Each test has its own floor, and `noise_margin` is 1. A test's share is the drift plus the warning, so subtracting the drift once is what separates them; any larger multiple hides a warning for some drift.
 - The tests fire at a log-likelihood of 5 instead of 6, and forget evidence a third as fast.
 - An unconfirmed alert again outlasts its firing by the firing's length. It had been reverted only for the cost test.
+- A weak firing that rises by three quarters of `warning_share`, to at least that share, starts anew. Drift now keeps a test firing for minutes, and a brief warning within that time had no lifetime of its own.
 - The search's nights last an hour. With `--texts`, over half have a real background, whose window of 800 to 4,000 texts advances by 3 to 6 a second.
 
 ## Options
@@ -41,6 +42,20 @@ noise gained nothing either.
 
 No variant both missed fewer warnings and alerted less by much. A topic that rises in real chat looks like a warning, so the fix pays for it.
 
+## Results
+
+| Run | Release 0.3 | Without the restart of weak firings | Fixed |
+|---|---|---|---|
+| The tester's eight cases, held | 4 | 8 | 8 |
+| 30 nights with only text warnings: held, and cost of `static` | 22, 56.0% | 30, 70.6% | 30, 71.2% |
+| Failed bursts of the search | | 4 of 1,076 (seeds 7001 to 7100) | 4 of 1,075 (seeds 7201 to 7300) |
+| Reference nights 9501 to 9510 | | 45.9% | 46.2% |
+
+The 30 nights are the search's first seeds from 8001 with a real background, at 100 texts a second; the eight forms and five recordings take turns. They come from the generator that was used for tuning, on other seeds.
+The tester's own 30 nights were not available. The restart was added after reading a failure among seeds 7001 to 7100, so the search ran again on new ones. **Its target of 2 in 1,000 is missed.**
+
+The last two columns include every fix of the alerts and the planner. Release 0.3 cost 41.6% on 40 other reference nights.
+
 ## Still missed
 
 - A gradual warning in the words of an earlier burst's reactions, which fade as it rises. Hedging every tail would cost an estimated 14 points of `static`.
@@ -50,6 +65,6 @@ No variant both missed fewer warnings and alerted less by much. A topic that ris
 
 ## Tests
 
-`TextSignalsTest.confirmsALastingWarningAfterTenMinutesOfDriftingTopics` shows the bug. `confirmsNoSteadyDriftOnceItsNoiseFloorIsKnown` and `rarelyFiresAndNeverConfirmsByChance` bound the false alerts.
+`TextSignalsTest.confirmsALastingWarningAfterTenMinutesOfDriftingTopics` shows the bug, and `startsANewFiringForAWarningAfterALongWeakOne` the restart. `confirmsNoSteadyDriftOnceItsNoiseFloorIsKnown` and `rarelyFiresAndNeverConfirmsByChance` bound the false alerts.
 
 The test that topics of 8% to 20% never fire asserted the bug, and now applies to confirmations at a margin of 5. The cost test covers four nights at half of `static`, instead of one at 40%.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.FailureSearch.BurstResult;
 import dev.headstart.workload.generator.SearchOptions;
+import dev.headstart.workload.generator.WarningForm;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -80,5 +81,31 @@ class FailureSearchTest {
       withExceptions = AssertionError.class)
   void findsNoFailureInANightWithAWeakWarningInSparseTexts() {
     assertThat(listFailures(31, 31, ANY_RATE, HeadstartConfig.DEFAULTS)).isEmpty();
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "A gradual warning in the reactions' words offsets their fading",
+      withExceptions = AssertionError.class)
+  void findsNoFailureInANightWithAGradualWarningAmidReactions() {
+    assertThat(listFailures(46, 46, ANY_RATE, HeadstartConfig.DEFAULTS)).isEmpty();
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "A small rise begins while its gradual warning is too weak to fire",
+      withExceptions = AssertionError.class)
+  void findsNoFailureInANightWithASmallRiseEarlyInAGradualWarning() {
+    SearchOptions options =
+        new SearchOptions(
+            List.of(),
+            Optional.of(WarningForm.NEW_WORDS),
+            Optional.of(0.16),
+            Optional.of(50),
+            1100);
+
+    assertThat(listFailures(121, 121, options, HeadstartConfig.DEFAULTS)).isEmpty();
   }
 }
