@@ -10,5 +10,8 @@ It then resigns again. Refusing the election instead was not built: the old lead
 
 **Cost.** A stop takes about 200 ms longer, or up to 1 s longer just after a peer has fallen silent. The limit of 3 s is unchanged.
 
+Three rolling restarts at 6,000/s did not hit the race, and every acknowledged message was on time. Their longest stalls were 486 ms without the fix, and 643 and
+1,136 ms with it, at load averages of 117, 135 and 172. The last exceeds the scenario's limit of 1 s. An idle machine must show whether the load alone explains that.
+
 **Tests.** `ReplicationTest.stoppingBrokerWaitsUntilNoPeerWouldMoveALeadershipToIt` and
 `MoveCoordinatorTest.aStoppingBrokerExpectsALeadershipUntilItsPeersKnowAndHaveEndedTheirMoves`.
