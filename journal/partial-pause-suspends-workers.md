@@ -6,7 +6,7 @@ Found by the author. Producers flushed every 100 ms at 380,000 messages/s, and 7
 `GapFilter` and `DipHold` test single 250 ms intervals against the noise between intervals. Frequent flushes make that noise as large as the rate, so only a
 complete pause showed.
 
-`PauseDetector` tests one-second means against the lowest of the three seconds before. During a pause the load keeps its earlier value, and the fleet does not shrink if the paused matches have
+`ProducerPauseDetector` tests one-second means against the lowest of the three seconds before. During a pause the load keeps its earlier value, and the fleet does not shrink if the paused matches have
 over half of the load. Of 16 simulated cases, with flushes every 100 ms to 1 s, none now has a late message. Up to 13% of the workers, the headroom, can still be suspended in the half second before the pause shows.
 
 Without a margin for the means' own spread, steady traffic with a deviation of 40% per interval was overstated by 2.8%; `GapFilterTest` allows 2%.

@@ -29,7 +29,7 @@ final class BurstTracker {
   private final NoiseMargin noise = new NoiseMargin();
   private final GapFilter gaps = new GapFilter();
   private final DipHold dip = new DipHold();
-  private final PauseDetector pause = new PauseDetector();
+  private final ProducerPauseDetector pause = new ProducerPauseDetector();
   private final RateDetector rates = new RateDetector();
   private final double steepRiseOfCeiling;
   private Phase phase = Phase.QUIET;

@@ -4,6 +4,7 @@ import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.NodeProcess;
 import dev.headstart.client.HeadstartClient;
+import dev.headstart.client.RequestRejectedException;
 import dev.headstart.client.Role;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
@@ -137,13 +138,25 @@ public final class BrokerFaultRig {
     throw new IOException("shard " + shard + " has no leader with caught-up followers");
   }
 
-  private void moveShard(int shard, IntPredicate isTarget) throws IOException {
+  private void moveShard(int shard, IntPredicate isTarget)
+      throws IOException, InterruptedException {
     int targetId =
         IntStream.range(0, cluster.getBrokers().size())
             .filter(isTarget)
             .findFirst()
             .orElseThrow(() -> new InvalidInputException("this fault needs at least 4 brokers"));
-    sendAdminRequest("POST", "shards/" + shard + "/move", Json.encode(Map.of("to", targetId)));
+    for (long waitedMs = 0; ; waitedMs += 100) {
+      try {
+        sendAdminRequest("POST", "shards/" + shard + "/move", Json.encode(Map.of("to", targetId)));
+        return;
+      } catch (RequestRejectedException e) {
+        // On a busy machine, a replica that was caught up a moment ago can lag now.
+        if (!e.getDetail().contains("must be caught up") || waitedMs >= TIMEOUT.toMillis()) {
+          throw e;
+        }
+        Thread.sleep(100);
+      }
+    }
   }
 
   private ClusterLayout sendAdminRequest(String method, String path, byte @Nullable [] body)

@@ -9,7 +9,7 @@ import java.util.DoubleSummaryStatistics;
  * out. Their noise hides it from {@link GapFilter} and {@link DipHold}, which test single
  * intervals. Rates are in messages per second. Not thread-safe.
  */
-final class PauseDetector {
+final class ProducerPauseDetector {
   private static final int INTERVALS_PER_SECOND = (int) (1000 / TrafficDigest.INTERVAL_MS);
   private static final int REFERENCE_INTERVALS = 3 * INTERVALS_PER_SECOND;
   // A decay with a half-life of 5 s keeps 87% of its rate in a second.
