@@ -14,9 +14,13 @@ section.
 
 ## Fix
 
-`CalibrationFormat` version 2 stores the difference from the defaults, and is applied to the defaults. It is decoded once before it is accepted, so a
+`CalibrationFormat` version 2 stores the whole section, and only the machine values come from the file. It is decoded once before it is accepted, so a
 conflict gets 400. Version 1 is applied as before. The event route takes the calibration from the read that precedes every control request, and the
 controller publishes its policy. An explicit `{}` now empties a map.
+
+## Attempts that failed
+
+Storing only the difference from the defaults worked, but `settings show` then omitted a value that replaced the file's with the default.
 
 ## Cost
 

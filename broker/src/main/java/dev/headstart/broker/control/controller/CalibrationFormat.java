@@ -11,12 +11,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The stored text of a calibration. Version 2 has the keys that differ from the defaults, and so
- * replaces the file's section. Version 1 has no header, and the keys that differ from the file.
+ * The stored text of a calibration. Version 2 has the whole section, and replaces the file's except
+ * for the machine values. Version 1 has no header, and only the keys that differ from the file.
  */
 public final class CalibrationFormat {
   private static final Logger LOG = LoggerFactory.getLogger(CalibrationFormat.class);
-  private static final String VERSION_2_HEADER = "# version 2: other keys have their defaults\n";
+  private static final String VERSION_2_HEADER = "# version 2\n";
 
   private CalibrationFormat() {}
 
@@ -38,8 +38,7 @@ public final class CalibrationFormat {
 
   /** Throws if the controller could not apply {@code calibrated} to {@code config}. */
   public static String encodeCalibration(AutoscalerConfig calibrated, HeadstartConfig config) {
-    String text =
-        VERSION_2_HEADER + ConfigWriter.formatChanges(calibrated, createBase(config.autoscaler()));
+    String text = VERSION_2_HEADER + ConfigWriter.toYaml(calibrated);
     if (!decodeCalibration(text, config).autoscaler().equals(calibrated)) {
       throw new InvalidInputException("the calibration has characters that YAML cannot store");
     }
@@ -59,8 +58,12 @@ public final class CalibrationFormat {
   }
 
   private static HeadstartConfig decodeCalibration(String text, HeadstartConfig config) {
-    AutoscalerConfig base =
-        text.startsWith(VERSION_2_HEADER) ? createBase(config.autoscaler()) : config.autoscaler();
-    return config.withAutoscaler(ConfigLoader.parseYaml(text, base));
+    AutoscalerConfig configured = config.autoscaler();
+    return config.withAutoscaler(
+        text.startsWith(VERSION_2_HEADER)
+            ? ConfigLoader.parseYaml(
+                formatMachineValues(configured),
+                ConfigLoader.parseYaml(text, AutoscalerConfig.DEFAULTS))
+            : ConfigLoader.parseYaml(text, configured));
   }
 }
