@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param ceiling messages per second
  * @param retentionMs null while it is unknown, which it is only before every shard has reported
  * @param pin null unless a pin is in force
- * @param calibration YAML with the {@code autoscaler} keys in which a calibration differs from the
- *     defaults, or null
+ * @param calibration YAML with the {@code autoscaler} keys that a calibration sets, or null
  */
 public record SettingsStatus(
     double ceiling,
