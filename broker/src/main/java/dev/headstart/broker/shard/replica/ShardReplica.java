@@ -18,7 +18,6 @@ import dev.headstart.broker.shard.scoring.ShardScorer;
 import dev.headstart.broker.shard.state.BatchCodec;
 import dev.headstart.broker.shard.state.FileRepairer;
 import dev.headstart.broker.shard.state.LogEntry;
-import dev.headstart.broker.shard.state.ProducerTable;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.codec.BinaryWriter;
@@ -190,21 +189,14 @@ public final class ShardReplica implements ReplicatedStateMachine {
    * registration if {@code isHome}, or else its append.
    */
   public CompletableFuture<Boolean> mayHaveForgotten(String producer, long ageMs, boolean isHome) {
-    ProducerTable table = isHome ? state.getRegisteredBatches() : state.getAppendedBatches();
     return getCommittedOffsets()
         .thenCompose(
-            ignored ->
-                // In this order, because a block enters the table before it loses its row.
-                !isHome && state.hasIncompleteBlock(producer)
-                    ? completedFuture(false)
-                    : table
-                        .findLatestBatch(producer, dependencies.executors().getDiskExecutor())
-                        // A probe with sequence 0 creates a registration for a forgotten producer.
-                        .thenApply(
-                            latest -> latest.filter(batch -> !isHome || batch.sequence() > 0))
-                        .thenApply(
-                            latest ->
-                                latest.isEmpty() && state.mayHaveExpired(ageMs - getEntryAgeMs())));
+            ignored -> {
+              long ageAtEntryMs = ageMs - getEntryAgeMs();
+              return state
+                  .hasUsableRecord(producer, isHome, dependencies.executors().getDiskExecutor())
+                  .thenApply(hasRecord -> !hasRecord && state.mayHaveExpired(ageAtEntryMs));
+            });
   }
 
   /**

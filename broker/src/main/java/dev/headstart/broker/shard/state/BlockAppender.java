@@ -10,10 +10,11 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Appends each message of a batch's block once, whether the block arrives whole or in parts.
- * Confined to the apply thread, except for {@link #hasRow}.
+ * Confined to the apply thread, except for {@link #findRow}.
  *
  * <p>A batch enters the {@link ProducerTable} with its last message, so a row there always means a
  * whole block. Until then it has a row here.
@@ -87,8 +88,8 @@ final class BlockAppender {
     return result;
   }
 
-  synchronized boolean hasRow(String producer) {
-    return rowsByProducer.containsKey(producer);
+  synchronized Optional<Row> findRow(String producer) {
+    return Optional.ofNullable(rowsByProducer.get(producer));
   }
 
   private synchronized void removeRow(String producer) {

@@ -79,14 +79,18 @@ public final class ProducerTable {
    */
   public CompletableFuture<Optional<BatchId>> findLatestBatch(
       String producer, Executor diskExecutor) {
-    Optional<BatchId> resident = findResidentBatch(producer);
+    return findLatestRow(producer, diskExecutor).thenApply(row -> row.map(Row::batch));
+  }
+
+  CompletableFuture<Optional<Row>> findLatestRow(String producer, Executor diskExecutor) {
+    Optional<Row> resident = findResidentRow(producer);
     if (resident.isPresent() || archive.isEmpty()) {
       return completedFuture(resident);
     }
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return readLatestRow(producer).map(Row::batch);
+            return readLatestRow(producer);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

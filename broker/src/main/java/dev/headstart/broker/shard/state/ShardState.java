@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -71,6 +73,10 @@ public final class ShardState {
    */
   private volatile long downtimeMs;
 
+  /** Records up to these producer clocks could expire between a retry's check and its entry. */
+  private volatile long unusableRegistrationClockMs = Long.MIN_VALUE;
+
+  private volatile long unusableAppendClockMs = Long.MIN_VALUE;
   private long downtimeClockMs;
   private volatile long clockMs;
   private volatile long producerClockMs;
@@ -180,9 +186,23 @@ public final class ShardState {
     return Math.max(0, clockMs - Math.max(0, ageMs - downtimeMs)) <= forgottenThroughMs;
   }
 
-  /** Returns whether a block of {@code producer} is partly saved. Any thread may call it. */
-  public boolean hasIncompleteBlock(String producer) {
-    return appender.hasRow(producer);
+  /**
+   * Returns whether this shard has a record of {@code producer} that will still exist when a retry
+   * reaches the log: its registration if {@code isHome}, or else its append. Any thread may call
+   * it.
+   */
+  public CompletableFuture<Boolean> hasUsableRecord(
+      String producer, boolean isHome, Executor diskExecutor) {
+    long unusableThroughMs = isHome ? unusableRegistrationClockMs : unusableAppendClockMs;
+    // In this order, because a block enters the table before it loses its row.
+    if (!isHome && hasIncompleteBlock(producer)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return (isHome ? registeredBatches : appendedBatches)
+        .findLatestRow(producer, diskExecutor)
+        // A probe with sequence 0 creates a registration for a forgotten producer.
+        .thenApply(latest -> latest.filter(row -> !isHome || row.batch().sequence() > 0))
+        .thenApply(latest -> latest.filter(row -> row.clockMs() > unusableThroughMs).isPresent());
   }
 
   /**
@@ -195,6 +215,13 @@ public final class ShardState {
 
   public RestartMarks getRestartMarks() {
     return restartMarks;
+  }
+
+  boolean hasIncompleteBlock(String producer) {
+    return appender
+        .findRow(producer)
+        .filter(row -> row.clockMs() > unusableAppendClockMs)
+        .isPresent();
   }
 
   public KeyTable getKeys() {
@@ -422,6 +449,8 @@ public final class ShardState {
     long registeredCutoffMs = producerClockMs - retentionMs - recentMs;
     long appendedCutoffMs =
         registeredCutoffMs - (hasMargins ? retentionMs / SEGMENTS_PER_RETENTION * 2 : 0);
+    unusableRegistrationClockMs = registeredCutoffMs + recentMs;
+    unusableAppendClockMs = appendedCutoffMs + retentionMs / SEGMENTS_PER_RETENTION;
     registeredBatches.expireRows(registeredCutoffMs, producerClockMs - recentMs);
     appendedBatches.expireRows(appendedCutoffMs, producerClockMs - recentMs);
     appender.expireRows(appendedCutoffMs);

@@ -26,6 +26,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShardStateTest {
@@ -156,6 +158,25 @@ class ShardStateTest {
 
     assertThat(replica.getState().getRegisteredBatches().getProducerCount()).isZero();
     assertThat(replica.getState().getAppendedBatches().getProducerCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recordThatPassesTheCheckOfALateRetryOutlastsTheRetry(boolean isHome) throws IOException {
+    register(0, "a", 1, 1);
+    apply(0, createAppend("a", 1, List.of(GOAL)));
+    ShardState state = replica.getState();
+    long clockMs = 0;
+    while (state.hasUsableRecord("a", isHome, Runnable::run).join()) {
+      clockMs += 100;
+      apply(clockMs);
+    }
+    assertThat(clockMs).isGreaterThanOrEqualTo(MIN_STATE_RETENTION_MS);
+    assertThat(state.mayHaveExpired(clockMs)).isTrue();
+
+    apply(clockMs + 1000);
+    ProducerTable table = isHome ? state.getRegisteredBatches() : state.getAppendedBatches();
+    assertThat(table.findResidentBatch("a")).isPresent();
   }
 
   @Test
