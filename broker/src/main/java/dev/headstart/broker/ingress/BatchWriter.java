@@ -82,12 +82,33 @@ final class BatchWriter {
    * the time since the first attempt, by the producer's account.
    */
   CompletableFuture<Void> saveBatch(BatchId id, ParsedBatch batch, boolean isReported, long ageMs) {
+    return saveAttempt(id, batch, isReported, ageMs, /* mayBeSaved= */ false);
+  }
+
+  /**
+   * Like {@link #saveBatch}, for an {@code ageMs} after which shards may forget a producer. The
+   * home shard forgets first, and the batch may then be saved although it is not registered.
+   */
+  CompletableFuture<Void> saveLateRetry(
+      BatchId id, ParsedBatch batch, boolean isReported, long ageMs) {
+    return shards
+        .mayHaveForgotten(id.producer(), ageMs, List.of())
+        .thenComposeAsync(
+            mayBeSaved ->
+                requireDeduplication(id.producer(), ageMs, batch)
+                    .thenComposeAsync(
+                        unused -> saveAttempt(id, batch, isReported, ageMs, mayBeSaved)));
+  }
+
+  private CompletableFuture<Void> saveAttempt(
+      BatchId id, ParsedBatch batch, boolean isReported, long ageMs, boolean mayBeSaved) {
     gate.recordRetry(id, batch.getMessageCountsByMatch(), Math.max(ageMs, measureWaitMs(id)));
-    return admitAndSave(id, batch, isReported).thenRun(() -> countSave(id, batch));
+    return admitAndSave(id, batch, isReported, mayBeSaved).thenRun(() -> countSave(id, batch));
   }
 
   /** Fails with 410 unless every shard can deduplicate a retry of an attempt {@code ageMs} ago. */
-  CompletableFuture<Void> requireDeduplication(String producer, long ageMs, ParsedBatch batch) {
+  private CompletableFuture<Void> requireDeduplication(
+      String producer, long ageMs, ParsedBatch batch) {
     return shards
         .mayHaveForgotten(
             producer, ageMs, batch.compressBlocks().stream().map(ShardBlock::shard).toList())
@@ -118,10 +139,12 @@ final class BatchWriter {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNs);
   }
 
-  private CompletableFuture<Void> admitAndSave(BatchId id, ParsedBatch batch, boolean isReported) {
+  private CompletableFuture<Void> admitAndSave(
+      BatchId id, ParsedBatch batch, boolean isReported, boolean mayBeSaved) {
     boolean isLarge = gate.isLargeBatch(batch);
     boolean isFirstAttempt = recentBatches.recordAttempt(id.producer(), id.sequence());
-    if (batch.getMessageCount() == 0
+    if (mayBeSaved
+        || batch.getMessageCount() == 0
         || isSequenceUsed(id.sequence(), shards.findLatestBatchLocally(id.producer()))) {
       return registerAndAppend(id, compressBlocks(id, batch), isLarge);
     }

@@ -78,9 +78,7 @@ public final class IngressRoutes implements RouteHandler {
     long ageMs = request.getWholeNumber("age_ms", 0);
     CompletableFuture<Void> save =
         ageMs > storage.minStateRetention().toMillis()
-            ? writer
-                .requireDeduplication(producer, ageMs, batch)
-                .thenComposeAsync(unused -> writer.saveBatch(id, batch, isReported, ageMs))
+            ? writer.saveLateRetry(id, batch, isReported, ageMs)
             : writer.saveBatch(id, batch, isReported, ageMs);
     return save.thenApply(saved -> acknowledgement);
   }

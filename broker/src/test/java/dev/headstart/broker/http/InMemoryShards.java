@@ -67,6 +67,10 @@ public final class InMemoryShards implements ShardService {
   private final Map<String, BatchId> latestBatches = new ConcurrentHashMap<>();
   private final Map<BlockId, Integer> savedCounts = new ConcurrentHashMap<>();
 
+  public void expireRegistrations() {
+    latestBatches.clear();
+  }
+
   public int countSavedMessages() {
     return savedCounts.values().stream().mapToInt(count -> count).sum();
   }
@@ -188,7 +192,11 @@ public final class InMemoryShards implements ShardService {
   @Override
   public CompletableFuture<Boolean> mayHaveForgotten(
       String producer, long ageMs, List<Integer> blockShards) {
-    return findLatestBatch(producer).thenApply(Optional::isEmpty);
+    return blockShards.isEmpty()
+        ? findLatestBatch(producer).thenApply(Optional::isEmpty)
+        : completedFuture(
+            savedCounts.keySet().stream()
+                .noneMatch(block -> block.batch().producer().equals(producer)));
   }
 
   @Override

@@ -452,6 +452,17 @@ class IngressRoutesTest implements IngressGate {
     assertThat(server.sendPut(path + 90_000_000, body).statusCode()).isEqualTo(200);
   }
 
+  @Test
+  void neverRefusesALateRetryWhoseRegistrationHasExpired() throws Exception {
+    assertThat(putBatch(1, BODY).body()).isEqualTo(ACCEPTED);
+    shards.expireRegistrations();
+    refusal = Optional.of(new Refusal(Refusal.Reason.CAPACITY, 1));
+
+    String path = "/v1/producers/p/batches/1?age_ms=90000000";
+    assertThat(server.sendPut(path, BODY.getBytes(UTF_8)).body()).isEqualTo(ACCEPTED);
+    assertThat(shards.countSavedMessages()).isEqualTo(20);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"p/batches/-1", "p/batches/x", "p/batches/9223372036854775808", "%FF/batches/1"})
