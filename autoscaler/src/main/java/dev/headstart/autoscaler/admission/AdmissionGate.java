@@ -66,6 +66,7 @@ public final class AdmissionGate {
   private long intervalStartMs;
   private long overloadMs;
   private long lastPartMs;
+  private boolean hasHeardOfFleet;
 
   /**
    * Creates a gate that assumes {@code workerRate} messages per second until it gets an outlook.
@@ -256,7 +257,11 @@ public final class AdmissionGate {
     // A broker that is cut off from the workers still forwards batches to leaders that are not.
     capacity.setConnectedWorkerCount(
         reports.stream().mapToInt(AdmissionReport::connectedWorkerCount).max().orElseThrow());
-    capacityAllocation = demand.allocateLimit(capacity.getCapacity());
+    // A broker that has just started has heard of no worker, which does not mean that none runs.
+    hasHeardOfFleet |= reports.size() > 1 || connectedWorkerCount > 0;
+    if (hasHeardOfFleet) {
+      capacityAllocation = demand.allocateLimit(capacity.getCapacity());
+    }
     backlog.setCapacity(capacity.getCapacity(), nowMs);
     demand.correctBacklog(backlog, nowMs);
 
@@ -292,6 +297,7 @@ public final class AdmissionGate {
 
   public synchronized void acceptOutlook(CapacityOutlook outlook, long nowMs) {
     capacity.setOutlook(outlook, nowMs);
+    hasHeardOfFleet = true;
   }
 
   /** Replaces the configured ceiling with {@code ceiling} messages per second. */

@@ -90,6 +90,20 @@ class AdmissionGateTest {
     return new AdmissionGate(brokerId, AdmissionConfig.DEFAULTS, 1000, 0);
   }
 
+  @Test
+  void refusesForCapacityOnlyOnceItHasHeardOfTheFleet() {
+    AdmissionGate gate = createGate("b0");
+    PipelineReading pipeline = PipelineReading.ofBacklog(0);
+    gate.createReport(pipeline, 0, 250);
+    assertThat(gate.admit(Map.of("m1", 10), 300)).isEmpty();
+
+    gate.acceptPeerReport(createGate("b1").createReport(pipeline, 0, 400), 400);
+    gate.createReport(pipeline, 0, 500);
+
+    assertThat(gate.admit(Map.of("m1", 10), 550).map(Refusal::reason))
+        .contains(Refusal.Reason.CAPACITY);
+  }
+
   @Property(seed = "16", tries = 25)
   void admitsTheCeilingAndSparesAQuietMatchForAnySpread(
       @ForAll long seed, @ForAll @IntRange(min = 3, max = 6) int brokerCount) {
