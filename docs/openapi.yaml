@@ -714,6 +714,7 @@ components:
             starting: {type: number}
             warm: {type: number}
             broker: {type: number}
+            estimated: {type: number, description: "The part of core_seconds that was billed afterwards, for times in which no broker ran."}
         matches: {type: array, items: {$ref: "#/components/schemas/MatchStatus"}, description: "Up to 16, chosen by alert and then by rate. Each signal fires at 1."}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}, description: "The last 20 match events."}
         signal_records:
@@ -823,9 +824,10 @@ components:
         complete: {type: boolean}
     LatencyPage:
       type: object
-      required: [rows, next_second]
+      required: [rows, first_second, next_second]
       properties:
         rows: {type: array, items: {type: object, required: [second, match, count, counts_by_latency_ms], additionalProperties: true}}
+        first_second: {type: integer, description: "Rows before it have expired; 0 if none has."}
         next_second: {type: integer}
     History:
       type: object

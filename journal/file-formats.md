@@ -10,6 +10,7 @@ version that it does not know, and names both versions.
 | Segment record | 3; 2 is read | CRC-32C of each record | `SegmentRecord` |
 | Log entry | 5; 2 to 4 are read | by the Raft log | `LogEntry` |
 | Checkpoint | 5; 2 to 4 are read | by the snapshot file | `Checkpoint` |
+| Control entry | 4; 1 to 3 are read | by the Raft log | `ControlCodec` |
 | History record | 2 | as a segment record | `NoteCodec` |
 
 ## Segment files

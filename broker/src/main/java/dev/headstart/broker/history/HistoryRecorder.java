@@ -122,11 +122,14 @@ public final class HistoryRecorder {
         messageCountsByMatch.forEach((match, count) -> getCounts(match).readmitted += count);
       }
     } else {
-      addWait(messageCountsByMatch, waitMs, counts -> counts.countsByWaitMs);
+      addWait(messageCountsByMatch, subtractPause(waitMs), counts -> counts.countsByWaitMs);
     }
   }
 
-  /** Notes an attempt that began {@code ageMs} after the batch's first one. */
+  /**
+   * Notes an attempt that began {@code ageMs} after the batch's first one. Its producer was still
+   * waiting then, also if this broker was paused.
+   */
   void addRetry(Map<String, Integer> messageCountsByMatch, long ageMs) {
     addWait(
         messageCountsByMatch,
@@ -141,21 +144,26 @@ public final class HistoryRecorder {
     if (waitMs < MIN_NOTED_WAIT_MS) {
       return;
     }
-    long nowMs = store.getTimeMs();
     synchronized (this) {
-      detectPause(nowMs);
-      // The producer has left a paused broker, and the next one notes how long it waited.
-      long notedMs = waitMs - Math.max(0, pauseEndMs - Math.max(pauseStartMs, nowMs - waitMs));
-      if (notedMs < MIN_NOTED_WAIT_MS) {
-        return;
-      }
       messageCountsByMatch.forEach(
           (match, count) ->
               selectCounts
                   .apply(getCounts(match))
-                  .merge(notedMs / 100 * 100, (long) count, Long::sum));
+                  .merge(waitMs / 100 * 100, (long) count, Long::sum));
     }
     var unused = flushCounts();
+  }
+
+  /** A producer leaves a paused broker, and its retry says how long it waited. */
+  private long subtractPause(long waitMs) {
+    if (waitMs < MIN_NOTED_WAIT_MS) {
+      return waitMs;
+    }
+    long nowMs = store.getTimeMs();
+    synchronized (this) {
+      detectPause(nowMs);
+      return waitMs - Math.max(0, pauseEndMs - Math.max(pauseStartMs, nowMs - waitMs));
+    }
   }
 
   private void detectPause(long nowMs) {

@@ -112,6 +112,18 @@ class HistoryRecorderTest implements HistoryStore {
   }
 
   @Test
+  void keepsItsOwnPauseInTheAgeOfARetry() {
+    timeMs += 10_000;
+    recorder.addRetry(Map.of("m1", 100), 10_500);
+    finishInterval(Optional.empty());
+
+    assertThat(records)
+        .flatExtracting(notes -> notes.get(0).traffic())
+        .extracting(HistoryNote.Traffic::countsByRetryAgeMs)
+        .containsExactly(Map.of(10_500L, 100L));
+  }
+
+  @Test
   void readsTheTrafficOfFormat1() {
     byte[] json =
         """

@@ -43,7 +43,7 @@ class HistoryRoutesTest implements HistoryStore {
         assertThat(server.sendGet("/v1/history").statusCode()).isEqualTo(200);
         assertThat(server.sendGet("/v1/history/notes").statusCode()).isEqualTo(200);
 
-        page.complete(new LatencyPage(List.of(), 1));
+        page.complete(new LatencyPage(List.of(), 0, 1));
         assertThat(last.readJsonResponse()).startsWith("HTTP/1.1 200");
         assertThat(server.sendGet(LATENCIES).statusCode()).isEqualTo(200);
       }

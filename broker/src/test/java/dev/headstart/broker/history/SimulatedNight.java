@@ -341,7 +341,7 @@ final class SimulatedNight implements HistorySource {
 
   @Override
   public LatencyPage readLatencies(long fromSecond) {
-    return new LatencyPage(rows, (START_MS + nowMs) / 1000);
+    return new LatencyPage(rows, 0, (START_MS + nowMs) / 1000);
   }
 
   @Override

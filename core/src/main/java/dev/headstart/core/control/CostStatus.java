@@ -1,19 +1,43 @@
 package dev.headstart.core.control;
 
-/** Billed core-seconds. The four parts are already priced and add up to {@code coreSeconds}. */
+/**
+ * Billed core-seconds. The four parts are already priced and add up to {@code coreSeconds}.
+ *
+ * @param estimated how much of {@code coreSeconds} was billed afterwards, for times in which no
+ *     broker ran
+ */
 public record CostStatus(
-    double coreSeconds, double hot, double starting, double warm, double broker) {
+    double coreSeconds, double hot, double starting, double warm, double broker, double estimated) {
   public static final CostStatus ZERO = of(0, 0, 0, 0);
 
   public static CostStatus of(double hot, double starting, double warm, double broker) {
-    return new CostStatus(hot + starting + warm + broker, hot, starting, warm, broker);
+    return sumParts(hot, starting, warm, broker, 0);
+  }
+
+  private static CostStatus sumParts(
+      double hot, double starting, double warm, double broker, double estimated) {
+    return new CostStatus(hot + starting + warm + broker, hot, starting, warm, broker, estimated);
+  }
+
+  public CostStatus markEstimated() {
+    return sumParts(hot, starting, warm, broker, coreSeconds);
   }
 
   public CostStatus plus(CostStatus other) {
-    return of(hot + other.hot, starting + other.starting, warm + other.warm, broker + other.broker);
+    return sumParts(
+        hot + other.hot,
+        starting + other.starting,
+        warm + other.warm,
+        broker + other.broker,
+        estimated + other.estimated);
   }
 
   public CostStatus minus(CostStatus other) {
-    return of(hot - other.hot, starting - other.starting, warm - other.warm, broker - other.broker);
+    return sumParts(
+        hot - other.hot,
+        starting - other.starting,
+        warm - other.warm,
+        broker - other.broker,
+        estimated - other.estimated);
   }
 }

@@ -8,8 +8,10 @@ import java.util.Map;
  * The latencies of all messages that were received from the requested second up to {@code
  * nextSecond}. That is the requested second only if it still has unscored messages, or has not
  * ended.
+ *
+ * @param firstSecond rows before this second have expired; 0 if none has
  */
-public record LatencyPage(List<Row> rows, long nextSecond) {
+public record LatencyPage(List<Row> rows, long firstSecond, long nextSecond) {
   /**
    * One match in one Unix second, on one shard.
    *
@@ -28,6 +30,7 @@ public record LatencyPage(List<Row> rows, long nextSecond) {
             .filter(row -> row.second() < nextSecond)
             .sorted(Comparator.comparingLong(Row::second))
             .toList(),
+        pages.stream().mapToLong(LatencyPage::firstSecond).max().orElseThrow(),
         nextSecond);
   }
 }

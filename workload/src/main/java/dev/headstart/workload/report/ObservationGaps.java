@@ -42,6 +42,8 @@ final class ObservationGaps {
    */
   record Gap(long startMs, long endMs, long messageCount, String cause) {}
 
+  private record Run(int startS, int endS) {}
+
   private final long deadlineMs;
   private final NavigableSet<Integer> sampledSeconds = new TreeSet<>();
   private final Set<Integer> unavailableSeconds = new HashSet<>();
@@ -50,6 +52,8 @@ final class ObservationGaps {
   private final Set<Integer> receiptSeconds = new HashSet<>();
   private final Map<String, NavigableMap<Integer, Long>> receiptsByMatch = new HashMap<>();
   private final Map<String, List<Gap>> blockagesByMatch = new HashMap<>();
+  private final Map<String, NavigableSet<Integer>> refusalSecondsByMatch = new HashMap<>();
+  private final Map<String, Set<Integer>> readmissionSecondsByMatch = new HashMap<>();
 
   ObservationGaps(long deadlineMs) {
     this.deadlineMs = deadlineMs;
@@ -85,6 +89,14 @@ final class ObservationGaps {
     }
   }
 
+  void addRefusal(String match, int second) {
+    refusalSecondsByMatch.computeIfAbsent(match, key -> new TreeSet<>()).add(second);
+  }
+
+  void addReadmission(String match, int second) {
+    readmissionSecondsByMatch.computeIfAbsent(match, key -> new HashSet<>()).add(second);
+  }
+
   /** Records a second with a refusal or a wait whose match the history does not name. */
   void addUnnamedProblem(int second) {
     unnamedSeconds.add(second);
@@ -108,15 +120,17 @@ final class ObservationGaps {
   /** Returns the gaps from {@code startS} until {@code endS} that can affect every match. */
   List<Gap> findOutages(int startS, int endS) {
     List<Gap> outages = new ArrayList<>();
-    for (Gap run : findRuns(startS, endS, second -> !isAvailable(second))) {
-      if (run.endMs - run.startMs + deadlineMs > MAX_FAILOVER_S * 1000L) {
-        outages.add(run);
+    for (Run run : findRuns(startS, endS, second -> !isAvailable(second))) {
+      if (run.endS - run.startS > MAX_FAILOVER_S) {
+        addOutage(outages, run, 0);
       } else {
-        outages.addAll(
-            findRuns(
-                (int) (run.startMs / 1000),
-                (int) ((run.endMs + deadlineMs) / 1000),
-                second -> !receiptSeconds.contains(second)));
+        for (Run silence :
+            findRuns(run.startS, run.endS, second -> !receiptSeconds.contains(second))) {
+          // Messages on both sides show that the stall included parts of those seconds.
+          boolean interruptsTraffic =
+              receiptSeconds.contains(silence.startS - 1) && receiptSeconds.contains(silence.endS);
+          addOutage(outages, silence, interruptsTraffic ? 500 : 0);
+        }
       }
     }
     return outages;
@@ -128,6 +142,7 @@ final class ObservationGaps {
     List<Gap> gaps = new ArrayList<>(blockagesByMatch.getOrDefault(match, List.of()));
     outages.stream().filter(outage -> isLiveAround(receipts, outage)).forEach(gaps::add);
     gaps.addAll(findSilences(receipts, endS));
+    gaps.addAll(findRefusalWaits(match, receipts));
     gaps.replaceAll(gap -> extendToRecovery(extendThroughCatchUp(receipts, gap)));
     unnamedSeconds.stream()
         .map(second -> new Gap(second * 1000L, second * 1000L + 1000, 0, UNNAMED))
@@ -137,15 +152,24 @@ final class ObservationGaps {
   }
 
   /**
-   * Returns the runs of matching seconds, less the deadline, in which a message is not yet late.
+   * Adds {@code run} with {@code marginMs} on each side, less the deadline, in which a message is
+   * not yet late.
    */
-  private List<Gap> findRuns(int startS, int endS, IntPredicate isIncluded) {
-    List<Gap> runs = new ArrayList<>();
+  private void addOutage(List<Gap> outages, Run run, long marginMs) {
+    long startMs = run.startS * 1000L - marginMs;
+    long endMs = run.endS * 1000L + marginMs - deadlineMs;
+    if (startMs < endMs) {
+      outages.add(new Gap(startMs, endMs, 0, OUTAGE));
+    }
+  }
+
+  private static List<Run> findRuns(int startS, int endS, IntPredicate isIncluded) {
+    List<Run> runs = new ArrayList<>();
     int runStartS = startS;
     for (int second = startS; second <= endS; second++) {
       if (second == endS || !isIncluded.test(second)) {
-        if ((second - runStartS) * 1000L > deadlineMs) {
-          runs.add(new Gap(runStartS * 1000L, second * 1000L - deadlineMs, 0, OUTAGE));
+        if (second > runStartS) {
+          runs.add(new Run(runStartS, second));
         }
         runStartS = second + 1;
       }
@@ -175,6 +199,29 @@ final class ObservationGaps {
       }
     }
     return silences;
+  }
+
+  /**
+   * Returns the silences from a refusal to a readmission. The history lacks the age of such a batch
+   * if its first refusal was above the ceiling, or in format 1.
+   */
+  private List<Gap> findRefusalWaits(String match, NavigableMap<Integer, Long> receipts) {
+    List<Gap> waits = new ArrayList<>();
+    NavigableSet<Integer> refusalSeconds =
+        refusalSecondsByMatch.getOrDefault(match, new TreeSet<>());
+    for (int second : readmissionSecondsByMatch.getOrDefault(match, Set.of())) {
+      // An acknowledgement can fall into the second after its receipt.
+      int endS = receipts.containsKey(second - 1) ? second - 1 : second;
+      Integer lastS = receipts.lowerKey(endS);
+      Integer refusalS = refusalSeconds.ceiling(lastS == null ? Integer.MIN_VALUE : lastS - 1);
+      if (refusalS != null) {
+        long startMs = Math.max(refusalS, lastS == null ? refusalS : lastS + 1) * 1000L;
+        if (endS * 1000L - startMs > deadlineMs) {
+          waits.add(new Gap(startMs, endS * 1000L - deadlineMs, 0, BLOCKED));
+        }
+      }
+    }
+    return waits;
   }
 
   /** While producers send their backlog, new messages wait behind it. */

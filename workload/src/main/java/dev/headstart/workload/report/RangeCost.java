@@ -12,8 +12,9 @@ import java.util.TreeMap;
 
 /**
  * Prices a range from the controllers' samples. Between consecutive seconds it takes the difference
- * of their totals. Agents keep their workers without a controller, so across missing samples it
- * prices the last known pools, unless no worker outlasted the interval. Not thread-safe.
+ * of their totals, unless it includes a controller's estimate for earlier seconds. Agents keep
+ * their workers without a controller, so across missing samples it prices the last known pools,
+ * unless no worker outlasted the interval. Not thread-safe.
  */
 final class RangeCost {
   /** The time in which the agents report to a restarted controller. */
@@ -43,6 +44,17 @@ final class RangeCost {
         second, new Reading(sample.cost(), sample.workers(), sample.tiers(), sample.coldStarts()));
   }
 
+  /**
+   * Returns whether the samples so far decide the cost of the first {@code durationS} seconds. If
+   * those end without a controller, that depends on the workers that the next one finds.
+   */
+  boolean canComputeCost(int durationS) {
+    Integer resumptionS = readingsBySecond.ceilingKey(durationS - 1);
+    return resumptionS != null
+        && (readingsBySecond.containsKey(resumptionS - 1)
+            || readingsBySecond.lastKey() >= resumptionS + ADOPTION_S);
+  }
+
   /** Returns the cost of the first {@code durationS} seconds, and adds its tiers to the report. */
   Report.Cost computeCost(int durationS, ReportBuilder report) {
     CostStatus sum = CostStatus.ZERO;
@@ -58,7 +70,8 @@ final class RangeCost {
       CostStatus cost;
       if (next != null
           && next.getKey() == entry.getKey() + 1
-          && next.getValue().total.coreSeconds() >= reading.total.coreSeconds()) {
+          && next.getValue().total.coreSeconds() >= reading.total.coreSeconds()
+          && next.getValue().total.estimated() == reading.total.estimated()) {
         cost = next.getValue().total.minus(reading.total);
         reading = next.getValue();
       } else if (next == null

@@ -99,6 +99,9 @@ public final class RangeReport {
     final ReportBudget budget;
     final ObservationGaps gaps;
 
+    /** The Unix second before which some shard's latencies have expired, or 0. */
+    long firstSecond;
+
     CohortTable(ReportBudget budget, ObservationGaps gaps) {
       this.gaps = gaps;
       this.budget = budget;
@@ -202,8 +205,9 @@ public final class RangeReport {
           && source.readStatus().timeMs() > settledSecond * 1000 + SETTLING_TIME_MS) {
         break;
       }
+      table.firstSecond = Math.max(table.firstSecond, page.firstSecond());
       page.rows().stream()
-          .filter(row -> row.second() < settledSecond)
+          .filter(row -> row.second() >= table.firstSecond && row.second() < settledSecond)
           .forEach(row -> table.addRow(row, toSecond(startSecond * 1000, row.second() * 1000)));
       finalEndSecond = page.nextSecond();
     }
@@ -247,10 +251,12 @@ public final class RangeReport {
 
   /** The history is final until {@code finalEndS}, which may lie beyond the range. */
   private Report addHistory(HistorySource source, int finalEndS) throws IOException {
-    long fromMs = Math.max(0, startMs - MARGIN_S * 1000L);
+    // Notes can outlast the latencies of their seconds, which would then seem to have been idle.
+    long fromMs = Math.max(table.firstSecond * 1000, startMs - MARGIN_S * 1000L);
+    long toMs = startMs + (durationS + MARGIN_S) * 1000L;
     NotePage page = new NotePage(List.of(), 0, false);
     while (!page.complete()) {
-      page = source.readNotes(fromMs, startMs + (durationS + MARGIN_S) * 1000L, page.next());
+      page = source.readNotes(fromMs, toMs, page.next());
       page.notes().stream()
           .filter(note -> seenItems.add(note.timeMs() + ":" + note.brokerId()))
           .forEach(note -> addNote(note, finalEndS));
@@ -261,12 +267,13 @@ public final class RangeReport {
               + Instant.ofEpochMilli(startMs)
               + " on in this range: it was not running, has unscored messages, or storage.series_retention has passed");
     }
+    addLaterCostSamples(source, toMs);
     decisions.stream()
         .sorted(Comparator.comparingLong(Report.Decision::timeMs))
         .forEach(report::addDecision);
     report.setParameter("unrecorded_s", durationS - gaps.countAvailableSeconds(durationS));
     // An empty range finds the position of fromMs. The time before a new cluster is no outage.
-    boolean isNewCluster = source.readNotes(fromMs, 0, 0).next() == 0;
+    boolean isNewCluster = table.firstSecond == 0 && source.readNotes(fromMs, 0, 0).next() == 0;
     addGaps(
         isNewCluster ? gaps.findFirstAvailableSecond(-MARGIN_S) : -MARGIN_S,
         Math.max(durationS, finalEndS));
@@ -275,6 +282,19 @@ public final class RangeReport {
             cohorts.values().forEach(list -> list.forEach(cohort -> addMessages(match, cohort))));
     report.setSignalRecords(openingSample.signalRecords(), latestSample.signalRecords());
     return report.build(cost.computeCost(durationS, report), null, Optional.empty());
+  }
+
+  /** A cluster that was shut down in the range can return days after it. */
+  private void addLaterCostSamples(HistorySource source, long fromMs) throws IOException {
+    NotePage page = new NotePage(List.of(), 0, false);
+    while (!page.complete() && !cost.canComputeCost(durationS)) {
+      page = source.readNotes(fromMs, Long.MAX_VALUE, page.next());
+      for (HistoryNote note : page.notes()) {
+        if (note.sample() != null) {
+          cost.addSample(toSecond(note.timeMs()), note.sample());
+        }
+      }
+    }
   }
 
   private void addGaps(int startS, int endS) {
@@ -319,6 +339,14 @@ public final class RangeReport {
     }
     for (HistoryNote.Traffic traffic : note.traffic()) {
       addRefusals(second, traffic);
+      if (traffic.countRefused() > 0) {
+        budget.chargeBytes(MAP_ENTRY_BYTES / 2);
+        gaps.addRefusal(traffic.match(), second);
+      }
+      if (traffic.readmitted() > 0 && second < finalEndS) {
+        budget.chargeBytes(MAP_ENTRY_BYTES / 2);
+        gaps.addReadmission(traffic.match(), second);
+      }
       if (traffic.simulatedLatencyMs() != null) {
         table.addCohort(
             traffic.match(),

@@ -16,6 +16,7 @@ public final class TrafficCounts {
   record Unobserved(long durationMs, long messageCount) {}
 
   private static final Unobserved FULLY_OBSERVED = new Unobserved(0, 0);
+  private static final Unobserved WHOLE_SECOND = new Unobserved(1000, 0);
   private static final MatchCounts NO_MESSAGES = new MatchCounts(0, 0, 0);
 
   /** One match's counters by second. Memory is allocated only for periods with traffic. */
@@ -31,7 +32,8 @@ public final class TrafficCounts {
     /** Refused messages that a retry saved, by the second of that. Only a history has them. */
     private final Map<Integer, MatchCounts> readmissionsBySecond = new HashMap<>();
 
-    private final Map<Integer, Unobserved> unobservedBySecond = new HashMap<>();
+    /** A shutdown leaves days of seconds unobserved, so these are paged too. */
+    private final Map<Integer, Unobserved[]> unobservedByPage = new HashMap<>();
 
     private Series(int durationS) {
       pages = new long[durationS / PAGE_S + 1][];
@@ -62,14 +64,17 @@ public final class TrafficCounts {
     /** The intervals of several producers overlap, so the longest one counts. */
     void addUnobserved(int second, long durationMs, long messageCount) {
       Unobserved previous = getUnobserved(second);
-      unobservedBySecond.put(
-          second,
+      Unobserved sum =
           new Unobserved(
-              Math.max(previous.durationMs, durationMs), previous.messageCount + messageCount));
+              Math.max(previous.durationMs, durationMs), previous.messageCount + messageCount);
+      Unobserved[] page =
+          unobservedByPage.computeIfAbsent(second / PAGE_S, index -> new Unobserved[PAGE_S]);
+      page[second % PAGE_S] = sum.equals(WHOLE_SECOND) ? WHOLE_SECOND : sum;
     }
 
     Unobserved getUnobserved(int second) {
-      return unobservedBySecond.getOrDefault(second, FULLY_OBSERVED);
+      Unobserved[] page = unobservedByPage.get(second / PAGE_S);
+      return page == null || page[second % PAGE_S] == null ? FULLY_OBSERVED : page[second % PAGE_S];
     }
 
     long getOffered(int second) {

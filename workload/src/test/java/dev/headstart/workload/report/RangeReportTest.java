@@ -40,6 +40,7 @@ class RangeReportTest implements HistorySource {
   private final List<HistoryNote> notes = new ArrayList<>();
   private final List<LatencyPage.Row> rows = new ArrayList<>();
   private long firstPosition;
+  private long firstLatencySecond;
   private long finalEndSecond = START_SECOND + DURATION_S + 10;
   private IntUnaryOperator ceilingBySecond = second -> 10_000;
   private IntFunction<List<String>> problemsBySecond = second -> List.of();
@@ -101,6 +102,18 @@ class RangeReportTest implements HistorySource {
 
     assertThat(report.totals().late()).isEqualTo(8 * 990);
     assertThat(report.listFailedWindows().get(0).cause()).doesNotContain("could not take");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DISK", "CEILING"})
+  void cannotJudgeASilenceFromARefusalToAReadmissionWithoutAnAge(Refusal.Reason reason)
+      throws IOException {
+    addSeconds(second -> true, RangeReportTest::countAroundGap);
+    addRefusal(30, reason, 100, 0);
+    addRefusal(38, reason, 0, 100);
+
+    assertThat(buildReport().matches())
+        .containsExactly(new MatchVerdict("m1", false, true, 120_000, 100, 119_900));
   }
 
   @Test
@@ -376,6 +389,54 @@ class RangeReportTest implements HistorySource {
     assertThat(buildReport().cost().hot()).isEqualTo(2 * DURATION_S);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 120", "0, 240"})
+  void billsAnOutageThatEndsADayLaterOnlyIfAWorkerOutlastedIt(
+      long coldStartCount, double expectedCost) throws IOException {
+    addSeconds(second -> second < 60, second -> second < 60 ? 1000 : 0);
+    addSample(86_400, CostStatus.of(120, 0, 0, 60), coldStartCount);
+
+    assertThat(buildReport().cost().hot()).isEqualTo(expectedCost);
+  }
+
+  @Test
+  void billsAnOutageOnceThatTheNextControllerAlsoEstimates() throws IOException {
+    addSeconds(second -> second < 30, second -> 0);
+    addSample(90, CostStatus.of(60, 0, 0, 0), 0);
+    for (int second = 91; second < DURATION_S; second++) {
+      addSample(
+          second,
+          CostStatus.of(2 * (second - 60), 0, 0, 0)
+              .plus(CostStatus.of(120, 0, 0, 0).markEstimated()),
+          0);
+    }
+
+    assertThat(buildReport().cost().hot()).isEqualTo(2 * DURATION_S);
+  }
+
+  @Test
+  void cannotJudgeAStallThatEmptiesOnlyTwoWholeSeconds() throws IOException {
+    addSeconds(
+        second -> second < 30 || second >= 32, second -> second < 30 || second >= 32 ? 1000 : 0);
+
+    assertThat(buildReport().matches().get(0).unknown()).isTrue();
+  }
+
+  @Test
+  void holdsThroughAControllerFailoverWithoutTraffic() throws IOException {
+    addSeconds(second -> second < 30 || second >= 32, second -> second < 10 ? 1000 : 0);
+
+    assertThat(buildReport().contractHeld()).isTrue();
+  }
+
+  @Test
+  void cannotJudgeSecondsWhoseLatenciesExpiredBeforeTheirNotes() throws IOException {
+    addSeconds(second -> true, second -> 1000);
+    firstLatencySecond = START_SECOND + 60;
+
+    assertThat(buildReport().matches().get(0).unknown()).isTrue();
+  }
+
   @Test
   void permitsRefusalsAboveALoweredCeiling() throws IOException {
     ceilingBySecond = second -> second < 60 ? 10_000 : 1000;
@@ -456,7 +517,9 @@ class RangeReportTest implements HistorySource {
     return new LatencyPage(
         rows.stream()
             .filter(row -> row.second() >= fromSecond && row.second() < nextSecond)
+            .filter(row -> row.second() >= firstLatencySecond)
             .toList(),
+        firstLatencySecond,
         nextSecond);
   }
 
@@ -467,35 +530,37 @@ class RangeReportTest implements HistorySource {
 
   /** Two hot workers can score 2,000/s, and the brokers cost one core. */
   private void addSeconds(IntPredicate hasSample, IntUnaryOperator messageCount) {
-    LoadStatus load = Json.decode("{\"capacity\": 2000}".getBytes(UTF_8), LoadStatus.class);
     for (int second = -1; second < DURATION_S; second++) {
-      long timeMs = (START_SECOND + second) * 1000;
-      CostStatus cost = CostStatus.of(2 * second, 0, 0, second);
       if (hasSample.test(second)) {
-        notes.add(
-            new HistoryNote(
-                timeMs,
-                0,
-                List.of(),
-                new HistoryNote.Sample(
-                    timeMs + 1000,
-                    "quiet",
-                    ceilingBySecond.applyAsInt(second),
-                    new ClusterStatus.Workers(2, 0, 0),
-                    load,
-                    cost.coreSeconds(),
-                    List.of(),
-                    cost,
-                    List.of(),
-                    0,
-                    List.of(),
-                    problemsBySecond.apply(second)),
-                List.of(),
-                List.of()));
+        addSample(second, CostStatus.of(2 * second, 0, 0, second), 0);
       }
       int count = messageCount.applyAsInt(second);
       rows.add(new LatencyPage.Row(START_SECOND + second, "m1", count, Map.of(100, count)));
     }
+  }
+
+  private void addSample(int second, CostStatus cost, long coldStartCount) {
+    long timeMs = (START_SECOND + second) * 1000;
+    notes.add(
+        new HistoryNote(
+            timeMs,
+            0,
+            List.of(),
+            new HistoryNote.Sample(
+                timeMs + 1000,
+                "quiet",
+                ceilingBySecond.applyAsInt(second),
+                new ClusterStatus.Workers(2, 0, 0),
+                Json.decode("{\"capacity\": 2000}".getBytes(UTF_8), LoadStatus.class),
+                cost.coreSeconds(),
+                List.of(),
+                cost,
+                List.of(),
+                coldStartCount,
+                List.of(),
+                problemsBySecond.apply(second)),
+            List.of(),
+            List.of()));
   }
 
   /** The messages of seconds 30 to 37 arrive in seconds 38 and 39. */

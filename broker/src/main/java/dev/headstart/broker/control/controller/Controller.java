@@ -61,6 +61,9 @@ public final class Controller {
   private @Nullable ControllerTerm term;
   private long lastDecisionMs;
 
+  /** The Unix time of the total that {@code cost} has adopted since the last decision, or 0. */
+  private long adoptedCostTimeMs;
+
   /** The start of the period in which this process has continuously received agent reports. */
   private long listeningSinceMs;
 
@@ -125,7 +128,10 @@ public final class Controller {
       return;
     }
     if (term == null) {
-      cost.setTotal(next.checkpoint().cost());
+      if (!next.checkpoint().equals(previous.checkpoint())) {
+        cost.setTotal(next.checkpoint().cost());
+        adoptedCostTimeMs = next.checkpoint().timeMs();
+      }
       return;
     }
     term.acceptCommit(next, nowMs);
@@ -167,7 +173,7 @@ public final class Controller {
     FleetView fleet =
         fleetTracker.createView(state.fleet(), agent -> isUsable(agent, nowMs), nowMs);
     PoolCounts pools = new PoolCounts(agents, state.fleet(), tiers);
-    cost.addInterval(pools, Math.min(elapsedMs, Autoscaler.MAX_DECISION_GAP_MS), nowMs);
+    billInterval(pools, elapsedMs, wallClockMs, nowMs);
     Decision decision =
         autoscaler.decide(createObservation(fleet, shards, wallClockMs, nowMs), nowMs);
     List<String> unhealthyIds = workerHealth.selectReplacements(fleet.workers(), nowMs);
@@ -193,6 +199,7 @@ public final class Controller {
               wallClockMs),
           fleet,
           unhealthyIds,
+          wallClockMs,
           nowMs);
     }
     acting.commander.pollAgents(nowMs);
@@ -210,6 +217,17 @@ public final class Controller {
             StatusCalculator.describeMatches(decision),
             StatusCalculator.describeEvents(state),
             StatusCalculator.describeSignals(state)));
+  }
+
+  /** A restart or a pause of this broker leaves a gap, unless another one has billed that time. */
+  private void billInterval(PoolCounts pools, long elapsedMs, long wallClockMs, long nowMs) {
+    long durationMs = Math.min(elapsedMs, Autoscaler.MAX_DECISION_GAP_MS);
+    long unbilledMs = adoptedCostTimeMs > 0 ? wallClockMs - adoptedCostTimeMs : elapsedMs;
+    adoptedCostTimeMs = 0;
+    if (unbilledMs > Autoscaler.MAX_DECISION_GAP_MS) {
+      cost.addGap(state.fleet().workers().keySet(), nowMs - unbilledMs, nowMs - durationMs);
+    }
+    cost.addInterval(pools, durationMs, nowMs);
   }
 
   /** The new autoscaler continues like a new controller: with the alerts and learned values. */
@@ -282,6 +300,7 @@ public final class Controller {
       ProposalBuilder proposal,
       FleetView fleet,
       List<String> unhealthyIds,
+      long wallClockMs,
       long nowMs) {
     proposal.addFailures(fleet.exitedIds(), "the workers exited or failed to start");
     proposal.addFailures(unhealthyIds, "the workers are unresponsive, failing or too slow");
@@ -300,7 +319,10 @@ public final class Controller {
           proposal.buildProposal(
               state.version(),
               new ControllerCheckpoint(
-                  autoscaler.getState(nowMs), cost.getTotal(), eventCursor.getHandledCount())));
+                  autoscaler.getState(nowMs),
+                  cost.getTotal(),
+                  eventCursor.getHandledCount(),
+                  wallClockMs)));
     }
   }
 }

@@ -122,7 +122,7 @@ public final class SeriesLog {
             () -> rows.size() >= MAX_LATENCY_PAGE_ROWS,
             (second, match, section) ->
                 rows.add(LatencyBuckets.readFrom(section).toRow(second, match)));
-    return new LatencyPage(rows, nextSecond);
+    return new LatencyPage(rows, log.getFirstOffset(), nextSecond);
   }
 
   /** Loads the result of {@link #encode}, which is empty in a checkpoint without series. */

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ControllerTest {
   private static final ControlEntry GOAL =
@@ -448,9 +447,6 @@ class ControllerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new controller continues from the committed cost",
-      withExceptions = AssertionError.class)
   void billsTheWorkersThatRanWhileEveryBrokerWasDown() {
     buildReserve();
     double expectedCoreSeconds = harness.update.cost().hot() + 60 * harness.update.workers().hot();
@@ -461,6 +457,32 @@ class ControllerTest {
     harness.advanceTime(5000);
 
     assertThat(harness.update.cost().hot()).isGreaterThanOrEqualTo(expectedCoreSeconds);
+    assertThat(harness.update.cost().hot())
+        .isLessThanOrEqualTo(expectedCoreSeconds + 6 * harness.update.workers().hot());
+  }
+
+  @Test
+  void billsTheWorkersThatRanWhileEveryBrokerWasPaused() {
+    buildReserve();
+    double expectedCoreSeconds = harness.update.cost().hot() + 60 * harness.update.workers().hot();
+
+    harness.nowMs += 59_750;
+    harness.advanceTime(250);
+
+    assertThat(harness.update.cost().hot()).isEqualTo(expectedCoreSeconds);
+  }
+
+  @Test
+  void billsNothingForAShutdownThatNoWorkerOutlasted() {
+    buildReserve();
+    harness.reportingAgents.forEach(harness::exitWorkers);
+
+    harness.nowMs += 3_600_000;
+    harness.replaceWithStandby();
+    harness.electController();
+    harness.advanceTime(5000);
+
+    assertThat(harness.update.cost().estimated()).isZero();
   }
 
   /** With both flags set, readiness does not compare the capacity with the ceiling. */

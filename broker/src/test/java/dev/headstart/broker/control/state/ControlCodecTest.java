@@ -90,6 +90,7 @@ class ControlCodecTest {
             0,
             0),
         CostStatus.ZERO,
+        0,
         0);
   }
 }

@@ -107,8 +107,10 @@ class SeriesLogTest {
     assertThat(replica.getState().getOffsets().earliest()).isEqualTo(20);
     assertThat(series.readPage(query).rows()).hasSize(1);
     assertThat(series.listMatches("", 10).names()).containsExactly("m0", "m1");
+    assertThat(series.readLatencies(0).firstSecond()).isZero();
 
     applyEntry(DAY_MS, 0, 0, new Random(1));
+    assertThat(series.readLatencies(0).firstSecond()).isEqualTo(receivedTimesMs.get(0) / 1000 + 1);
     assertThat(series.readPage(query))
         .isEqualTo(new SeriesPage(receivedTimesMs.get(0) / 1000 + 1, timeMs / 1000, List.of()));
     assertThat(series.listMatches("", 10).names()).isEmpty();
