@@ -23,6 +23,7 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup is a copy of the log, and a restore applies it to an empty shard a minute later. */
 class RestoredPositionTest {
@@ -62,6 +63,27 @@ class RestoredPositionTest {
             position ->
                 assertThat(checkPosition(position).resumeOffset())
                     .isEqualTo(Math.min(20, position.offset())));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A position has only the latest restart marks",
+      withExceptions = AssertionError.class)
+  void findsWhereANewerBackupDiffersAfterManyRestarts() throws IOException {
+    restoreBackup(List.of());
+    List<LogEntry> older = saveBatches(2);
+    List<LogEntry> newer = saveBatches(9);
+    restoreBackup(older);
+    for (int restartCount = 0; restartCount < RestartMark.MAX_COUNT; restartCount++) {
+      saveBatches(1);
+      restoreBackup(log);
+    }
+    saveBatches(1);
+    List<ShardPosition> positions = listPositions();
+
+    restoreBackup(newer);
+
+    assertThat(checkPosition(positions.get(positions.size() - 1)).resumeOffset()).isEqualTo(20);
   }
 
   @Test
