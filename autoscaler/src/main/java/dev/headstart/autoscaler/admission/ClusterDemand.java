@@ -32,6 +32,12 @@ final class ClusterDemand {
   /** The limit's worth of this many seconds is the largest batch of a quiet match. */
   private static final double MAX_UNTRACKED_BATCH_SECONDS = 0.05;
 
+  /** The first messages of the matches that appeared in this period count as untracked traffic. */
+  private static final double UNTRACKED_WINDOW_MS = 1000;
+
+  /** A younger match has no baseline that could show it to be steady. */
+  private static final double MIN_STEADY_AGE_MS = 10_000;
+
   private static final double MIN_TRACKED_RATE = 0.01;
   private static final int MAX_MATCH_COUNT = 4 * TrafficSampler.MAX_MATCH_COUNT;
 
@@ -74,6 +80,16 @@ final class ClusterDemand {
     final MovingAverage rate = new MovingAverage(RATE_WINDOW_MS);
     final MovingAverage localRate = new MovingAverage(RATE_WINDOW_MS);
     final MovingAverage baselineRate = new MovingAverage(BASELINE_WINDOW_MS);
+    final double firstIntervalCount;
+
+    MatchDemand(double firstIntervalCount) {
+      this.firstIntervalCount = firstIntervalCount;
+    }
+
+    /** Returns the time for which the match has been tracked, up to the baseline's window. */
+    double getAgeMs() {
+      return baselineRate.getWeight();
+    }
   }
 
   private final Map<String, ReceivedReport> peerReports = new TreeMap<>();
@@ -109,12 +125,13 @@ final class ClusterDemand {
     addRates(report, localRates);
     Map<String, Double> rates = new HashMap<>(localRates);
     peerReports.values().forEach(peer -> addRates(peer.report(), rates));
-    for (String match : rates.keySet()) {
-      if (matches.size() < MAX_MATCH_COUNT) {
-        matches.computeIfAbsent(match, unused -> new MatchDemand());
-      }
-    }
     double durationMs = (double) report.durationMs();
+    rates.forEach(
+        (match, rate) -> {
+          if (matches.size() < MAX_MATCH_COUNT) {
+            matches.computeIfAbsent(match, unused -> new MatchDemand(rate * durationMs / 1000));
+          }
+        });
     matches.forEach(
         (match, demand) -> {
           demand.rate.addValue(rates.getOrDefault(match, 0.0), durationMs);
@@ -176,7 +193,8 @@ final class ClusterDemand {
   }
 
   /**
-   * Divides {@code limit} messages per second among the matches: steady ones, then smallest first.
+   * Divides {@code limit} messages per second among the matches: steady ones, then new ones, then
+   * bursting ones, each smallest first.
    */
   Allocation allocateLimit(double limit) {
     // The matches below this rate cannot cause an overload together, however much they vary.
@@ -189,6 +207,10 @@ final class ClusterDemand {
     ascending.sort(
         Map.Entry.comparingByValue(
             Comparator.comparing(isBursting::test)
+                .thenComparing(
+                    demand ->
+                        demand.getAgeMs() < MIN_STEADY_AGE_MS
+                            && demand.rate.getMean() > negligibleRate)
                 .thenComparingDouble(demand -> demand.rate.getMean())));
     Set<String> limited = new HashSet<>();
     Set<String> spared = new HashSet<>();
@@ -214,17 +236,21 @@ final class ClusterDemand {
       }
     }
     double localShare = limitedRate > 0 ? localLimitedRate / limitedRate : 1.0 / getBrokerCount();
-    // A burst can hide among untracked matches only if there are too many to track.
+    double maxUntrackedCount = MAX_UNTRACKED_BATCH_SECONDS * limit;
+    double untrackedCount =
+        matches.values().stream()
+            .filter(demand -> demand.getAgeMs() <= UNTRACKED_WINDOW_MS)
+            .mapToDouble(demand -> Math.min(demand.firstIntervalCount, maxUntrackedCount))
+            .sum();
+    // A burst can hide among untracked matches if many appear, or there are too many to track.
     boolean mayHideBurst =
-        matches.size() >= MAX_MATCH_COUNT
+        untrackedCount > 2 * maxUntrackedCount
+            || matches.size() >= MAX_MATCH_COUNT
             || (limited.contains(TrafficSampler.OVERFLOW_MATCH)
                 && requireNonNull(matches.get(TrafficSampler.OVERFLOW_MATCH)).rate.getMean()
                     > (1 - MAX_SPARED_SHARE) * limit);
     return new Allocation(
-        spared,
-        limited,
-        mayHideBurst ? 0 : MAX_UNTRACKED_BATCH_SECONDS * limit,
-        (limit - sparedRate) * localShare);
+        spared, limited, mayHideBurst ? 0 : maxUntrackedCount, (limit - sparedRate) * localShare);
   }
 
   private List<ReceivedReport> listReceivedReports() {

@@ -50,11 +50,15 @@ class AdmissionGateTest {
     }
 
     void offerLoad(int seconds, List<Source> sources) {
+      offerLoadForMs(seconds * 1000L, sources);
+    }
+
+    void offerLoadForMs(long durationMs, List<Source> sources) {
       for (Source source : sources) {
         source.admittedCount = 0;
         source.refusedCount = 0;
       }
-      for (long endMs = nowMs + seconds * 1000L; nowMs < endMs; ) {
+      for (long endMs = nowMs + durationMs; nowMs < endMs; ) {
         nowMs += 10;
         for (Source source : sources) {
           for (source.dueCount += source.rate / 100;
@@ -402,6 +406,27 @@ class AdmissionGateTest {
     cluster.offerLoad(30, List.of(steady, new Source(1, "burst", 0.48 * CEILING)));
 
     assertThat(steady.refusedCount).isZero();
+  }
+
+  @Test
+  void sparesASteadyMatchWhileEachBatchOfABackfillHasANewMatch() {
+    Cluster cluster = new Cluster(3);
+    Source steady = new Source(0, "steady", 0.6 * CEILING);
+    cluster.offerLoad(20, List.of(steady));
+
+    int batchSize = (int) (0.04 * CEILING);
+    double admittedCount = 0;
+    for (int second = 0; second < 30; second++) {
+      for (int index = 0; index < 20; index++) {
+        Map<String, Integer> batch = Map.of("old " + second + " " + index, batchSize);
+        admittedCount +=
+            cluster.gates.get(index % 3).admit(batch, cluster.nowMs).isEmpty() ? batchSize : 0;
+        cluster.offerLoadForMs(50, List.of(steady));
+        assertThat(steady.refusedCount).isZero();
+      }
+    }
+
+    assertThat(admittedCount).isGreaterThan(0.95 * 30 * 0.4 * CEILING);
   }
 
   @Test
