@@ -49,6 +49,7 @@ public final class AdmissionGate {
   private final CapacityModel capacity;
   private final BacklogModel backlog;
   private final QueueBudget budget;
+  private final SlowdownPacer pacer;
   private ClusterDemand.@Nullable Allocation capacityAllocation;
   private Map<String, Double> offeredCounts = new HashMap<>();
   private double admittedCount;
@@ -78,6 +79,7 @@ public final class AdmissionGate {
     capacity = new CapacityModel(workerRate);
     backlog = new BacklogModel(nowMs);
     budget = new QueueBudget(config.deadline().toMillis());
+    pacer = new SlowdownPacer(config.deadline().toMillis());
     intervalStartMs = nowMs;
     lastPartMs = nowMs;
   }
@@ -269,6 +271,7 @@ public final class AdmissionGate {
         reports.stream().map(AdmissionReport::pipeline).toList(),
         demand.getBacklogCount(),
         capacity.getCapacity());
+    pacer.addInterval(report, budget, nowMs);
     boolean overloaded =
         demand.getOfferedRate() > OVERLOAD_OF_CEILING * limiter.getCeiling()
             || reports.stream()
@@ -317,6 +320,8 @@ public final class AdmissionGate {
         overloadMs > config.burstAllowance().toMillis() ? OVERLOAD_WAIT_MULTIPLIER : 1;
     if (capacityAllocation.sparesBatch(countsByMatch)) {
       multiplier = SPARED_WAIT_MULTIPLIER;
+    } else if (pacer.refusesBatch(nowMs)) {
+      return true;
     }
     long budgetMs = Math.round(multiplier * budget.getCurrentMaxBacklogMs());
     double scoredCount =
@@ -368,6 +373,7 @@ public final class AdmissionGate {
     admittedCount += messageCount;
     unannouncedCount += messageCount;
     schedule.addLocalMessages(messageCount, nowMs);
+    pacer.debitMessages(messageCount);
     backlog.addMessages(messageCount, nowMs);
   }
 

@@ -92,9 +92,18 @@ final class QueueBudget {
     }
   }
 
+  boolean isSlow() {
+    return remainingSlowIntervalCount > 0;
+  }
+
+  /** Returns the latest time to save and to score, less the wait behind the backlog. */
+  double getCurrentOverheadMs() {
+    return currentOverheadMs;
+  }
+
   /** Like {@link #getMaxBacklogMs}, but down to 0 while the pipeline is slow. */
   long getCurrentMaxBacklogMs() {
-    if (remainingSlowIntervalCount == 0) {
+    if (!isSlow()) {
       return getMaxBacklogMs();
     }
     // Latency rises for a while after the last admission, so refusals start well before the
