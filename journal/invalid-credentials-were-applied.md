@@ -16,6 +16,11 @@ An invalid token file lost its entry, and a certificate was checked only against
 An invalid token file keeps its previous rights while it still holds the token. A changed certificate must be within its dates, and a broker's must
 verify against `ca.pem`.
 
+## Attempts that failed
+
+At first an invalid file kept all its previous rights. A review saw that removing a token's last match then revoked nothing. Only the matches that the
+file still lists remain (`AccessControlTest.revokesATokenWhoseLastMatchIsRemoved`).
+
 ## Test
 
 `AccessControlTest.ignoresAnInvalidEditUnlessItRemovesTheToken` and `CredentialsGeneratorTest.checkRejectsAnExpiredCertificateAndAnotherAuthoritys`.

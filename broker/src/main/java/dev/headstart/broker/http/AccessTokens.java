@@ -1,6 +1,5 @@
 package dev.headstart.broker.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.InvalidInputException;
@@ -21,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -71,7 +71,7 @@ final class AccessTokens {
 
   /**
    * Returns the directory's present tokens. No file can block the revocation of another: an invalid
-   * or unreadable one keeps its previous rights, unless it no longer holds its token.
+   * or unreadable one keeps those of its previous rights that it has not removed.
    */
   AccessTokens reloadFiles(Credentials credentials) {
     AccessTokens table = new AccessTokens();
@@ -83,8 +83,8 @@ final class AccessTokens {
         } catch (InvalidInputException e) {
           table.failures.add(e);
           Entry previous = entriesByFile.get(file);
-          if (previous != null && mayHoldToken(file, previous)) {
-            table.addEntry(file, previous);
+          if (previous != null) {
+            findRemainingEntry(file, previous).ifPresent(entry -> table.addEntry(file, entry));
           }
         }
       }
@@ -94,14 +94,26 @@ final class AccessTokens {
     return table;
   }
 
-  private static boolean mayHoldToken(Path file, Entry entry) {
+  /** Returns the part of {@code previous} that an invalid or unreadable file has not removed. */
+  private static Optional<Entry> findRemainingEntry(Path file, Entry previous) {
+    String text;
     try {
-      // A token is ASCII, whatever the encoding of the other lines.
-      return Arrays.stream(Files.readString(file, ISO_8859_1).split("[^!-~]+"))
-          .anyMatch(word -> computeDigest(word).equals(entry.digest()));
+      text = new String(Files.readAllBytes(file), UTF_8);
     } catch (IOException e) {
-      return !(e instanceof NoSuchFileException);
+      return e instanceof NoSuchFileException ? Optional.empty() : Optional.of(previous);
     }
+    // A token is ASCII, whatever the encoding of the other lines.
+    boolean hasToken =
+        Arrays.stream(text.split("[^!-~]+"))
+            .anyMatch(word -> computeDigest(word).equals(previous.digest()));
+    Set<String> matches =
+        text.lines()
+            .map(line -> Identifiers.normalize(line.strip()))
+            .filter(previous.grant().matches()::contains)
+            .collect(Collectors.toSet());
+    return hasToken && matches.isEmpty() == previous.grant().matches().isEmpty()
+        ? Optional.of(new Entry(previous.digest(), new Grant(previous.grant().role(), matches)))
+        : Optional.empty();
   }
 
   /** Throws if a file was invalid or unreadable. */

@@ -86,6 +86,16 @@ class AccessControlTest {
   }
 
   @Test
+  void revokesATokenWhoseLastMatchIsRemoved() throws Exception {
+    BooleanSupplier isPermitted =
+        createControl().checkAccess(AccessRole.SERIES, "m1", null, "series-a-0123456789");
+    assertThat(isPermitted.getAsBoolean()).isTrue();
+    Files.writeString(directory.resolve("series-a.token"), "series-a-0123456789\n");
+
+    TestServer.waitUntil(() -> !isPermitted.getAsBoolean());
+  }
+
+  @Test
   void revokesATokenAlthoughAnotherFileIsInvalid() throws Exception {
     BooleanSupplier isPermitted =
         createControl().checkAccess(AccessRole.SERIES, "m1", null, "series-a-0123456789");
