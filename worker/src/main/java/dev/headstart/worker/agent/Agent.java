@@ -79,7 +79,7 @@ public final class Agent implements AutoCloseable {
             report -> brokers.broadcastMessage(AgentMessages.AGENT_REPORT, Json.encode(report)),
             this::recordEvent);
     AgentHandlers.registerHandlers(brokers, events, core);
-    events.start("agent", CYCLE_INTERVAL_MS, this::runCycle);
+    events.start("agent", CYCLE_INTERVAL_MS, nowMs -> runCycle(brokers, nowMs));
     resources.add(() -> stopWorkers(driver));
     brokers.start(config.cluster().brokers());
     LOG.info(
@@ -122,7 +122,10 @@ public final class Agent implements AutoCloseable {
     return new CommandProvider(provisioner);
   }
 
-  private void runCycle(long nowMs) {
+  private void runCycle(BrokerLinks brokers, long nowMs) {
+    if (!brokers.hasResponsiveMajority()) {
+      core.onBrokersUnreachable(nowMs);
+    }
     core.runCycle(nowMs);
     history.flush();
   }

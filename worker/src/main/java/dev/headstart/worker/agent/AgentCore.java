@@ -41,6 +41,7 @@ public final class AgentCore {
   private final Consumer<AgentReport> allBrokers;
   private final Consumer<AgentEvent> history;
   private final InventoryPoller inventory;
+  private final Set<String> initialIds;
   private final AgentHealth health = new AgentHealth();
   private final Map<String, ManagedWorker> workers = new LinkedHashMap<>();
   private Consumer<AgentReport> controller = report -> {};
@@ -59,6 +60,7 @@ public final class AgentCore {
   private boolean ownershipUnknown;
 
   private long orphanHoldEndMs;
+  private long isolationEndMs = Long.MIN_VALUE;
   private long lastRefusalMs = Long.MIN_VALUE;
   private boolean started;
 
@@ -77,7 +79,8 @@ public final class AgentCore {
     this.allBrokers = allBrokers;
     this.history = history;
     this.inventory = new InventoryPoller(driver);
-    this.orphanIds = driver.getInitialWorkerIds();
+    this.initialIds = driver.getInitialWorkerIds();
+    this.orphanIds = initialIds;
     this.ownershipUnknown = fenceStore.getFence().epoch() == 0;
   }
 
@@ -127,6 +130,11 @@ public final class AgentCore {
     ownershipUnknown |= nowMs > lastRefusalMs + REFUSAL_TIMEOUT_MS;
     lastRefusalMs = nowMs;
     orphanHoldEndMs = nowMs + REFUSAL_TIMEOUT_MS;
+  }
+
+  /** Records that most brokers are unreachable, and so could not refuse this agent. */
+  void onBrokersUnreachable(long nowMs) {
+    isolationEndMs = nowMs + REFUSAL_TIMEOUT_MS;
   }
 
   public void onWorkerStatus(String workerId, WorkerStatus status, long nowMs) {
@@ -252,11 +260,14 @@ public final class AgentCore {
 
   /**
    * Orphans may be the workers of another agent with this id. So a new or refused agent waits for a
-   * command, and any agent waits for a refusal after its start or a pause.
+   * command, and any agent waits for a refusal after its start or a pause. An isolated agent may
+   * have a successor, so it terminates only the instances that existed at its start.
    */
   private void terminateOrphans(long nowMs) {
     if (!ownershipUnknown && nowMs >= orphanHoldEndMs) {
-      orphanIds.forEach(workerId -> addWorker(workerId).terminate("orphan", nowMs));
+      orphanIds.stream()
+          .filter(workerId -> nowMs >= isolationEndMs || initialIds.contains(workerId))
+          .forEach(workerId -> addWorker(workerId).terminate("orphan", nowMs));
       orphanIds = Set.of();
     }
   }

@@ -215,6 +215,10 @@ public final class BrokerLinks implements AutoCloseable {
     return !getConnections().isEmpty();
   }
 
+  public boolean hasResponsiveMajority() {
+    return 2 * getConnections().size() > getBrokers().size();
+  }
+
   @Override
   public void close() {
     dialer.close();

@@ -499,6 +499,21 @@ class AgentCoreTest implements FenceStore {
     assertThat(driver.calls).containsExactly("terminate w0");
   }
 
+  @Test
+  void isolatedAgentTerminatesOnlyTheOrphansThatExistedAtItsStart() {
+    startCloudWorkers(HOT);
+    core = createCore(null);
+    driver.workers.put("successor", new WorkerDirective(0, false));
+    for (int second = 0; second < 60; second++) {
+      core.onBrokersUnreachable(nowMs);
+      advanceTime(1000);
+    }
+    assertThat(driver.calls).containsExactly("terminate w0");
+
+    advanceTime(InventoryPoller.INTERVAL_MS + 3000);
+    assertThat(driver.calls).containsExactly("terminate w0", "terminate successor");
+  }
+
   @Override
   public Fence getFence() {
     return fence;
