@@ -13,3 +13,4 @@ opens warnings. No stored format changes.
 **Tests.** `ControllerTest.successorCancelsAGoalThatItsPredecessorHandled`. `FailoverEquivalenceTest` compares 30 seeded nights with and without a failover
 at a random second: alerts and cold starts are equal within 3 s, and the hot pool within 2 of 63 workers. Two bounds had to be wider, because the rate history
 is not stored: a successor does not shrink for 15 s, and in the six minutes after the traffic begins the bound is 9 workers, mostly for a provisional volatility that it inherits.
+A review found a deficit above 2 workers only in the first 45 s of traffic (1 of 120 seeds), so the lower bound is wide only then.

@@ -9,6 +9,7 @@ import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControllerCheckpoint;
 import dev.headstart.broker.control.state.FleetChange;
 import dev.headstart.core.Json;
+import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.ScalingDecision;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -72,13 +73,12 @@ final class ProposalBuilder {
   }
 
   /**
-   * Releases unavailable workers once the fleet is complete without them, and silent ones also if
-   * their replacements need their slots. A failing call counts against a worker only if another one
-   * has become hot since.
+   * Releases unavailable workers once the fleet is complete without them. Silent ones may be
+   * healthy, so until then only as many are released as their replacements need slots. A failing
+   * call counts against a worker only if another one has become hot since.
    */
   void addLostWorkers(FleetView fleet, int maxWorkers) {
     boolean replaced = isFleetComplete(fleet, maxWorkers) && fleet.uncertainCount() == 0;
-    boolean slotsNeeded = fleet.countFreeSlots() == 0 && FleetView.isLaunchLimited(decision);
     long lastActivationMs =
         fleet.workers().stream()
             .filter(worker -> worker.state() == PoolState.HOT)
@@ -87,14 +87,28 @@ final class ProposalBuilder {
             .orElse(Long.MIN_VALUE);
     addFailures(
         fleet.lostWorkers().stream()
-            .filter(
-                worker ->
-                    worker.silent()
-                        ? replaced || slotsNeeded
-                        : replaced && lastActivationMs > worker.sinceMs())
+            .filter(worker -> worker.silent() || (replaced && lastActivationMs > worker.sinceMs()))
+            .limit(replaced ? Long.MAX_VALUE : countMissingSlots(fleet, maxWorkers))
             .map(FleetView.LostWorker::id)
             .toList(),
         "the workers are silent or cannot be resumed");
+  }
+
+  /** Returns how many slots of lost workers the target needs, beyond those already released. */
+  private long countMissingSlots(FleetView fleet, int maxWorkers) {
+    if (fleet.countFreeSlots() > 0 || !FleetView.isLaunchLimited(decision)) {
+      return 0;
+    }
+    // The workers' rates differ, so the planner may need more than the mean rate suggests.
+    int targetCount =
+        Math.min(maxWorkers, Math.max(countTargetWorkers(), fleet.workers().size() + 1));
+    long slotCount = fleet.agents().stream().mapToLong(AgentReport::slots).sum();
+    return Math.max(0, (long) targetCount + fleet.lostWorkers().size() - slotCount);
+  }
+
+  private int countTargetWorkers() {
+    return (int)
+        Math.ceil(decision.inputs().targetTotalCapacity() / decision.inputs().workerRate());
   }
 
   private boolean isFleetComplete(FleetView fleet, int maxWorkers) {
@@ -134,12 +148,7 @@ final class ProposalBuilder {
       return;
     }
     LaunchPlacement placement = placements.get();
-    int targetCount =
-        (int)
-            Math.min(
-                fleet.existingCount(),
-                Math.ceil(
-                    decision.inputs().targetTotalCapacity() / decision.inputs().workerRate()));
+    int targetCount = Math.min(fleet.existingCount(), countTargetWorkers());
     change
         .launchAgentIds()
         .addAll(

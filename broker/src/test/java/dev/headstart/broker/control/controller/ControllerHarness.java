@@ -13,6 +13,7 @@ import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.control.WorkerTarget;
@@ -49,10 +50,12 @@ final class ControllerHarness implements ControllerOutput {
   boolean committing = true;
   boolean producersDelayed;
   boolean workersRemote;
+  boolean launchesPending;
   double offeredPerInterval = 250;
   long wallClockOffsetMs;
   long nowMs;
   private final HeadstartConfig config;
+  private final Set<String> startedWorkers = new HashSet<>();
   private long epoch;
   private long logIndex;
 
@@ -134,6 +137,14 @@ final class ControllerHarness implements ControllerOutput {
     update = published;
   }
 
+  private WorkerState advanceWorker(WorkerIntent intent) {
+    if (launchesPending && !startedWorkers.contains(intent.workerId())) {
+      return WorkerState.STARTING;
+    }
+    startedWorkers.add(intent.workerId());
+    return intent.target() == WorkerTarget.HOT ? WorkerState.HOT : WorkerState.WARM;
+  }
+
   private void sendAgentReport(String agentId) {
     AgentCommand command =
         commands.getOrDefault(
@@ -145,7 +156,7 @@ final class ControllerHarness implements ControllerOutput {
                 intent ->
                     new WorkerReport(
                         intent.workerId(),
-                        intent.target() == WorkerTarget.HOT ? WorkerState.HOT : WorkerState.WARM,
+                        advanceWorker(intent),
                         true,
                         unavailableWorkers.contains(intent.workerId())))
             .toList();

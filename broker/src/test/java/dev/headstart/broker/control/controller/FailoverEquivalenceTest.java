@@ -41,6 +41,9 @@ class FailoverEquivalenceTest {
   /** The first 45 s of traffic give a provisional volatility, which a successor keeps for 325 s. */
   private static final int STEP_MEMORY_S = 370;
 
+  /** Only a successor that takes over during the step itself has too few hot workers. */
+  private static final int STEP_DURATION_S = 45;
+
   private record Sample(boolean alerted, int hotCount, long coldStarts, int trafficAgeS) {}
 
   static IntStream listSeeds() {
@@ -64,21 +67,23 @@ class FailoverEquivalenceTest {
           .as(description)
           .extracting(Sample::coldStarts)
           .contains(sample.coldStarts());
-      int tolerance =
-          sample.trafficAgeS() >= 0 && sample.trafficAgeS() < STEP_MEMORY_S
-              ? MAX_HOT_DIFFERENCE_AFTER_STEP
-              : MAX_HOT_DIFFERENCE;
       IntSummaryStatistics hotCounts =
           nearby.stream().mapToInt(Sample::hotCount).summaryStatistics();
       assertThat(sample.hotCount())
           .as(description)
-          .isGreaterThanOrEqualTo(hotCounts.getMin() - tolerance);
+          .isGreaterThanOrEqualTo(hotCounts.getMin() - getTolerance(sample, STEP_DURATION_S));
       if (second >= failoverS + MAX_HOLD_S) {
         assertThat(sample.hotCount())
             .as(description)
-            .isLessThanOrEqualTo(hotCounts.getMax() + tolerance);
+            .isLessThanOrEqualTo(hotCounts.getMax() + getTolerance(sample, STEP_MEMORY_S));
       }
     }
+  }
+
+  private static int getTolerance(Sample sample, int stepEffectS) {
+    return sample.trafficAgeS() >= 0 && sample.trafficAgeS() < stepEffectS
+        ? MAX_HOT_DIFFERENCE_AFTER_STEP
+        : MAX_HOT_DIFFERENCE;
   }
 
   private static List<Sample> runNight(int seed, int failoverS) {
