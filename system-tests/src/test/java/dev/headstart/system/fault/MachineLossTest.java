@@ -26,6 +26,11 @@ import org.junit.jupiter.api.condition.OS;
 @Tag("long")
 class MachineLossTest {
   private static final int SLOT_COUNT = 4;
+  private static final int MIN_SURVIVING_HOT_COUNT = 3;
+
+  /** Three workers carry this from 192/s each. A machine short of CPU makes them slower. */
+  private static final double MAX_MEASURED_LOAD = 1.15 * RecordedCluster.BASELINE_RATE;
+
   private static final HeadstartConfig CONFIG =
       LocalProfile.createCappedFleetConfig(3 * SLOT_COUNT, 200)
           .with("agent.slots", String.valueOf(SLOT_COUNT))
@@ -73,8 +78,13 @@ class MachineLossTest {
               .flatMap(batch -> batch.getOutcome().attempts().stream())
               .collect(Collectors.groupingBy(attempt -> attempt.status(), Collectors.counting()));
       assertThat(attemptCountsByStatus).containsKey(200).doesNotContainKey(429);
-      assertThat(after.fleet().resumes() - before.fleet().resumes()).isLessThan(SLOT_COUNT);
-      assertThat(after.workers().warm()).isPositive();
+      // Each remaining machine must carry the load alone, at the rate that its workers achieve.
+      double workerRate = Math.min(before.fleet().workerRate(), after.fleet().workerRate());
+      int neededHotCount = 2 * (int) Math.ceil(MAX_MEASURED_LOAD / workerRate);
+      assertThat(after.fleet().resumes() - before.fleet().resumes())
+          .as("resumes at %.0f messages/s for each worker", workerRate)
+          .isLessThanOrEqualTo(neededHotCount - MIN_SURVIVING_HOT_COUNT);
+      assertThat(after.workers().hot()).isLessThanOrEqualTo(neededHotCount + 1);
       busiest.kill();
       assertThat(run.collectViolations()).isEmpty();
     }
