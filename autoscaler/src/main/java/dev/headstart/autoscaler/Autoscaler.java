@@ -156,6 +156,7 @@ public final class Autoscaler {
         forecast.phase(),
         target.reason(),
         inputs,
+        target.minHotWorkers(),
         limits,
         forecast.matches(),
         pending.outlook(),

@@ -12,6 +12,7 @@ import java.util.List;
  *
  * @param actions changes to the fleet; usually empty
  * @param reason what determines the hot capacity
+ * @param minHotWorkers the larger of {@code min_workers} and the pin
  * @param limits names of the limits that constrained the decision
  * @param outlook advice for every broker's admission gate
  * @param idle whether the reserve is reduced because there is no traffic, event or fixture
@@ -22,6 +23,7 @@ public record Decision(
     Phase phase,
     String reason,
     DecisionInputs inputs,
+    int minHotWorkers,
     List<String> limits,
     List<MatchForecast> matches,
     CapacityOutlook outlook,

@@ -100,8 +100,8 @@ final class ProposalBuilder {
       return 0;
     }
     // The workers' rates differ, so the planner may need more than the mean rate suggests.
-    int targetCount =
-        Math.min(maxWorkers, Math.max(countTargetWorkers(), fleet.workers().size() + 1));
+    int neededCount = Math.max(countTargetWorkers(), fleet.workers().size() + 1);
+    int targetCount = Math.min(maxWorkers, Math.max(decision.minHotWorkers(), neededCount));
     long slotCount = fleet.agents().stream().mapToLong(AgentReport::slots).sum();
     return Math.max(0, (long) targetCount + fleet.lostWorkers().size() - slotCount);
   }

@@ -12,11 +12,21 @@ class SilentWorkerReleaseTest {
   private static final int WORKER_COUNT = 6;
 
   @ParameterizedTest
-  @CsvSource({"7, 6", "10, 6", "10, 3", "11, 5"})
-  void releasesOnlyAsManyAsTheReplacementsNeedSlots(int slotCount, int firstSilentCount) {
+  @CsvSource({
+    "7, 6, 10k/s, 2",
+    "10, 6, 10k/s, 2",
+    "10, 3, 10k/s, 2",
+    "11, 5, 10k/s, 2",
+    "7, 6, 500/s, 6"
+  })
+  void releasesOnlyAsManyAsTheReplacementsNeedSlots(
+      int slotCount, int firstSilentCount, String ceiling, String minWorkers) {
     ControllerHarness harness =
         new ControllerHarness(
-            ControllerHarness.CONFIG.with("autoscaler.max_workers", String.valueOf(WORKER_COUNT)));
+            ControllerHarness.CONFIG
+                .with("autoscaler.max_workers", String.valueOf(WORKER_COUNT))
+                .with("autoscaler.min_workers", minWorkers)
+                .with("admission.ceiling", ceiling));
     harness.workersRemote = true;
     harness.reportingAgents.retainAll(Set.of("a"));
     harness.slotCounts.put("a", slotCount);
@@ -30,7 +40,12 @@ class SilentWorkerReleaseTest {
     harness.unavailableWorkers.addAll(silentIds.subList(0, firstSilentCount));
     harness.advanceTime(1000);
     harness.unavailableWorkers.addAll(silentIds);
-    harness.advanceTime(FleetTracker.REPLACEMENT_DELAY_MS + 10_000);
+    harness.advanceTime(FleetTracker.REPLACEMENT_DELAY_MS + 750);
+    assertThat(harness.state.fleet().workers().keySet())
+        .filteredOn(silentIds::contains)
+        .hasSize(slotCount - WORKER_COUNT);
+
+    harness.advanceTime(10_000);
     assertThat(harness.state.fleet().workers().keySet())
         .hasSize(slotCount)
         .filteredOn(silentIds::contains)
