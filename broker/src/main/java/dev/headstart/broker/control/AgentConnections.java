@@ -44,7 +44,8 @@ final class AgentConnections {
     }
     if (current != null
         && current.report().incarnation() != report.incarnation()
-        && current.isLive(nowMs)) {
+        && current.isLive(nowMs)
+        && !hasLaterFence(report, current.report())) {
       lastConflict = new Conflict(report.agentId(), nowMs);
       if (connection.isWritable()) {
         connection.send(AgentMessages.AGENT_REFUSAL, new byte[0]);
@@ -53,6 +54,12 @@ final class AgentConnections {
     }
     sessions.put(report.agentId(), new Session(connection, report, nowMs));
     return true;
+  }
+
+  /** Of two agents with one id, every broker must choose the one that a controller used last. */
+  private static boolean hasLaterFence(AgentReport report, AgentReport other) {
+    return report.epoch() > other.epoch()
+        || (report.epoch() == other.epoch() && report.position().isAfter(other.position()));
   }
 
   void sendCommand(String agentId, AgentCommand command) {
