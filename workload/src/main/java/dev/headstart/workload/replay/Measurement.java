@@ -31,7 +31,7 @@ sealed interface Measurement {
       Map<String, Object> parameters,
       @Nullable GroundTruth truth)
       implements Measurement {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     /** Version 1 lacks {@link End#lateScores}, and version 2 {@link Alert} and {@link Totals}. */
     static final int MIN_VERSION = 1;
