@@ -23,6 +23,7 @@ import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.Utf8Slice;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +49,7 @@ final class EventRoute {
       @Nullable Value player,
       @Nullable Value id,
       @Nullable JsonNode timeMs,
-      @Nullable Long headstartRequestId) {}
+      @Nullable BigInteger headstartRequestId) {}
 
   /** The first token of a value, as it was written. */
   @JsonDeserialize(using = ValueDeserializer.class)
@@ -89,8 +90,9 @@ final class EventRoute {
           long nowMs = clusterTimeMs.getAsLong();
           long timeMs = body.timeMs() == null ? 0 : body.timeMs().asLong();
           long requestId =
-              Objects.requireNonNullElseGet(
-                  body.headstartRequestId(), ControlClient::createRequestId);
+              body.headstartRequestId() == null
+                  ? ControlClient.createRequestId()
+                  : body.headstartRequestId().longValue();
           return client
               .appendDerivedRequest(
                   settings -> {

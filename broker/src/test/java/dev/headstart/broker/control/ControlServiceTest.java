@@ -162,7 +162,8 @@ class ControlServiceTest {
     String last = "{\"match\": \"last\", \"event\": \"kickoff\"}";
     String retried =
         "{\"match\": \"retried\", \"event\": \"kickoff\", \"headstart_request_id\": -5}";
-    for (String body : List.of(stale, duplicated, duplicated, retried, retried, last)) {
+    String unsigned = retried.replace("-5", Long.toUnsignedString(-5));
+    for (String body : List.of(stale, duplicated, duplicated, retried, retried, unsigned, last)) {
       assertThat(sendRequest("POST", "/v1/events", body).statusCode()).isEqualTo(200);
     }
     waitUntil(

@@ -33,7 +33,10 @@ sealed interface Measurement {
       implements Measurement {
     static final int VERSION = 4;
 
-    /** Version 1 lacks {@link End#lateScores}, and version 2 {@link Alert} and {@link Totals}. */
+    /**
+     * Version 1 lacks {@link End#lateScores}, version 2 {@link Alert} and {@link Totals}, and
+     * version 3 the estimated cost.
+     */
     static final int MIN_VERSION = 1;
   }
 

@@ -87,6 +87,24 @@ class RestoredPositionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A mark that only the shard has is not compared with the position",
+      withExceptions = AssertionError.class)
+  void findsWhereAnUndoneRestoreDiffers() throws IOException {
+    restoreBackup(List.of());
+    List<LogEntry> older = saveBatches(1);
+    List<LogEntry> newer = saveBatches(1);
+    restoreBackup(older);
+    List<LogEntry> interim = saveBatches(2);
+    restoreBackup(newer);
+    List<ShardPosition> positions = listPositions();
+
+    restoreBackup(interim);
+
+    assertThat(checkPosition(positions.get(20)).resumeOffset()).isEqualTo(10);
+  }
+
+  @Test
   void acceptsEveryPositionWithinTheRestoredBackup() throws IOException {
     restoreBackup(List.of());
     saveBatches(1);
