@@ -10,6 +10,13 @@
 The mean is higher in each pair, by 3% to 5%. The fixes were not measured one by one. Those on the message path are a search for each line's end, a parser
 table for each request, budgets that are charged as bytes arrive, another allocator for HTTP, and one more checksum at each snapshot.
 
+After the fixes of reports, admission and signals, with `--seed 1` and in the same way, the brokers use 8% to 10% more CPU than in 0.3. The latency is within the runs' spread.
+
+| Commit | Burst p99, ms | Brokers' mean cores | Their busiest 5 s |
+|---|---|---|---|
+| c00031d3 (0.3) | 198, 196, 214 | 3.32, 3.28, 3.32 | 6.27, 6.40, 6.20 |
+| 08014d17 | 198, 202, 233 | 3.59, 3.55, 3.64 | 6.89, 7.13, 6.92 |
+
 ## With the hot leader frozen
 
 `bin/benchmark burst --scenario steepest-burst --fault pause --seed 1`, in the same way. Every run held, with nothing late, refused or lost.
