@@ -20,8 +20,9 @@ Rejected, by reasoning:
 **Cost.** About 25 bytes per mark and shard in each Server-Sent Event: none before the first restart of all replicas, then one to four. Clients must keep the marks of the
 latest response. A shard keeps four marks and names expired ones only if they are the latest, so after more restarts the 409 names a later offset, or is missing.
 
-**Still open,** found by another independent tester (a model): undoing the second restore with a backup of the state between the two. Only the shard then has the mark
-at which the histories diverge. Comparing in that direction too has not been tried. `findsWhereAnUndoneRestoreDiffers` and `findsWhereANewerBackupDiffersAfterManyRestarts` are expected to fail.
+**Still open:** more restarts between two restores than a position has marks (`findsWhereANewerBackupDiffersAfterManyRestarts`, expected to fail). A position of bounded size
+cannot name every point at which a later restore may branch off. Treating a full list of unknown marks as a change would make an ordinary restore after four restarts repeat the
+whole retention, which is the more common case. See also undone-restore-is-not-detected.md.
 
 **Tests.** `RestoredPositionTest`, `BackupTest.refusesAPositionAfterANewerBackupReplacesAnOlderOne`, `OutputRoutesTest.exchangesRestartMarksWithTheShards` and
 `ScoreConsumerTest.resumesWithTheRestartMarksOfTheLatestResponse`.

@@ -143,6 +143,7 @@ public final class SeriesReader {
     long offset = position.offset();
     return offset <= state.getOffsets().earliest()
         || (offset <= state.getAdmittedCount()
+            && offset <= state.getRestartMarks().findUnsharedOffset(position.restarts())
             && listForeignMarks(position).isEmpty()
             && state.getMessageLog().readTail(offset - 1, offset, 1).stream()
                 .anyMatch(previous -> previous.getTimeMs() <= position.timeMs()));
@@ -152,6 +153,8 @@ public final class SeriesReader {
   private long findResumeOffset(ShardPosition position) throws IOException {
     long endOffset = Math.min(position.offset(), state.getAdmittedCount());
     long earliestOffset = state.getOffsets().earliest();
+    long unsharedOffset = state.getRestartMarks().findUnsharedOffset(position.restarts());
+    endOffset = Math.min(endOffset, Math.max(unsharedOffset, earliestOffset));
     SegmentLog log = state.getMessageLog();
     for (RestartMark mark : listForeignMarks(position)) {
       long offset = Math.max(mark.offset(), earliestOffset);

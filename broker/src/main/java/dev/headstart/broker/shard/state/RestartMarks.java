@@ -10,18 +10,38 @@ import java.util.List;
 public final class RestartMarks {
   private volatile List<RestartMark> marks = List.of();
 
-  /** Returns the marks whose offsets are retained, and always the latest one. */
+  /**
+   * Returns the marks whose offsets are retained and, within the limit, the one before them. The
+   * history has no other mark after the list's first.
+   */
   public List<RestartMark> listMarks(long earliestOffset) {
-    List<RestartMark> all = marks;
-    return all.stream()
-        .filter(mark -> mark.offset() >= earliestOffset || mark.equals(all.get(all.size() - 1)))
-        .toList();
+    List<RestartMark> all = new ArrayList<>(marks);
+    if (!all.isEmpty() && all.size() < RestartMark.MAX_COUNT) {
+      all.add(0, RestartMark.ORIGIN);
+    }
+    while (all.size() > 1 && all.get(1).offset() < earliestOffset) {
+      all.remove(0);
+    }
+    return all;
   }
 
   /** Returns true only if the shard's records satisfy {@code mark}. */
   public boolean impliesMark(RestartMark mark) {
+    return mark.equals(RestartMark.ORIGIN) || marks.stream().anyMatch(own -> own.impliesMark(mark));
+  }
+
+  /**
+   * Returns the lowest offset of a restart that the history with {@code otherMarks}, a result of
+   * {@link #listMarks}, did not have, or {@link Long#MAX_VALUE}.
+   */
+  public long findUnsharedOffset(List<RestartMark> otherMarks) {
     return marks.stream()
-        .anyMatch(own -> own.offset() <= mark.offset() && own.timeMs() >= mark.timeMs());
+        .filter(own -> otherMarks.stream().anyMatch(other -> other.timeMs() < own.timeMs()))
+        .filter(own -> otherMarks.stream().anyMatch(other -> other.timeMs() > own.timeMs()))
+        .filter(own -> otherMarks.stream().noneMatch(other -> other.impliesMark(own)))
+        .mapToLong(RestartMark::offset)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   void addMark(RestartMark mark) {

@@ -17,7 +17,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -87,9 +89,6 @@ class RestoredPositionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A mark that only the shard has is not compared with the position",
-      withExceptions = AssertionError.class)
   void findsWhereAnUndoneRestoreDiffers() throws IOException {
     restoreBackup(List.of());
     List<LogEntry> older = saveBatches(1);
@@ -97,11 +96,59 @@ class RestoredPositionTest {
     restoreBackup(older);
     List<LogEntry> interim = saveBatches(2);
     restoreBackup(newer);
+    saveBatches(1);
     List<ShardPosition> positions = listPositions();
 
     restoreBackup(interim);
 
-    assertThat(checkPosition(positions.get(20)).resumeOffset()).isEqualTo(10);
+    assertThat(positions)
+        .allSatisfy(
+            position ->
+                assertThat(checkPosition(position).resumeOffset())
+                    .isEqualTo(Math.min(10, position.offset())));
+  }
+
+  @Test
+  void acceptsAPositionThatOmitsAnExpiredMarkOfTheRestoredBackup() throws IOException {
+    restoreBackup(List.of());
+    saveBatches(1);
+    restoreBackup(log);
+    saveBatches(1);
+    restoreBackup(log);
+    List<LogEntry> backup = saveBatches(1);
+    applyEntry(2 * RETENTION_MS, List.of());
+    restoreBackup(log);
+    List<ShardPosition> positions = listPositions();
+    restoreBackup(backup);
+
+    assertThat(checkPosition(positions.get(30)).resumeOffset()).isEqualTo(30);
+  }
+
+  /** Restores random backups, few enough that a position has the mark of each. */
+  @Test
+  void findsTheCommonPrefixOfAnyTwoHistories() throws IOException {
+    Random random = new Random(1);
+    for (int trial = 0; trial < 40; trial++) {
+      restoreBackup(List.of());
+      List<List<LogEntry>> backups = new ArrayList<>(List.of(saveBatches(1), saveBatches(1)));
+      Map<List<LogEntry>, List<ShardPosition>> positionsByHistory = new LinkedHashMap<>();
+      for (int restoreCount = 0; restoreCount < RestartMark.MAX_COUNT - 1; restoreCount++) {
+        positionsByHistory.put(List.copyOf(log), listPositions());
+        restoreBackup(backups.get(random.nextInt(backups.size())));
+        backups.add(saveBatches(random.nextInt(3)));
+        backups.add(saveBatches(random.nextInt(3)));
+        positionsByHistory.forEach(
+            (history, positions) -> {
+              long sharedCount =
+                  10 * history.stream().filter(log::contains).filter(this::hasBatch).count();
+              assertThat(positions)
+                  .allSatisfy(
+                      position ->
+                          assertThat(checkPosition(position).resumeOffset())
+                              .isEqualTo(Math.min(sharedCount, position.offset())));
+            });
+      }
+    }
   }
 
   @Test
@@ -162,7 +209,7 @@ class RestoredPositionTest {
     state = new ShardState(directory, 1 << 20, REPAIRER, snapshot);
 
     assertThat(checkPosition(ShardPosition.START).restarts())
-        .containsExactly(new RestartMark(0, timeMs));
+        .containsExactly(RestartMark.ORIGIN, new RestartMark(0, timeMs));
   }
 
   /** Returns a position for every offset, as a stream that opens now would give it. */
@@ -173,6 +220,10 @@ class RestoredPositionTest {
       positions.add(new ShardPosition(offset, check.timeMs(), check.restarts()));
     }
     return positions;
+  }
+
+  private boolean hasBatch(LogEntry entry) {
+    return !entry.commands().isEmpty();
   }
 
   private PositionCheck checkPosition(ShardPosition position) {
