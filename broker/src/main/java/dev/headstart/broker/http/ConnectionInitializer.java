@@ -40,6 +40,9 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private static final Duration EXCESS_CONNECTION_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_CONTENT_CHUNK_BYTES = 64 << 10;
 
+  /** Holds three percent-encoded identifiers of the largest size, and a position. */
+  private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
+
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final int maxConnections;
   private final PauseDetector pauses;
@@ -129,7 +132,10 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
     channel
         .pipeline()
         .addLast(
-            new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CONTENT_CHUNK_BYTES)));
+            new HttpServerCodec(
+                new HttpDecoderConfig()
+                    .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                    .setMaxChunkSize(MAX_CONTENT_CHUNK_BYTES)));
     ConnectionHandler handler =
         new ConnectionHandler(channel, excessCount > 0 ? excessSettings : normalSettings);
     cors.ifPresent(

@@ -99,6 +99,12 @@ class HttpServerTest {
   }
 
   @Test
+  void acceptsARequestLineWithThreeEncodedIdentifiersOfTheLargestSize() throws Exception {
+    assertThat(server.sendPut("/length/" + "%D1%8F".repeat(3 * 512), new byte[1]).statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
   void decodesPathParameters() throws Exception {
     assertThat(server.sendPut("/length/a%2Fb+%C3%A9", new byte[3]).body())
         .isEqualTo("{\"a/b+é\":3}\n");
@@ -357,7 +363,7 @@ class HttpServerTest {
     for (String request :
         new String[] {
           "not http\r\n\r\n",
-          "GET /" + "x".repeat(5000),
+          "GET /" + "x".repeat(17_000),
           "PUT /length/n HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"
         }) {
       try (RawConnection connection = server.openConnection()) {

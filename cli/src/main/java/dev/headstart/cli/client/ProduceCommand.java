@@ -12,6 +12,7 @@ import dev.headstart.core.io.UserFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -157,10 +158,17 @@ public final class ProduceCommand implements Callable<Integer> {
 
   private InputStream openInput() {
     try {
-      InputStream input = isStandardInput() ? System.in : Files.newInputStream(file);
-      return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
-          ? GzipStreams.openDecompressor(input)
-          : input;
+      if (!file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")) {
+        return isStandardInput() ? System.in : Files.newInputStream(file);
+      }
+      // A checksum follows the lines that it covers, and a saved line cannot be withdrawn.
+      if (Files.isRegularFile(file)) {
+        try (InputStream compressed = Files.newInputStream(file);
+            InputStream content = GzipStreams.openDecompressor(compressed)) {
+          content.transferTo(OutputStream.nullOutputStream());
+        }
+      }
+      return GzipStreams.openDecompressor(Files.newInputStream(file));
     } catch (IOException e) {
       throw UserFiles.createReadError(file, e);
     }

@@ -14,11 +14,12 @@ public final class ConfigOptions {
   @Option(names = "--config", paramLabel = "FILE", description = "The YAML configuration file.")
   private @Nullable Path file;
 
+  /** In access order, so that a repeated key is applied at its last position. */
   @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
       description = "Overrides one setting, such as admission.ceiling=400k/s.")
-  Map<String, String> overrides = new LinkedHashMap<>();
+  Map<String, String> overrides = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   public Optional<Path> getFile() {
     return Optional.ofNullable(file);

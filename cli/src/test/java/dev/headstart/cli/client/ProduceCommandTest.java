@@ -97,7 +97,22 @@ class ProduceCommandTest {
       output.write("first\n".getBytes(UTF_8));
     }
     Files.writeString(file, "second\n", StandardOpenOption.APPEND);
-    assertThat(runProduce(2)).contains("cannot read", "--from-line " + (savedLines.size() + 1));
+    assertThat(runProduce(2)).contains("cannot read");
+    assertThat(savedLines).isEmpty();
+  }
+
+  @Test
+  void savesNoLineOfAGzipFileWithAWrongChecksum() throws IOException {
+    file = file.resolveSibling("input.jsonl.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write("line\n".repeat(100_000).getBytes(UTF_8));
+    }
+    byte[] content = Files.readAllBytes(file);
+    content[content.length - 8] ^= 1;
+    Files.write(file, content);
+
+    assertThat(runProduce(2)).contains("cannot read", "CRC32");
+    assertThat(savedLines).isEmpty();
   }
 
   /** The retry timeout of 2 minutes exceeds this test's timeout. */

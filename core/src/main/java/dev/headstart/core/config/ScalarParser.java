@@ -23,7 +23,10 @@ final class ScalarParser {
     } else if (type == long.class || type == Long.class) {
       return parseNumber(text, "a whole number", BigDecimal::longValueExact);
     } else if (type == double.class || type == Double.class) {
-      return parseNumber(text, "a number or a percentage", BigDecimal::doubleValue);
+      return parseNumber(
+          text,
+          "a number or a percentage",
+          number -> Units.requireFinite(number.doubleValue(), text));
     } else if (type == boolean.class || type == Boolean.class) {
       return parseChoice(text, List.of(true, false));
     } else if (type.isEnum()) {

@@ -82,6 +82,15 @@ public final class Units {
     if (factor == null) {
       throw new InvalidInputException("expected " + expected + ", found '" + text + "'");
     }
-    return Double.parseDouble(matcher.group(1).replaceAll("[,_]", "")) * factor;
+    return requireFinite(
+        Double.parseDouble(matcher.group(1).replaceAll("[,_]", "")) * factor, text);
+  }
+
+  /** Returns {@code value}, unless {@code text} overflowed when it was parsed. */
+  static double requireFinite(double value, String text) {
+    if (!Double.isFinite(value)) {
+      throw new InvalidInputException("'" + text + "' is out of range");
+    }
+    return value;
   }
 }

@@ -20,6 +20,17 @@ class ConfigLoaderTest {
   @TempDir Path directory;
 
   @Test
+  void refusesANumberThatOverflows() {
+    Map.of("prices.hot", "1e400", "admission.ceiling", "9".repeat(400) + "/s")
+        .forEach(
+            (key, value) ->
+                assertThatThrownBy(
+                        () -> ConfigLoader.applyOverride(HeadstartConfig.DEFAULTS, key, value))
+                    .isInstanceOf(InvalidInputException.class)
+                    .hasMessageContainingAll(key, "out of range"));
+  }
+
+  @Test
   void validatesOnlyTheResultOfAFileAndItsOverrides(@TempDir Path root) throws IOException {
     Path file = Files.writeString(root.resolve("leads.yaml"), "autoscaler: {min_lead: 100s}");
 
