@@ -12,7 +12,7 @@ The map of overrides kept a key at its first position.
 
 ## Fix
 
-The map is in access order.
+The options are parsed as a list, and a repeated key moves to its last position. A map in access order did not work, because the option parser replaces it.
 
 ## Test
 

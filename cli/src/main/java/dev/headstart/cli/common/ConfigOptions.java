@@ -1,9 +1,12 @@
 package dev.headstart.cli.common;
 
+import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ConfigLoader;
 import dev.headstart.core.config.HeadstartConfig;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +17,11 @@ public final class ConfigOptions {
   @Option(names = "--config", paramLabel = "FILE", description = "The YAML configuration file.")
   private @Nullable Path file;
 
-  /** In access order, so that a repeated key is applied at its last position. */
   @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
       description = "Overrides one setting, such as admission.ceiling=400k/s.")
-  Map<String, String> overrides = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  List<String> assignments = new ArrayList<>();
 
   public Optional<Path> getFile() {
     return Optional.ofNullable(file);
@@ -31,6 +33,16 @@ public final class ConfigOptions {
 
   /** Applies the file, then the overrides, to {@code base}. */
   public HeadstartConfig loadConfig(HeadstartConfig base) {
+    Map<String, String> overrides = new LinkedHashMap<>();
+    for (String assignment : assignments) {
+      String[] parts = assignment.split("=", 2);
+      if (parts.length != 2) {
+        throw new InvalidInputException("--set needs KEY=VALUE, found '" + assignment + "'");
+      }
+      // A repeated key is applied at its last position.
+      overrides.remove(parts[0]);
+      overrides.put(parts[0], parts[1]);
+    }
     return ConfigLoader.loadFile(file, overrides, base);
   }
 }
