@@ -8,7 +8,7 @@ controller kept warnings that its successor had cancelled.
 **Fix.** On taking over, and after a calibration, the autoscaler discards its own events and replays the replicated ones into the history. Only the checkpoint
 opens warnings. No stored format changes.
 
-**Limits.** The control group retains 1,000 events. An event that was routed to a match with another id is not replayed there, so that alert runs to its end.
+**Limits.** The control group retains 1,000 events. Events with another match id were [added later](routed-goal-is-not-cancelled-after-failover.md).
 
 **Tests.** `ControllerTest.successorCancelsAGoalThatItsPredecessorHandled`. `FailoverEquivalenceTest` compares 30 seeded nights with and without a failover
 at a random second: alerts and cold starts are equal within 3 s, and the hot pool within 2 of 63 workers. Two bounds had to be wider, because the rate history

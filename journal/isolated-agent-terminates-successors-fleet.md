@@ -8,6 +8,6 @@ the new instances as orphans within 10 s, so nothing was scored.
 **Fix.** Without a majority of the brokers, and for 3 s afterwards, an agent terminates only the instances that it listed at its start.
 
 **Cost.** An instance that appears later, such as from a launch of the previous run, remains until the brokers are reachable. An agent that restarts while
-it is isolated still terminates its successor's instances once, because it cannot tell them from its own.
+it is isolated needed [a further fix](clusters-terminate-each-others-instances.md).
 
-**Test.** `AgentCoreTest.isolatedAgentTerminatesOnlyTheOrphansThatExistedAtItsStart`.
+**Test.** `AgentCoreTest.isolatedAgentTerminatesOnlyTheOrphansOfItsPreviousRun`.

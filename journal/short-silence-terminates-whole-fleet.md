@@ -6,6 +6,6 @@
 
 **Fix.** It releases as many as the target needs slots. The others are kept until their replacements are hot, and score again if they return earlier.
 
-**Cost.** None. If `agent.slots` equals the fleet's size, a silence of 15 s still costs a cold start of the whole fleet.
+**Cost.** None. If `agent.slots` equals the fleet's size, it needed [a further fix](full-slots-replace-whole-fleet.md).
 
 **Test.** `SilentWorkerReleaseTest`.

@@ -181,7 +181,10 @@ public final class Autoscaler {
       if (!headstart.autoscaler().signals().isEventIgnored(past.event().event())) {
         // Like the saved warnings, the events do not age between the saving and now.
         forecaster.restoreEvent(
-            past.event(), Math.max(0, state.wallClockMs() - past.wallClockMs()), nowMs);
+            past.event(),
+            Math.max(0, state.wallClockMs() - past.wallClockMs()),
+            state.warnings(),
+            nowMs);
         policy.restoreEvent(past);
       }
     }

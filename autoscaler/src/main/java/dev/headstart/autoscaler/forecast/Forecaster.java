@@ -12,10 +12,12 @@ import dev.headstart.core.message.MatchEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Turns digests and match events into one forecast over all matches. Not thread-safe. */
@@ -165,11 +167,26 @@ public final class Forecaster {
     matches.values().forEach(match -> match.getAlert().clearEvents());
   }
 
-  /** Records an event that another controller handled {@code ageMs} ago. It opens no warning. */
-  public void restoreEvent(MatchEvent event, long ageMs, long nowMs) {
+  /**
+   * Records an event that another controller handled {@code ageMs} ago. It opens no warning.
+   *
+   * @param saved that controller's warnings, which show the matches to which it routed the event
+   */
+  public void restoreEvent(
+      MatchEvent event, long ageMs, Map<String, List<Warning>> saved, long nowMs) {
     router.recordEvent(event, matches.keySet());
     if (ageMs <= MatchEvent.MAX_CANCELLATION_DELAY_MS) {
-      getMatch(event.match(), nowMs).getAlert().restoreEvent(event, nowMs - ageMs);
+      String compactMatch = Warning.compactIdentifier(event.match());
+      Set<MatchForecaster> targets = new HashSet<>(Set.of(getMatch(event.match(), nowMs)));
+      saved.forEach(
+          (match, warnings) -> {
+            if (warnings.stream()
+                .map(Warning::event)
+                .anyMatch(routed -> routed != null && routed.match().equals(compactMatch))) {
+              targets.add(getMatch(match, nowMs));
+            }
+          });
+      targets.forEach(target -> target.getAlert().restoreEvent(event, nowMs - ageMs));
     }
   }
 

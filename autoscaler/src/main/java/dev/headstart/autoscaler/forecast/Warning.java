@@ -45,7 +45,7 @@ public record Warning(SignalKind signal, @Nullable MatchEvent event, long startM
     return new Warning(signal, compacted, startMs, renewedMs);
   }
 
-  private static String compactIdentifier(String identifier) {
+  static String compactIdentifier(String identifier) {
     return SHORT_IDENTIFIER.matcher(identifier).matches()
         ? identifier
         : UUID.nameUUIDFromBytes(identifier.getBytes(StandardCharsets.UTF_8)).toString();

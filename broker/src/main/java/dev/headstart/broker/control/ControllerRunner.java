@@ -98,7 +98,13 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
         Optional.of(context.config())
             .filter(config -> config.cluster().shadow())
             .map(ShadowFleet::new);
-    controller = new Controller(context.address().id(), context.config(), this, lastDecisionMs);
+    controller =
+        new Controller(
+            context.address().id(),
+            () -> context.rpc().getIdentity().clusterId(),
+            context.config(),
+            this,
+            lastDecisionMs);
   }
 
   void startDeciding() {

@@ -177,6 +177,11 @@ final class SamplingGate implements IngressGate {
   }
 
   @Override
+  public void recordPart(BatchId id, Map<String, Integer> countsByMatch, long waitMs) {
+    history.recordPart(id.producer(), id.sequence(), countsByMatch, waitMs);
+  }
+
+  @Override
   public void recordSave(BatchId id, Map<String, Integer> countsByMatch, long waitMs) {
     history.recordSave(id.producer(), id.sequence(), countsByMatch, waitMs);
   }

@@ -84,6 +84,14 @@ public final class BatchHistory {
     }
   }
 
+  /** Records a saved part of a large batch. A refused batch counts as a whole, when it is saved. */
+  public void recordPart(
+      String producer, long sequence, Map<String, Integer> countsByMatch, long waitMs) {
+    if (findNotice(producer, sequence) == null) {
+      recorder.addPart(countsByMatch, waitMs);
+    }
+  }
+
   /** Records an acknowledgement, {@code waitMs} after the batch first reached this broker. */
   public void recordSave(
       String producer, long sequence, Map<String, Integer> countsByMatch, long waitMs) {

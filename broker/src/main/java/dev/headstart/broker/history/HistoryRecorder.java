@@ -52,6 +52,7 @@ public final class HistoryRecorder {
   private static final class Counts {
     final Map<Refusal.Reason, Long> refused = new EnumMap<>(Refusal.Reason.class);
     final Map<Long, Long> countsByWaitMs = new TreeMap<>();
+    final Map<Long, Long> countsByPartWaitMs = new TreeMap<>();
     final Map<Long, Long> countsByRetryAgeMs = new TreeMap<>();
     double offered;
     long readmitted;
@@ -60,6 +61,7 @@ public final class HistoryRecorder {
       return !refused.isEmpty()
           || readmitted > 0
           || !countsByWaitMs.isEmpty()
+          || !countsByPartWaitMs.isEmpty()
           || !countsByRetryAgeMs.isEmpty();
     }
   }
@@ -124,6 +126,11 @@ public final class HistoryRecorder {
     } else {
       addWait(messageCountsByMatch, subtractPause(waitMs), counts -> counts.countsByWaitMs);
     }
+  }
+
+  /** Notes a part that entered the log {@code waitMs} after its large batch arrived. */
+  void addPart(Map<String, Integer> messageCountsByMatch, long waitMs) {
+    addWait(messageCountsByMatch, subtractPause(waitMs), counts -> counts.countsByPartWaitMs);
   }
 
   /**
@@ -270,6 +277,7 @@ public final class HistoryRecorder {
                         entry.getValue().refused,
                         entry.getValue().readmitted,
                         entry.getValue().countsByWaitMs,
+                        entry.getValue().countsByPartWaitMs,
                         entry.getValue().countsByRetryAgeMs,
                         simulatedLatencyMs))
             .toList();

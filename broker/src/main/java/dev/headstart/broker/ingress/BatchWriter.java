@@ -103,7 +103,9 @@ final class BatchWriter {
   private CompletableFuture<Void> saveAttempt(
       BatchId id, ParsedBatch batch, boolean isReported, long ageMs, boolean mayBeSaved) {
     gate.recordRetry(id, batch.getMessageCountsByMatch(), Math.max(ageMs, measureWaitMs(id)));
-    return admitAndSave(id, batch, isReported, mayBeSaved).thenRun(() -> countSave(id, batch));
+    boolean isLarge = gate.isLargeBatch(batch);
+    return admitAndSave(id, batch, isLarge, isReported, mayBeSaved)
+        .thenRun(() -> countSave(id, batch, isLarge));
   }
 
   /** Fails with 410 unless every shard can deduplicate a retry of an attempt {@code ageMs} ago. */
@@ -122,7 +124,7 @@ final class BatchWriter {
             });
   }
 
-  private void countSave(BatchId id, ParsedBatch batch) {
+  private void countSave(BatchId id, ParsedBatch batch, boolean isLarge) {
     // A producer that has sent a later batch got its acknowledgement from another broker.
     boolean isSuperseded =
         shards
@@ -130,7 +132,8 @@ final class BatchWriter {
             .filter(latest -> latest.sequence() > id.sequence())
             .isPresent();
     if (recentBatches.recordSave(id.producer(), id.sequence())) {
-      gate.recordSave(id, batch.getMessageCountsByMatch(), isSuperseded ? 0 : measureWaitMs(id));
+      gate.recordSave(
+          id, batch.getMessageCountsByMatch(), isSuperseded || isLarge ? 0 : measureWaitMs(id));
     }
   }
 
@@ -140,13 +143,12 @@ final class BatchWriter {
   }
 
   private CompletableFuture<Void> admitAndSave(
-      BatchId id, ParsedBatch batch, boolean isReported, boolean mayBeSaved) {
-    boolean isLarge = gate.isLargeBatch(batch);
+      BatchId id, ParsedBatch batch, boolean isLarge, boolean isReported, boolean mayBeSaved) {
     boolean isFirstAttempt = recentBatches.recordAttempt(id.producer(), id.sequence());
     if (mayBeSaved
         || batch.getMessageCount() == 0
         || isSequenceUsed(id.sequence(), shards.findLatestBatchLocally(id.producer()))) {
-      return registerAndAppend(id, compressBlocks(id, batch), isLarge);
+      return registerAndAppend(id, batch, compressBlocks(id, batch), isLarge);
     }
     if (isFirstAttempt && !isReported) {
       gate.sampleBatch(batch);
@@ -171,7 +173,7 @@ final class BatchWriter {
               .whenComplete((result, failure) -> hasAdmittedLargeBatch.set(false));
     }
     return refuseUnlessRegistered(id, () -> countRefusal(id, batch, refusal.get()))
-        .thenCompose(unused -> registerAndAppend(id, compressBlocks(id, batch), isLarge));
+        .thenCompose(unused -> registerAndAppend(id, batch, compressBlocks(id, batch), isLarge));
   }
 
   private List<ShardBlock> compressBlocks(BatchId id, ParsedBatch batch) {
@@ -190,7 +192,8 @@ final class BatchWriter {
       Optional<Refusal> refusal = isLarge ? gate.admitLargeBatch(batch) : gate.admitBatch(batch);
       if (refusal.isEmpty()
           && isLarge
-          && !pacedAppender.observeParts(counts, waitMs -> gate.recordSave(id, counts, waitMs))) {
+          && !pacedAppender.observeParts(
+              counts, (part, waitMs) -> gate.recordPart(id, part, waitMs))) {
         refusal = Optional.of(SECOND_LARGE_BATCH_REFUSAL);
       }
       if (refusal.isPresent() || !isLarge) {
@@ -244,7 +247,9 @@ final class BatchWriter {
                                     id, () -> CompletableFuture.completedFuture(error))))
         .thenCompose(
             unused ->
-                isLarge ? registerAndAppend(id, blocks, true) : saveWithHomeBlock(id, blocks));
+                isLarge
+                    ? registerAndAppend(id, batch, blocks, true)
+                    : saveWithHomeBlock(id, blocks));
   }
 
   /**
@@ -275,9 +280,14 @@ final class BatchWriter {
   }
 
   private CompletableFuture<Void> registerAndAppend(
-      BatchId id, List<ShardBlock> blocks, boolean isLarge) {
+      BatchId id, ParsedBatch batch, List<ShardBlock> blocks, boolean isLarge) {
     return isLarge
-        ? pacedAppender.appendBlocks(id, blocks)
+        ? pacedAppender.appendBlocks(
+            id,
+            blocks,
+            (shard, firstIndex, endIndex, waitMs) ->
+                gate.recordPart(
+                    id, batch.countMessagesByMatch(shard, firstIndex, endIndex), waitMs))
         : appendAfter(shards.register(id), id, blocks);
   }
 

@@ -54,7 +54,13 @@ public interface IngressGate {
   /** Called for each attempt that begins {@code ageMs} after the first one, at any broker. */
   void recordRetry(BatchId id, Map<String, Integer> countsByMatch, long ageMs);
 
-  /** Called for each acknowledgement, {@code waitMs} after the batch first reached this broker. */
+  /** Called for each part that entered the log {@code waitMs} after its large batch arrived. */
+  void recordPart(BatchId id, Map<String, Integer> countsByMatch, long waitMs);
+
+  /**
+   * Called for each acknowledgement, {@code waitMs} after the batch first reached this broker. For
+   * a large batch {@code waitMs} is 0, because each part has its own.
+   */
   void recordSave(BatchId id, Map<String, Integer> countsByMatch, long waitMs);
 
   /** Observes a batch from its registration until {@code save} completes. */

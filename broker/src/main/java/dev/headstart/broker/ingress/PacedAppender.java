@@ -14,8 +14,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Saves a large batch in parts, each once the gate has room for it. Output is in log order, so a
@@ -33,14 +34,22 @@ final class PacedAppender {
   /** Key reservations last 30 s, and a batch can take minutes. */
   static final long KEY_RENEWAL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Receives each range of a block that an attempt has saved, on a thread that may compute. */
+  interface PartListener {
+    /** {@code waitMs} is the time from the batch's arrival until the part was submitted. */
+    void onPartSaved(int shard, int firstIndex, int endIndex, long waitMs);
+  }
+
   /** The progress of one attempt, whose steps run one after another. */
   private static final class Attempt {
     final BatchId id;
     final List<ShardBlock> blocks;
+    final PartListener listener;
     final int[] savedCounts;
     long keysRenewedNs;
 
-    Attempt(BatchId id, List<ShardBlock> blocks, long nowNs) {
+    Attempt(BatchId id, List<ShardBlock> blocks, PartListener listener, long nowNs) {
+      this.listener = listener;
       this.id = id;
       this.blocks = blocks;
       savedCounts = new int[blocks.size()];
@@ -69,38 +78,39 @@ final class PacedAppender {
   }
 
   /** Registers the batch, and completes when {@code blocks} are saved, by any of its attempts. */
-  CompletableFuture<Void> appendBlocks(BatchId id, List<ShardBlock> blocks) {
+  CompletableFuture<Void> appendBlocks(BatchId id, List<ShardBlock> blocks, PartListener listener) {
     if (!attemptPermits.tryAcquire()) {
       throw ApiException.ofUnavailable("this broker is saving too many large batches; retry");
     }
     // An empty part returns the progress of earlier attempts.
-    return CompletableFuture.completedFuture(new Attempt(id, blocks, clockNs.getAsLong()))
+    return CompletableFuture.completedFuture(new Attempt(id, blocks, listener, clockNs.getAsLong()))
         .thenCompose(attempt -> appendPart(attempt, 0))
         .whenComplete((result, failure) -> attemptPermits.release());
   }
 
   /**
-   * Admits a large batch in parts without saving it, as a shadow cluster does, and then passes its
-   * wait in milliseconds to {@code listener}. Returns false if too many batches are waiting.
+   * Admits a large batch in parts without saving it, as a shadow cluster does, and passes each part
+   * with its wait in milliseconds to {@code listener}. Returns false if too many batches are
+   * waiting.
    */
-  boolean observeParts(Map<String, Integer> countsByMatch, LongConsumer listener) {
+  boolean observeParts(
+      Map<String, Integer> countsByMatch, ObjLongConsumer<Map<String, Integer>> listener) {
     if (!attemptPermits.tryAcquire()) {
       return false;
     }
     long startNs = clockNs.getAsLong();
     observeNextPart(
         new HashMap<>(countsByMatch),
-        () -> {
-          attemptPermits.release();
-          listener.accept(TimeUnit.NANOSECONDS.toMillis(clockNs.getAsLong() - startNs));
-        });
+        part ->
+            listener.accept(part, TimeUnit.NANOSECONDS.toMillis(clockNs.getAsLong() - startNs)));
     return true;
   }
 
-  private void observeNextPart(Map<String, Integer> remainingCounts, Runnable onCompletion) {
+  private void observeNextPart(
+      Map<String, Integer> remainingCounts, Consumer<Map<String, Integer>> listener) {
     long remainingCount = remainingCounts.values().stream().mapToLong(count -> count).sum();
     if (remainingCount == 0) {
-      onCompletion.run();
+      attemptPermits.release();
       return;
     }
     long admittedCount = gate.admitPart((int) remainingCount);
@@ -115,8 +125,11 @@ final class PacedAppender {
         part.put(entry.getKey(), count);
       }
     }
-    gate.recordObservation(part);
-    POLL_EXECUTOR.execute(() -> observeNextPart(remainingCounts, onCompletion));
+    if (!part.isEmpty()) {
+      gate.recordObservation(part);
+      listener.accept(part);
+    }
+    POLL_EXECUTOR.execute(() -> observeNextPart(remainingCounts, listener));
   }
 
   /** Each part registers the batch again, so the home shard remembers it as long as the others. */
@@ -139,12 +152,17 @@ final class PacedAppender {
           int firstIndex = attempt.savedCounts[index];
           int endIndex =
               firstIndex + (int) Math.ceil(share * (block.getMessageCount() - firstIndex));
+          long waitMs = TimeUnit.NANOSECONDS.toMillis(clockNs.getAsLong() - block.arrivalNs());
           return shards
               .appendPart(attempt.id, block, firstIndex, endIndex)
-              .thenAccept(
+              .thenAcceptAsync(
                   result -> {
                     attempt.savedCounts[index] = result.savedCount();
-                    skippedCount.addAndGet(result.isSkipped() ? endIndex - firstIndex : 0);
+                    if (result.isSkipped()) {
+                      skippedCount.addAndGet(endIndex - firstIndex);
+                    } else if (firstIndex < endIndex) {
+                      attempt.listener.onPartSaved(block.shard(), firstIndex, endIndex, waitMs);
+                    }
                   });
         });
     CompletableFuture<Void> save = CompletableFuture.allOf(appends);

@@ -86,7 +86,7 @@ public final class PeerRpc implements AutoCloseable {
     return machineId;
   }
 
-  PeerIdentity getIdentity() {
+  public PeerIdentity getIdentity() {
     PeerMembership current = membership;
     return new PeerIdentity(current.clusterId(), current.ownIncarnation(), machineId);
   }

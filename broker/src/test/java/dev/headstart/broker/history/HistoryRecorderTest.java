@@ -140,7 +140,7 @@ class HistoryRecorderTest implements HistoryStore {
     assertThat(notes.get(0).traffic())
         .containsExactly(
             new HistoryNote.Traffic(
-                "m1", 5, Map.of(Refusal.Reason.DISK, 5L), 0, Map.of(), Map.of(), null));
+                "m1", 5, Map.of(Refusal.Reason.DISK, 5L), 0, Map.of(), Map.of(), Map.of(), null));
   }
 
   /** A recording takes its events from these notes. */

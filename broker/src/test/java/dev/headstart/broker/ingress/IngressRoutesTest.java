@@ -46,6 +46,7 @@ class IngressRoutesTest implements IngressGate {
   private final AtomicInteger observedSaveCount = new AtomicInteger();
   private final Map<Refusal.Reason, Double> refusedCounts = new ConcurrentHashMap<>();
   private final List<Long> waitsMs = new CopyOnWriteArrayList<>();
+  private final Map<String, Integer> partCountsByMatch = new ConcurrentHashMap<>();
   private final List<Long> retryAgesMs = new CopyOnWriteArrayList<>();
   private final AtomicInteger notedRefusalCount = new AtomicInteger();
   private volatile CompletableFuture<Void> refusalNote = CompletableFuture.completedFuture(null);
@@ -118,6 +119,11 @@ class IngressRoutesTest implements IngressGate {
   @Override
   public void recordRetry(BatchId id, Map<String, Integer> countsByMatch, long ageMs) {
     retryAgesMs.add(ageMs);
+  }
+
+  @Override
+  public void recordPart(BatchId id, Map<String, Integer> countsByMatch, long waitMs) {
+    countsByMatch.forEach((match, count) -> partCountsByMatch.merge(match, count, Integer::sum));
   }
 
   @Override
@@ -238,7 +244,7 @@ class IngressRoutesTest implements IngressGate {
       assertThat(observedCount).hasValue(5);
 
       partRoom.set(1000);
-      TestServer.waitUntil(() -> waitsMs.size() == 1);
+      TestServer.waitUntil(() -> partCountsByMatch.equals(Map.of("m1", 1000)));
       assertThat(observedCount).hasValue(1000);
     }
   }
@@ -335,6 +341,23 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Test
+  void notesEachPartOfALargeBatchOnceWithItsOwnMatches() throws Exception {
+    byte[] large = (BODY.repeat(30) + BODY.replace("m1", "m2").repeat(20)).getBytes(UTF_8);
+    partRoom.set(100);
+    FutureTask<HttpResponse<String>> response =
+        new FutureTask<>(() -> server.sendPut("/v1/producers/bulk/batches/1", large));
+    new Thread(response).start();
+    TestServer.waitUntil(() -> partCountsByMatch.getOrDefault("m1", 0) >= 100);
+    assertThat(partCountsByMatch).containsOnlyKeys("m1");
+
+    partRoom.set(1000);
+    assertThat(response.get().statusCode()).isEqualTo(200);
+    assertThat(server.sendPut("/v1/producers/bulk/batches/1", large).statusCode()).isEqualTo(200);
+    assertThat(partCountsByMatch).isEqualTo(Map.of("m1", 600, "m2", 400));
+    assertThat(waitsMs).containsExactly(0L);
+  }
+
+  @Test
   void refusesASecondLargeBatchWhileTheKeysOfTheFirstAreChecked() throws Exception {
     byte[] large = BODY.repeat(50).getBytes(UTF_8);
     shards.exceededLimit = Optional.of(new StateLimit("storage.max_keys_per_shard", 1, Set.of()));
@@ -359,7 +382,8 @@ class IngressRoutesTest implements IngressGate {
             .compressBlocks();
     AtomicLong clockNs = new AtomicLong();
     CompletableFuture<Void> save =
-        new PacedAppender(shards, this, clockNs::get).appendBlocks(id, blocks);
+        new PacedAppender(shards, this, clockNs::get)
+            .appendBlocks(id, blocks, (shard, firstIndex, endIndex, waitMs) -> {});
     clockNs.set(PacedAppender.KEY_RENEWAL_INTERVAL_NS);
     TestServer.waitUntil(() -> shards.limitCheckCount.get() == 1);
     blocks.forEach(block -> shards.append(id, block).join());

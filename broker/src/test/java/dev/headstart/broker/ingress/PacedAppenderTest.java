@@ -29,7 +29,10 @@ class PacedAppenderTest {
 
     assertThatThrownBy(
             new PacedAppender(shards, gate, System::nanoTime)
-                    .appendBlocks(new BatchId("p", 1, 1), List.of(block))
+                    .appendBlocks(
+                        new BatchId("p", 1, 1),
+                        List.of(block),
+                        (shard, firstIndex, endIndex, waitMs) -> {})
                 ::join)
         .hasMessageContaining("below the producer's latest");
     assertThat(shards.countSavedMessages()).isBetween(1, 99);

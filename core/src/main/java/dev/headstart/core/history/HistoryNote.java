@@ -39,6 +39,9 @@ public record HistoryNote(
    * @param refused the messages of the batches whose first attempt got 429
    * @param readmitted the messages of the batches that were saved after such an attempt
    * @param countsByWaitMs the other messages whose acknowledgement took at least 300 ms
+   * @param countsByPartWaitMs the other messages of large batches, by the time from the batch's
+   *     arrival until their part entered the log, if that is at least 300 ms. Format 1 has them in
+   *     {@code countsByWaitMs}.
    * @param countsByRetryAgeMs the messages of retries, by the time since their first attempt at any
    *     broker, if that is at least 300 ms and the batch was not refused above the ceiling. Format
    *     1 lacks it.
@@ -50,9 +53,11 @@ public record HistoryNote(
       Map<Refusal.Reason, Long> refused,
       long readmitted,
       Map<Long, Long> countsByWaitMs,
+      Map<Long, Long> countsByPartWaitMs,
       Map<Long, Long> countsByRetryAgeMs,
       @Nullable Long simulatedLatencyMs) {
     public Traffic {
+      countsByPartWaitMs = Objects.requireNonNullElse(countsByPartWaitMs, Map.of());
       countsByRetryAgeMs = Objects.requireNonNullElse(countsByRetryAgeMs, Map.of());
     }
 

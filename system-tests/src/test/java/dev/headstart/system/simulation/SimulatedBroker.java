@@ -62,7 +62,7 @@ final class SimulatedBroker implements ControllerOutput {
             new AdmissionGate(
                 process.machine, config.admission(), SimulatedWorker.RATE, clock.getNowMs()),
             clock.getNowMs());
-    controller = new Controller(id, config, this, clock.getNowMs());
+    controller = new Controller(id, () -> "simulated", config, this, clock.getNowMs());
     process.repeatAction(ADMISSION_INTERVAL_MS, this::admitMessages);
     process.repeatAction(CYCLE_INTERVAL_MS, () -> scheduler.runCycle(clock.getNowMs()));
     process.repeatAction(CYCLE_INTERVAL_MS, this::followLog);

@@ -4,6 +4,7 @@ import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.WorkerIds;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerTarget;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The agent's decisions: the fence, the workers' states and the two-minute rule, which needs no
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * times a second.
  */
 public final class AgentCore {
+  private static final Logger LOG = LoggerFactory.getLogger(AgentCore.class);
   private static final long MIN_CHANGE_REPORT_INTERVAL_MS = 20;
   private static final long PAUSE_THRESHOLD_MS = 2_000;
 
@@ -42,6 +46,7 @@ public final class AgentCore {
   private final Consumer<AgentEvent> history;
   private final InventoryPoller inventory;
   private final Set<String> initialIds;
+  private final Fence initialFence;
   private final AgentHealth health = new AgentHealth();
   private final Map<String, ManagedWorker> workers = new LinkedHashMap<>();
   private Consumer<AgentReport> controller = report -> {};
@@ -63,6 +68,7 @@ public final class AgentCore {
   private long isolationEndMs = Long.MIN_VALUE;
   private long lastRefusalMs = Long.MIN_VALUE;
   private boolean started;
+  private boolean hasLoggedForeignInstance;
 
   /** {@code allBrokers} sends a report to every connected broker. */
   public AgentCore(
@@ -80,6 +86,7 @@ public final class AgentCore {
     this.history = history;
     this.inventory = new InventoryPoller(driver);
     this.initialIds = driver.getInitialWorkerIds();
+    this.initialFence = fenceStore.getFence();
     this.orphanIds = initialIds;
     this.ownershipUnknown = fenceStore.getFence().epoch() == 0;
   }
@@ -261,15 +268,33 @@ public final class AgentCore {
   /**
    * Orphans may be the workers of another agent with this id. So a new or refused agent waits for a
    * command, and any agent waits for a refusal after its start or a pause. An isolated agent may
-   * have a successor, so it terminates only the instances that existed at its start.
+   * have a successor, so it terminates only the instances of its own previous run.
    */
   private void terminateOrphans(long nowMs) {
     if (!ownershipUnknown && nowMs >= orphanHoldEndMs) {
-      orphanIds.stream()
-          .filter(workerId -> nowMs >= isolationEndMs || initialIds.contains(workerId))
-          .forEach(workerId -> addWorker(workerId).terminate("orphan", nowMs));
+      for (String workerId : orphanIds) {
+        boolean isForeign = WorkerIds.namesOtherCluster(workerId, clusterId);
+        if (isFromPreviousRun(workerId) || (!isForeign && nowMs >= isolationEndMs)) {
+          addWorker(workerId).terminate("orphan", nowMs);
+        } else if (isForeign && !hasLoggedForeignInstance) {
+          hasLoggedForeignInstance = true;
+          LOG.warn(
+              "Another cluster launched instances with agent id {}, such as worker {}. If that cluster no longer exists, terminate them yourself",
+              settings.agentId(),
+              workerId);
+        }
+      }
       orphanIds = Set.of();
     }
+  }
+
+  /** A successor's launches come after every position that this agent has applied. */
+  private boolean isFromPreviousRun(String workerId) {
+    return initialIds.contains(workerId)
+        && !WorkerIds.namesOtherCluster(workerId, initialFence.clusterId())
+        && WorkerIds.parseLaunchPosition(workerId)
+            .filter(position -> !position.isAfter(initialFence.position()))
+            .isPresent();
   }
 
   private ManagedWorker addWorker(String workerId) {

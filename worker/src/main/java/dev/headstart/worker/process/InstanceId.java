@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 /**
  * The name under which a provider knows a worker: {@code AGENT_NAME--WORKER_ID}, an RFC 1035 label
  * as GCE and Kubernetes require. The prefix keeps an agent from terminating the instances of other
- * agents and clusters in the same account.
+ * agents in the same account, and the worker id names the cluster.
  */
 public record InstanceId(String agentName, String workerId) {
   /** Worker ids become file names and command arguments. */

@@ -11,6 +11,7 @@ import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.TierSettings;
+import dev.headstart.core.control.WorkerIds;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
@@ -500,18 +501,58 @@ class AgentCoreTest implements FenceStore {
   }
 
   @Test
-  void isolatedAgentTerminatesOnlyTheOrphansThatExistedAtItsStart() {
-    startCloudWorkers(HOT);
+  void isolatedAgentTerminatesOnlyTheOrphansOfItsPreviousRun() {
+    fence = new Fence("first", 1, new LogPosition(1, 5));
+    String ownId = addInstance("first", 5);
+    String earlySuccessorId = addInstance("first", 6);
     core = createCore(null);
-    driver.workers.put("successor", new WorkerDirective(0, false));
+    String lateSuccessorId = addInstance("first", 7);
     for (int second = 0; second < 60; second++) {
       core.onBrokersUnreachable(nowMs);
       advanceTime(1000);
     }
-    assertThat(driver.calls).containsExactly("terminate w0");
+    assertThat(driver.calls).containsExactly("terminate " + ownId);
 
     advanceTime(InventoryPoller.INTERVAL_MS + 3000);
-    assertThat(driver.calls).containsExactly("terminate w0", "terminate successor");
+    assertThat(driver.calls)
+        .containsExactly(
+            "terminate " + ownId, "terminate " + earlySuccessorId, "terminate " + lateSuccessorId);
+  }
+
+  @Test
+  void keepsTheInstancesOfAnotherClusterWithTheSameAgentId() {
+    fence = new Fence("first", 1, new LogPosition(1, 5));
+    addInstance("first", 3);
+    addInstance("first", 9);
+    String foreignId = addInstance("second", 3);
+    for (String releasedId : List.of("w1-4-0", "w1-8-0-fffff")) {
+      driver.workers.put(releasedId, new WorkerDirective(0, false));
+    }
+    core = createCore(null);
+    sendCommand(1, 10);
+    advanceTime(60_000);
+
+    assertThat(driver.workers).containsOnlyKeys(foreignId);
+  }
+
+  @Test
+  void terminatesTheInstancesOfItsPreviousRunAfterTheBrokersWereRecreated() {
+    fence = new Fence("first", 1, new LogPosition(1, 5));
+    addInstance("first", 3);
+    core = createCore(null);
+    core.followCluster("recreated");
+    sendCommand(1, 1);
+    advanceTime(60_000);
+
+    assertThat(driver.workers).isEmpty();
+  }
+
+  private String addInstance(String clusterId, long launchIndex) {
+    String workerId =
+        WorkerIds.formatId(
+            new LogPosition(1, launchIndex), 0, WorkerIds.formatSuffix(clusterId, nowMs));
+    driver.workers.put(workerId, new WorkerDirective(0, false));
+    return workerId;
   }
 
   @Override

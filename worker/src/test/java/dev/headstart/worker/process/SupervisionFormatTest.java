@@ -6,6 +6,8 @@ import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.config.SecurityConfig;
 import dev.headstart.core.config.WorkerConfig;
+import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.WorkerIds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,7 +37,12 @@ class SupervisionFormatTest {
       @ForAll @Chars({'a', 'Z', '7', '-', '.', '_'}) @StringLength(min = 1, max = 64)
           String agentId) {
     InstanceId id =
-        new InstanceId(InstanceId.formatAgentName(agentId), "w99000001-9999999999-4095-fffff");
+        new InstanceId(
+            InstanceId.formatAgentName(agentId),
+            WorkerIds.formatId(
+                new LogPosition(99_000_001, 9_999_999_999L),
+                4095,
+                WorkerIds.formatSuffix("cluster", 1)));
 
     assertThat(id.format()).matches("[a-z]([-a-z0-9]{0,61}[a-z0-9])?");
     assertThat(InstanceId.parse(id.format())).contains(id);

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Finds the intervals in which messages may have missed the deadline inside their producers, where
@@ -21,6 +22,7 @@ final class ObservationGaps {
   private static final String OUTAGE = "The cluster could not take messages.";
   private static final String BLOCKED = "A producer waited for an acknowledgement.";
   private static final String SILENCE = "The match fell silent when a broker failed.";
+  private static final String RATE_DROP = "The match's rate dropped when a broker failed.";
   private static final String UNNAMED =
       "A broker refused or delayed too many matches to name them.";
 
@@ -31,6 +33,15 @@ final class ObservationGaps {
   private static final int MAX_FAILOVER_S = 10;
 
   private static final int MIN_STEADY_S = 3;
+
+  /** The usual time from a broker's failure to the first sample that shows it. */
+  private static final int DETECTION_S = 3;
+
+  private static final int BASELINE_S = 15;
+
+  /** A smaller share of late messages is within the contract. */
+  private static final double MIN_DROP_SHARE = 0.01;
+
   private static final int RATE_WINDOW_S = 10;
   private static final int MAX_CATCH_UP_S = 60;
   private static final double CATCH_UP_RATIO = 1.25;
@@ -142,6 +153,7 @@ final class ObservationGaps {
     List<Gap> gaps = new ArrayList<>(blockagesByMatch.getOrDefault(match, List.of()));
     outages.stream().filter(outage -> isLiveAround(receipts, outage)).forEach(gaps::add);
     gaps.addAll(findSilences(receipts, endS));
+    gaps.addAll(findRateDrops(receipts, endS));
     gaps.addAll(findRefusalWaits(match, receipts));
     gaps.replaceAll(gap -> extendToRecovery(extendThroughCatchUp(receipts, gap)));
     unnamedSeconds.stream()
@@ -189,16 +201,57 @@ final class ObservationGaps {
           && failureS >= lastS - 1
           && failureS <= Math.min(silenceEndS + 1, lastS + MAX_FAILOVER_S)
           && receipts.subMap(lastS - MIN_STEADY_S, false, lastS, true).size() == MIN_STEADY_S) {
-        int recoveryS = failureS;
-        while (recoveryS < silenceEndS
-            && (brokerFailureSeconds.contains(recoveryS) || !sampledSeconds.contains(recoveryS))) {
-          recoveryS++;
-        }
-        long endMs = Math.min(silenceEndS, recoveryS + MAX_FAILOVER_S) * 1000L - deadlineMs;
-        silences.add(new Gap((lastS + 1) * 1000L, endMs, 0, SILENCE));
+        silences.add(createFailureGap(new Run(lastS + 1, silenceEndS), failureS, SILENCE));
       }
     }
     return silences;
+  }
+
+  /** If other producers of the match continue, one that waits shows only in the match's rate. */
+  private List<Gap> findRateDrops(NavigableMap<Integer, Long> receipts, int endS) {
+    List<Gap> drops = new ArrayList<>();
+    for (int failureS : brokerFailureSeconds.headSet(endS + DETECTION_S)) {
+      if (brokerFailureSeconds.contains(failureS - 1)) {
+        continue;
+      }
+      double minRate = computeMinUsualRate(receipts, failureS - DETECTION_S);
+      int second = failureS - MAX_FAILOVER_S;
+      while (second < failureS + DETECTION_S) {
+        int startS = second;
+        while (second < endS && receipts.getOrDefault(second, 0L) < minRate) {
+          second++;
+        }
+        if ((second - startS) * 1000L > deadlineMs && second >= failureS) {
+          drops.add(createFailureGap(new Run(startS, second), failureS, RATE_DROP));
+        }
+        second++;
+      }
+    }
+    return drops;
+  }
+
+  /** Returns Tukey's lower fence of the messages per second before {@code endS}. */
+  private static double computeMinUsualRate(NavigableMap<Integer, Long> receipts, int endS) {
+    long[] counts =
+        IntStream.range(endS - BASELINE_S, endS)
+            .mapToLong(second -> receipts.getOrDefault(second, 0L))
+            .sorted()
+            .toArray();
+    long lowerQuartile = counts[BASELINE_S / 4];
+    long upperQuartile = counts[3 * BASELINE_S / 4];
+    return lowerQuartile
+        - Math.max(1.5 * (upperQuartile - lowerQuartile), MIN_DROP_SHARE * lowerQuartile);
+  }
+
+  /** Returns the part of {@code run} that the broker's failure in {@code failureS} can explain. */
+  private Gap createFailureGap(Run run, int failureS, String cause) {
+    int recoveryS = failureS;
+    while (recoveryS < run.endS
+        && (brokerFailureSeconds.contains(recoveryS) || !sampledSeconds.contains(recoveryS))) {
+      recoveryS++;
+    }
+    long endMs = Math.min(run.endS, recoveryS + MAX_FAILOVER_S) * 1000L - deadlineMs;
+    return new Gap(run.startS * 1000L, endMs, 0, cause);
   }
 
   /**

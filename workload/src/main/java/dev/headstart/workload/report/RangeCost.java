@@ -44,6 +44,11 @@ final class RangeCost {
         second, new Reading(sample.cost(), sample.workers(), sample.tiers(), sample.coldStarts()));
   }
 
+  /** Returns whether a sample shows the pools before the range. */
+  boolean hasOpeningSample() {
+    return readingsBySecond.lowerKey(0) != null;
+  }
+
   /**
    * Returns whether the samples so far decide the cost of the first {@code durationS} seconds. If
    * those end without a controller, that depends on the workers that the next one finds.

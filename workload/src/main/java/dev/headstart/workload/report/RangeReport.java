@@ -267,13 +267,18 @@ public final class RangeReport {
               + Instant.ofEpochMilli(startMs)
               + " on in this range: it was not running, has unscored messages, or storage.series_retention has passed");
     }
+    // An empty range finds the position of fromMs.
+    long firstPosition = source.readNotes(fromMs, 0, 0).next();
+    if (fromMs == startMs - MARGIN_S * 1000L) {
+      addEarlierCostSample(source, fromMs, firstPosition);
+    }
     addLaterCostSamples(source, toMs);
     decisions.stream()
         .sorted(Comparator.comparingLong(Report.Decision::timeMs))
         .forEach(report::addDecision);
     report.setParameter("unrecorded_s", durationS - gaps.countAvailableSeconds(durationS));
-    // An empty range finds the position of fromMs. The time before a new cluster is no outage.
-    boolean isNewCluster = table.firstSecond == 0 && source.readNotes(fromMs, 0, 0).next() == 0;
+    // The time before a new cluster is no outage.
+    boolean isNewCluster = table.firstSecond == 0 && firstPosition == 0;
     addGaps(
         isNewCluster ? gaps.findFirstAvailableSecond(-MARGIN_S) : -MARGIN_S,
         Math.max(durationS, finalEndS));
@@ -284,15 +289,34 @@ public final class RangeReport {
     return report.build(cost.computeCost(durationS, report), null, Optional.empty());
   }
 
+  /** An outage at the start of the range can have begun days before {@code endPosition}. */
+  private void addEarlierCostSample(HistorySource source, long toMs, long endPosition)
+      throws IOException {
+    long position = endPosition;
+    for (long stepCount = 64; position > 0 && !cost.hasOpeningSample(); stepCount *= 2) {
+      long searchedPosition = position;
+      position = Math.max(0, position - stepCount);
+      NotePage page = new NotePage(List.of(), position, false);
+      while (!page.complete() && page.next() < searchedPosition) {
+        page = source.readNotes(0, toMs, page.next());
+        addCostSamples(page);
+      }
+    }
+  }
+
   /** A cluster that was shut down in the range can return days after it. */
   private void addLaterCostSamples(HistorySource source, long fromMs) throws IOException {
     NotePage page = new NotePage(List.of(), 0, false);
     while (!page.complete() && !cost.canComputeCost(durationS)) {
       page = source.readNotes(fromMs, Long.MAX_VALUE, page.next());
-      for (HistoryNote note : page.notes()) {
-        if (note.sample() != null) {
-          cost.addSample(toSecond(note.timeMs()), note.sample());
-        }
+      addCostSamples(page);
+    }
+  }
+
+  private void addCostSamples(NotePage page) {
+    for (HistoryNote note : page.notes()) {
+      if (note.sample() != null) {
+        cost.addSample(toSecond(note.timeMs()), note.sample());
       }
     }
   }
@@ -428,6 +452,31 @@ public final class RangeReport {
               addBlockage(match, second, waitMs, latencyMs, 0);
               addWait(match, cohorts, second, waitMs, count);
             });
+    traffic
+        .countsByPartWaitMs()
+        .forEach(
+            (waitMs, count) -> {
+              addBlockage(match, second, waitMs, latencyMs, 0);
+              addPartWait(match, cohorts, second, waitMs, count);
+            });
+  }
+
+  /** A part that has waited entered a full queue, so it has the highest latencies of its second. */
+  private void addPartWait(
+      String match,
+      NavigableMap<Integer, List<Cohort>> cohorts,
+      int second,
+      long waitMs,
+      long count) {
+    NavigableMap<Integer, List<Cohort>> sortedCohorts =
+        new TreeMap<>(cohorts.subMap(second - 1, true, second + 1, true));
+    sortedCohorts.replaceAll(
+        (key, list) ->
+            list.stream().sorted(Comparator.comparingLong(cohort -> -cohort.latencyMs)).toList());
+    for (Cohort taken : takeMessages(sortedCohorts, second - 1, second, count, cohort -> true)) {
+      addMessages(
+          match, taken.addWait(Math.min((int) (second - waitMs / 1000), taken.second), waitMs));
+    }
   }
 
   private void addBlockage(String match, int second, long waitMs, long latencyMs, long count) {

@@ -3,6 +3,7 @@ package dev.headstart.workload.report;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.headstart.core.InvalidInputException;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RangeReportTest implements HistorySource {
   private static final long START_SECOND = 1_800_000_000;
@@ -77,11 +80,19 @@ class RangeReportTest implements HistorySource {
         createTrafficNote(
             30,
             new HistoryNote.Traffic(
-                "m1", 100, Map.of(Refusal.Reason.DISK, 100L), 0, Map.of(), Map.of(), null)));
+                "m1",
+                100,
+                Map.of(Refusal.Reason.DISK, 100L),
+                0,
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                null)));
     notes.add(
         createTrafficNote(
             38,
-            new HistoryNote.Traffic("m1", 0, Map.of(), 100, Map.of(), Map.of(8000L, 100L), null)));
+            new HistoryNote.Traffic(
+                "m1", 0, Map.of(), 100, Map.of(), Map.of(), Map.of(8000L, 100L), null)));
 
     assertThat(buildReport().matches())
         .containsExactly(new MatchVerdict("m1", false, true, 120_000, 100, 119_900));
@@ -95,7 +106,14 @@ class RangeReportTest implements HistorySource {
           createTrafficNote(
               second,
               new HistoryNote.Traffic(
-                  "m1", 990, Map.of(Refusal.Reason.CAPACITY, 990L), 0, Map.of(), Map.of(), null)));
+                  "m1",
+                  990,
+                  Map.of(Refusal.Reason.CAPACITY, 990L),
+                  0,
+                  Map.of(),
+                  Map.of(),
+                  Map.of(),
+                  null)));
     }
 
     Report report = buildReport();
@@ -122,7 +140,8 @@ class RangeReportTest implements HistorySource {
     notes.add(
         createTrafficNote(
             38,
-            new HistoryNote.Traffic("m1", 0, Map.of(), 0, Map.of(8000L, 100L), Map.of(), null)));
+            new HistoryNote.Traffic(
+                "m1", 0, Map.of(), 0, Map.of(8000L, 100L), Map.of(), Map.of(), null)));
 
     assertThat(buildReport().matches())
         .containsExactly(new MatchVerdict("m1", false, true, 120_000, 0, 119_900));
@@ -135,13 +154,22 @@ class RangeReportTest implements HistorySource {
         createTrafficNote(
             70,
             new HistoryNote.Traffic(
-                "m1", 800, Map.of(Refusal.Reason.CAPACITY, 800L), 0, Map.of(), Map.of(), null));
+                "m1",
+                800,
+                Map.of(Refusal.Reason.CAPACITY, 800L),
+                0,
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                null));
     notes.addAll(
         List.of(
             refusal,
             refusal,
             createTrafficNote(
-                71, new HistoryNote.Traffic("m1", 0, Map.of(), 800, Map.of(), Map.of(), null))));
+                71,
+                new HistoryNote.Traffic(
+                    "m1", 0, Map.of(), 800, Map.of(), Map.of(), Map.of(), null))));
 
     Report report = buildReport();
 
@@ -183,7 +211,7 @@ class RangeReportTest implements HistorySource {
         createTrafficNote(
             20,
             new HistoryNote.Traffic(
-                "m1", 0, Map.of(), 0, Map.of(1800L, 200L, 2500L, 700L), Map.of(), null)));
+                "m1", 0, Map.of(), 0, Map.of(1800L, 200L, 2500L, 700L), Map.of(), Map.of(), null)));
     assertThat(buildReport().matches())
         .containsExactly(new MatchVerdict("m1", false, false, 120_000, 0, 119_300));
   }
@@ -268,7 +296,7 @@ class RangeReportTest implements HistorySource {
         createTrafficNote(
             21,
             new HistoryNote.Traffic(
-                "m1", 0, Map.of(), 0, Map.of(900L, 100L), Map.of(1200L, 100L), null)));
+                "m1", 0, Map.of(), 0, Map.of(900L, 100L), Map.of(), Map.of(1200L, 100L), null)));
 
     assertThat(buildReport().contractHeld()).isTrue();
   }
@@ -314,7 +342,9 @@ class RangeReportTest implements HistorySource {
     addRefusal(19, Refusal.Reason.CAPACITY, 10_000, 0);
     notes.add(
         createTrafficNote(
-            29, new HistoryNote.Traffic("m1", 0, Map.of(), 10_000, Map.of(), Map.of(), null)));
+            29,
+            new HistoryNote.Traffic(
+                "m1", 0, Map.of(), 10_000, Map.of(), Map.of(), Map.of(), null)));
 
     assertThat(buildReport().totals().offered()).isEqualTo(10_000);
   }
@@ -332,12 +362,20 @@ class RangeReportTest implements HistorySource {
     addSeconds(second -> true, second -> 0);
     notes.add(
         createTrafficNote(
-            10, new HistoryNote.Traffic("m1", 500, Map.of(), 0, Map.of(), Map.of(), 100L)));
+            10,
+            new HistoryNote.Traffic("m1", 500, Map.of(), 0, Map.of(), Map.of(), Map.of(), 100L)));
     notes.add(
         createTrafficNote(
             11,
             new HistoryNote.Traffic(
-                "m1", 0, Map.of(Refusal.Reason.CEILING, 175L), 0, Map.of(), Map.of(), 100L)));
+                "m1",
+                0,
+                Map.of(Refusal.Reason.CEILING, 175L),
+                0,
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                100L)));
 
     assertThat(buildReport().totals().offered()).isEqualTo(500);
   }
@@ -397,6 +435,93 @@ class RangeReportTest implements HistorySource {
     addSample(86_400, CostStatus.of(120, 0, 0, 60), coldStartCount);
 
     assertThat(buildReport().cost().hot()).isEqualTo(expectedCost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 58", "0, 240"})
+  void billsAnOutageThatBeganADayEarlierOnlyIfAWorkerOutlastedIt(
+      long coldStartCount, double expectedCost) throws IOException {
+    addSample(-86_400, CostStatus.ZERO, 0);
+    for (int index = 1; index < 200; index++) {
+      addRefusal(index - 86_400, Refusal.Reason.CAPACITY, 1, 0);
+    }
+    firstPosition = notes.size();
+    for (int second = 90; second < DURATION_S; second++) {
+      addSample(second, CostStatus.of(2 * second, 0, 0, 0), coldStartCount);
+    }
+
+    assertThat(buildReport().cost().hot()).isEqualTo(expectedCost);
+  }
+
+  @Test
+  void addsItsOwnWaitToEachPartOfALargeBatch() throws IOException {
+    addSeconds(second -> true, second -> 0);
+    rows.add(
+        new LatencyPage.Row(
+            START_SECOND + 20, "m1", 3000, new TreeMap<>(Map.of(500, 1000, 1500, 2000))));
+    rows.add(new LatencyPage.Row(START_SECOND + 21, "m1", 1000, Map.of(1500, 1000)));
+    addParts(20, 400, 1000);
+    addParts(20, 800, 500);
+    addParts(21, 1500, 1000);
+
+    assertThat(buildReport().matches())
+        .containsExactly(new MatchVerdict("m1", false, false, 4000, 0, 2500));
+  }
+
+  private void addParts(int second, long waitMs, long count) {
+    notes.add(
+        new HistoryNote(
+            (START_SECOND + second) * 1000 + waitMs % 1000,
+            1,
+            List.of(
+                new HistoryNote.Traffic(
+                    "m1", 0, Map.of(), 0, Map.of(), Map.of(waitMs, count), Map.of(), null)),
+            null,
+            List.of(),
+            List.of()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 2, true", "300, 8, false", "0, 8, true"})
+  void cannotJudgeAMatchWhoseRateDropsBeyondTheDeadlineWhenABrokerFails(
+      int producerRate, int waitS, boolean expectedHeld) throws IOException {
+    addWaitingProducer(producerRate, waitS);
+
+    assertThat(buildReport().matches())
+        .extracting(MatchVerdict::held, MatchVerdict::unknown)
+        .containsExactly(tuple(expectedHeld, !expectedHeld));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No broker sees the wait, and the producer's share is within the rate's variation",
+      withExceptions = AssertionError.class)
+  void doesNotHoldIfASmallProducerWaitsOnAFailedBrokerWithoutAnAge() throws IOException {
+    addWaitingProducer(50, 30);
+
+    assertThat(buildReport().contractHeld()).isFalse();
+  }
+
+  @Test
+  void holdsThroughABrokerFailureWhileABurstDecays() throws IOException {
+    problemsBySecond = second -> second < 22 ? List.of() : List.of("broker_unreachable");
+    addSeconds(second -> true, second -> 5000 - 40 * second);
+
+    assertThat(buildReport().contractHeld()).isTrue();
+  }
+
+  /** A broker fails in second 20. Its producer then sends nothing for {@code waitS}. */
+  private void addWaitingProducer(int producerRate, int waitS) {
+    problemsBySecond = second -> second < 22 ? List.of() : List.of("broker_unreachable");
+    addSeconds(
+        second -> true,
+        second ->
+            700
+                + 40 * Math.floorMod(second, 3)
+                + producerRate
+                    * (second == 20 + waitS
+                        ? waitS + 1
+                        : second < 20 || second > 20 + waitS ? 1 : 0));
   }
 
   @Test
@@ -470,7 +595,14 @@ class RangeReportTest implements HistorySource {
         createTrafficNote(
             second,
             new HistoryNote.Traffic(
-                "m1", count, Map.of(reason, count), readmittedCount, Map.of(), Map.of(), null)));
+                "m1",
+                count,
+                Map.of(reason, count),
+                readmittedCount,
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                null)));
   }
 
   @Override

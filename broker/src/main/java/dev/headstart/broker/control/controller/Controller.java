@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
   private final int brokerId;
+  private final Supplier<String> clusterId;
   private final int shardCount;
   private final int maxWorkers;
   private long maxWaitMs;
@@ -67,8 +69,14 @@ public final class Controller {
   /** The start of the period in which this process has continuously received agent reports. */
   private long listeningSinceMs;
 
-  public Controller(int brokerId, HeadstartConfig config, ControllerOutput output, long nowMs) {
+  public Controller(
+      int brokerId,
+      Supplier<String> clusterId,
+      HeadstartConfig config,
+      ControllerOutput output,
+      long nowMs) {
     this.brokerId = brokerId;
+    this.clusterId = clusterId;
     this.output = output;
     this.config = config;
     shardCount = config.cluster().shards();
@@ -172,7 +180,11 @@ public final class Controller {
     ControllerTerm acting = term;
     FleetView fleet =
         fleetTracker.createView(state.fleet(), agent -> isUsable(agent, nowMs), nowMs);
-    PoolCounts pools = new PoolCounts(agents, state.fleet(), tiers);
+    PoolCounts pools =
+        new PoolCounts(
+            agents.getEntries().stream().filter(agent -> mayHaveWorkers(agent, nowMs)).toList(),
+            state.fleet(),
+            tiers);
     billInterval(pools, elapsedMs, wallClockMs, nowMs);
     Decision decision =
         autoscaler.decide(createObservation(fleet, shards, wallClockMs, nowMs), nowMs);
@@ -192,6 +204,7 @@ public final class Controller {
       proposeChange(
           acting,
           new ProposalBuilder(
+              clusterId.get(),
               acting.epoch,
               decision,
               fleet,
@@ -244,6 +257,13 @@ public final class Controller {
     eventCursor = new EventCursor(calibrated.autoscaler().signals());
     autoscaler.adoptState(saved, eventCursor.resumeAfter(handledCount, state.events()), nowMs);
     status = new StatusCalculator(calibrated);
+  }
+
+  /**
+   * A silent agent's workers are counted until it expires, unless the dispatchers have lost them.
+   */
+  private boolean mayHaveWorkers(AgentTable.Entry agent, long nowMs) {
+    return agent.isReachable(nowMs) || !workerHealth.areHotWorkersLost(agent.report());
   }
 
   private boolean isUsable(AgentReport agent, long nowMs) {

@@ -21,11 +21,11 @@ final class PoolCounts {
   private final List<WarmTier> tiers;
   private final Map<String, BilledWorker> workers = new HashMap<>();
 
-  PoolCounts(AgentTable agents, FleetIntent intent, List<WarmTier> tiers) {
+  PoolCounts(List<AgentTable.Entry> agents, FleetIntent intent, List<WarmTier> tiers) {
     this.tiers = tiers;
     Map<String, WarmTier> tiersByName =
         tiers.stream().collect(Collectors.toMap(WarmTier::name, tier -> tier));
-    for (AgentTable.Entry agent : agents.getEntries()) {
+    for (AgentTable.Entry agent : agents) {
       for (WorkerReport worker : agent.report().workers()) {
         WorkerAssignment assignment = intent.workers().get(worker.workerId());
         String tierName = assignment == null ? "" : assignment.intent().tier();

@@ -11,6 +11,7 @@ import dev.headstart.broker.control.state.FleetChange;
 import dev.headstart.core.Json;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.ScalingDecision;
+import dev.headstart.core.control.WorkerIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,8 +21,6 @@ import java.util.function.Supplier;
 
 /** Turns one autoscaler decision and the failed workers into a fleet change with its reasons. */
 final class ProposalBuilder {
-  private static final long ID_SUFFIX_MASK = 0xfffff;
-
   private final long epoch;
   private final Decision decision;
   private final Supplier<LaunchPlacement> placements;
@@ -30,6 +29,7 @@ final class ProposalBuilder {
   private final FleetChange change;
 
   ProposalBuilder(
+      String clusterId,
       long epoch,
       Decision decision,
       FleetView fleet,
@@ -48,7 +48,7 @@ final class ProposalBuilder {
             new ArrayList<>(),
             new ArrayList<>(),
             new LinkedHashMap<>(),
-            "-" + Long.toHexString(wallClockMs & ID_SUFFIX_MASK));
+            WorkerIds.formatSuffix(clusterId, wallClockMs));
     decision.actions().forEach(action -> addAction(action, fleet));
   }
 
@@ -103,7 +103,11 @@ final class ProposalBuilder {
     int neededCount = Math.max(countTargetWorkers(), fleet.workers().size() + 1);
     int targetCount = Math.min(maxWorkers, Math.max(decision.minHotWorkers(), neededCount));
     long slotCount = fleet.agents().stream().mapToLong(AgentReport::slots).sum();
-    return Math.max(0, (long) targetCount + fleet.lostWorkers().size() - slotCount);
+    long lostCount = fleet.lostWorkers().size();
+    // Without a hot worker, the silence may be a network failure that ends before any cold start.
+    long retainedCount =
+        fleet.countWorkers(PoolState.HOT) == 0 ? Math.min(targetCount, slotCount) / 2 : 0;
+    return Math.max(0, lostCount - Math.max(retainedCount, slotCount - targetCount));
   }
 
   private int countTargetWorkers() {

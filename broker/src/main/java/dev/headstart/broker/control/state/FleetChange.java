@@ -10,7 +10,7 @@ import java.util.Objects;
  * @param launchAgentIds the agent of each worker to launch
  * @param failedIds workers that are removed because they exited, froze or lost their agent
  * @param tiersById the tier of each worker in {@code suspendIds}; an absent one enters the first
- * @param idSuffix ends the new workers' ids, because recreated brokers repeat log positions
+ * @param idSuffix ends the new workers' ids; see {@link dev.headstart.core.control.WorkerIds}
  */
 public record FleetChange(
     List<String> launchAgentIds,

@@ -1,6 +1,7 @@
 package dev.headstart.broker.control.state;
 
 import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.WorkerIds;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerTarget;
 import java.util.Collections;
@@ -23,8 +24,7 @@ public record FleetIntent(
     }
     Map<String, WorkerAssignment> next = new LinkedHashMap<>(workers);
     for (int index = 0; index < change.launchAgentIds().size(); index++) {
-      String workerId =
-          "w" + position.term() + "-" + position.index() + "-" + index + change.idSuffix();
+      String workerId = WorkerIds.formatId(position, index, change.idSuffix());
       next.put(
           workerId,
           new WorkerAssignment(

@@ -32,6 +32,7 @@ import java.util.TreeSet;
 final class ControllerHarness implements ControllerOutput {
   static final HeadstartConfig CONFIG =
       HeadstartConfig.DEFAULTS.with("admission.ceiling", "10k/s").with("cluster.shards", "1");
+  static final String CLUSTER_ID = "cluster";
   private static final int SLOTS_PER_AGENT = 8;
 
   final List<ControlEntry.Proposal> uncommitted = new ArrayList<>();
@@ -61,7 +62,7 @@ final class ControllerHarness implements ControllerOutput {
 
   ControllerHarness(HeadstartConfig config) {
     this.config = config;
-    controller = new Controller(0, config, this, 0);
+    controller = new Controller(0, () -> CLUSTER_ID, config, this, 0);
   }
 
   void electController() {
@@ -71,7 +72,7 @@ final class ControllerHarness implements ControllerOutput {
   /** Replaces the controller with a standby that has only the replicated state. */
   void replaceWithStandby() {
     uncommitted.clear();
-    controller = new Controller(1, config, this, nowMs);
+    controller = new Controller(1, () -> CLUSTER_ID, config, this, nowMs);
     controller.acceptReplica(state, OptionalLong.empty(), nowMs);
   }
 

@@ -18,6 +18,7 @@ import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.FleetStatus;
 import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.TierStatus;
+import dev.headstart.core.control.WorkerIds;
 import dev.headstart.core.control.WorkerTarget;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
@@ -616,6 +617,40 @@ class ControllerTest {
     assertThat(harness.state.fleet().workers().keySet())
         .hasSize(6)
         .doesNotContainAnyElementsOf(harness.unavailableWorkers);
+  }
+
+  @Test
+  void namesItsClusterInEachWorkerId() {
+    buildReserve();
+
+    assertThat(harness.state.fleet().workers().keySet())
+        .noneMatch(id -> WorkerIds.namesOtherCluster(id, ControllerHarness.CLUSTER_ID))
+        .allMatch(id -> WorkerIds.namesOtherCluster(id, "other"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsTheWorkersOfASilentAgentOnlyWhileADispatcherHasThem(boolean isConnected) {
+    harness.reportingAgents.retainAll(Set.of("a"));
+    harness.electController();
+    harness.advanceTime(60_000);
+    int hotCount = harness.update.workers().hot();
+    assertThat(hotCount).isPositive();
+
+    harness.reportingAgents.clear();
+    harness.dispatch =
+        new LoadReport.Dispatch(
+            harness.state.fleet().workers().keySet().stream()
+                .filter(id -> isConnected)
+                .map(id -> new WorkerThroughput(id, 0, 0, 0))
+                .toList(),
+            List.of(),
+            0,
+            0,
+            Map.of());
+    harness.advanceTime(AgentTable.REPORT_TIMEOUT_MS + 500);
+
+    assertThat(harness.update.workers().hot()).isEqualTo(isConnected ? hotCount : 0);
   }
 
   @Test

@@ -87,6 +87,9 @@ class CostMeterTest {
     agents.acceptReport(
         new AgentReport("a", "a", 1, 1, 8, 1, LogPosition.ORIGIN, 0, LaunchFailures.NONE, workers),
         0);
-    return new PoolCounts(agents, new FleetIntent(assignments, 0, 0, 0), CONFIG.listWarmTiers());
+    return new PoolCounts(
+        List.copyOf(agents.getEntries()),
+        new FleetIntent(assignments, 0, 0, 0),
+        CONFIG.listWarmTiers());
   }
 }

@@ -13,6 +13,7 @@ class SilentWorkerReleaseTest {
 
   @ParameterizedTest
   @CsvSource({
+    "6, 6, 10k/s, 2",
     "7, 6, 10k/s, 2",
     "10, 6, 10k/s, 2",
     "10, 3, 10k/s, 2",
@@ -36,6 +37,7 @@ class SilentWorkerReleaseTest {
     List<String> silentIds = List.copyOf(harness.state.fleet().workers().keySet());
     assertThat(silentIds).hasSize(WORKER_COUNT);
 
+    int retainedCount = Math.max(WORKER_COUNT / 2, slotCount - WORKER_COUNT);
     harness.launchesPending = true;
     harness.unavailableWorkers.addAll(silentIds.subList(0, firstSilentCount));
     harness.advanceTime(1000);
@@ -43,13 +45,13 @@ class SilentWorkerReleaseTest {
     harness.advanceTime(FleetTracker.REPLACEMENT_DELAY_MS + 750);
     assertThat(harness.state.fleet().workers().keySet())
         .filteredOn(silentIds::contains)
-        .hasSize(slotCount - WORKER_COUNT);
+        .hasSize(retainedCount);
 
     harness.advanceTime(10_000);
     assertThat(harness.state.fleet().workers().keySet())
         .hasSize(slotCount)
         .filteredOn(silentIds::contains)
-        .hasSize(slotCount - WORKER_COUNT);
+        .hasSize(retainedCount);
 
     harness.launchesPending = false;
     harness.advanceTime(2000);

@@ -1,0 +1,9 @@
+# A bill omitted the workers of an outage that began long before its range
+
+**Found by** a review: if every broker had been down for over 15 minutes at the start of a range, the workers that outlasted the outage were not billed.
+
+**Cause.** A report read only 15 minutes before its range, so it had no last known pools to price.
+
+**Fix.** Without an earlier sample, it searches backwards by position, in doubling steps. A shutdown is still not billed. A range that has no sample within 15 minutes is still refused.
+
+**Test.** `RangeReportTest.billsAnOutageThatBeganADayEarlierOnlyIfAWorkerOutlastedIt`.
