@@ -24,6 +24,7 @@ final class LeaderClock {
   /** The shards' statistics change no more often. */
   private static final long SAMPLE_INTERVAL_MS = 100;
 
+  private final int brokerId;
   private final LongSupplier logClockMs;
   private final LongSupplier oldestCommitAgeMs;
   private final LogEntry.Settings settings;
@@ -46,6 +47,7 @@ final class LeaderClock {
    * @param oldestCommitAgeMs the longest time for which any shard is not known to have committed
    */
   LeaderClock(
+      int brokerId,
       LongSupplier logClockMs,
       long lastEntryMs,
       long outageMs,
@@ -54,6 +56,7 @@ final class LeaderClock {
       long timeMs,
       ClusterTimeSource clusterTimeMs,
       LogEntry.Settings settings) {
+    this.brokerId = brokerId;
     this.timeMs = timeMs;
     this.clusterTimeMs = clusterTimeMs;
     this.logClockMs = logClockMs;
@@ -86,7 +89,7 @@ final class LeaderClock {
     // The first entries of a term can fail to reach the log.
     boolean isNewTerm = nowMs - firstEntryMs <= MAX_COMMIT_AGE_MS;
     return new LogEntry(
-        nowMs, producerClockMs, outageMs, isNewTerm, previousTimeMs, settings, commands);
+        nowMs, producerClockMs, outageMs, isNewTerm, brokerId, previousTimeMs, settings, commands);
   }
 
   /** Returns the time until the Unix second after that of the previous entry. */

@@ -50,6 +50,7 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
     ReplicaContext.registerRepairCounter(meters);
     dependencies =
         new ShardReplica.Dependencies(
+            context.address().id(),
             config,
             config.cacheSize().bytes() / shardCount,
             dispatcher,

@@ -117,7 +117,7 @@ public final class SeriesReader {
   }
 
   /** See {@link dev.headstart.broker.shard.ShardService#checkPosition}. */
-  public CompletableFuture<PositionCheck> checkPosition(ShardPosition position) {
+  CompletableFuture<PositionCheck> checkPosition(ShardPosition position) {
     return readBarrier
         .get()
         .thenCompose(
@@ -143,7 +143,7 @@ public final class SeriesReader {
     long offset = position.offset();
     return offset <= state.getOffsets().earliest()
         || (offset <= state.getAdmittedCount()
-            && offset <= state.getRestartMarks().findUnsharedOffset(position.restarts())
+            && offset <= findUnsharedOffset(position)
             && listForeignMarks(position).isEmpty()
             && state.getMessageLog().readTail(offset - 1, offset, 1).stream()
                 .anyMatch(previous -> previous.getTimeMs() <= position.timeMs()));
@@ -153,7 +153,7 @@ public final class SeriesReader {
   private long findResumeOffset(ShardPosition position) throws IOException {
     long endOffset = Math.min(position.offset(), state.getAdmittedCount());
     long earliestOffset = state.getOffsets().earliest();
-    long unsharedOffset = state.getRestartMarks().findUnsharedOffset(position.restarts());
+    long unsharedOffset = findUnsharedOffset(position);
     endOffset = Math.min(endOffset, Math.max(unsharedOffset, earliestOffset));
     SegmentLog log = state.getMessageLog();
     for (RestartMark mark : listForeignMarks(position)) {
@@ -167,6 +167,13 @@ public final class SeriesReader {
         log,
         new OffsetRange(Math.min(earliestOffset, endOffset), endOffset),
         Math.min(position.timeMs(), Long.MAX_VALUE - 1) + 1);
+  }
+
+  /** Returns the offset from which a restart of this shard may have replaced what was read. */
+  private long findUnsharedOffset(ShardPosition position) {
+    return Math.min(
+        state.getRestartMarks().findUnsharedOffset(position.restarts()),
+        state.getUnconfirmedTails().findUnconfirmedOffset(position));
   }
 
   /** Returns the marks before {@code position} that only a record can confirm. */

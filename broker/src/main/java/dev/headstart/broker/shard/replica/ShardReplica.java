@@ -7,7 +7,9 @@ import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.rpc.ClusterTimeSource;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetRange;
+import dev.headstart.broker.shard.PositionCheck;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.ShardPosition;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.leader.LatencyMeters;
 import dev.headstart.broker.shard.leader.LatencyTracker;
@@ -53,11 +55,13 @@ public final class ShardReplica implements ReplicatedStateMachine {
   private final SeriesReader seriesReader;
   private final ShardScorer scorer;
   private long lastApplyNs = System.nanoTime();
+  private volatile long appliedTerm = -1;
   private volatile @Nullable ShardLeader leader;
   private volatile boolean isClosed;
 
   /** What all replicas of one broker share. {@code cacheBytes} is the share of each. */
   record Dependencies(
+      int brokerId,
       StorageConfig config,
       long cacheBytes,
       Dispatcher dispatcher,
@@ -96,6 +100,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
     lastApplyNs = System.nanoTime();
     long previousScoredCount = state.getScoredCount();
     List<Registration> results = state.apply(LogEntry.decode(entry));
+    appliedTerm = term;
     scorer.onEntryApplied();
     findLeader().ifPresent(ShardLeader::onEntryApplied);
     seriesReader.onEntryApplied();
@@ -116,6 +121,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
   public void onLeadershipGained(long term) {
     leader =
         new ShardLeader(
+            dependencies.brokerId(),
             group,
             state,
             dependencies.config(),
@@ -176,6 +182,13 @@ public final class ShardReplica implements ReplicatedStateMachine {
     return group
         .awaitReadBarrier(dependencies.config().operationTimeout())
         .thenApply(ignored -> state.getOffsets());
+  }
+
+  /** Fails until an entry of this term is applied, because the first one adds a restart's mark. */
+  public CompletableFuture<PositionCheck> checkPosition(ShardPosition position) {
+    return appliedTerm < group.getTerm()
+        ? failedFuture(new ShardUnavailableException(group.getId() + " has no entry of this term"))
+        : seriesReader.checkPosition(position);
   }
 
   public CompletableFuture<Optional<BatchId>> findLatestBatch(String producer) {

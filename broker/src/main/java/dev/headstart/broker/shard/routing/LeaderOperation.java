@@ -191,7 +191,7 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           "shard-check-position",
           ShardPosition.class,
           Codec.ofJson(PositionCheck.class),
-          (replica, leader, position) -> replica.getSeriesReader().checkPosition(position));
+          (replica, leader, position) -> replica.checkPosition(position));
 
   static final List<LeaderOperation<?, ?>> ALL =
       List.of(

@@ -20,6 +20,7 @@ import java.util.List;
  *     entry expires data as the release that wrote it did.
  * @param isNewTerm whether its leader has only just started. Only then can the log clock have
  *     missed time, so any other jump of the Unix time is a step of the brokers' clocks.
+ * @param leaderId the broker that created it, or {@link #NO_LEADER_ID} before version 5
  * @param timeMs the Unix time, or {@link SegmentRecord#NO_TIME} before version 4. Such an entry
  *     gives the records of the release that wrote it, so replicas that upgrade from different
  *     snapshots write equal files.
@@ -29,14 +30,16 @@ public record LogEntry(
     long producerClockMs,
     long outageMs,
     boolean isNewTerm,
+    int leaderId,
     long timeMs,
     Settings settings,
     List<ShardCommand> commands) {
   static final long NO_OUTAGE_TOTAL = -1;
+  static final int NO_LEADER_ID = -1;
 
   private static final int MIN_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 5;
-  private static final int HEADER_BYTES = 2 * Byte.BYTES + 7 * Long.BYTES + 4 * Integer.BYTES;
+  private static final int HEADER_BYTES = 2 * Byte.BYTES + 7 * Long.BYTES + 5 * Integer.BYTES;
 
   /** The leader's values of the {@link StorageConfig} keys that affect replicated state. */
   public record Settings(
@@ -66,7 +69,15 @@ public record LogEntry(
       long timeMs,
       Settings settings,
       List<ShardCommand> commands) {
-    this(clockMs, producerClockMs, 0, /* isNewTerm= */ false, timeMs, settings, commands);
+    this(
+        clockMs,
+        producerClockMs,
+        0,
+        /* isNewTerm= */ false,
+        NO_LEADER_ID,
+        timeMs,
+        settings,
+        commands);
   }
 
   public static LogEntry decode(ByteBuffer bytes) {
@@ -80,6 +91,7 @@ public record LogEntry(
         version == 2 ? clockMs : reader.readLong(),
         version < 5 ? NO_OUTAGE_TOTAL : reader.readLong(),
         version >= 5 && reader.readByte() != 0,
+        version < 5 ? NO_LEADER_ID : reader.readInt(),
         version < 4 ? SegmentRecord.NO_TIME : reader.readLong(),
         new Settings(
             reader.readLong(),
@@ -100,6 +112,7 @@ public record LogEntry(
     writer.writeLong(producerClockMs);
     writer.writeLong(outageMs);
     writer.writeByte(isNewTerm ? 1 : 0);
+    writer.writeInt(leaderId);
     writer.writeLong(timeMs);
     writer.writeLong(settings.retentionMs());
     writer.writeLong(settings.minStateRetentionMs());

@@ -64,6 +64,7 @@ public final class ShardState {
 
   private final ExpiryMarks scoreMarks = new ExpiryMarks();
   private final RestartMarks restartMarks = new RestartMarks();
+  private final UnconfirmedTails unconfirmedTails = new UnconfirmedTails();
 
   /** The latest log clock at which an attempt can have been made that the shard has forgotten. */
   private volatile long forgottenThroughMs = -1;
@@ -78,6 +79,7 @@ public final class ShardState {
 
   private volatile long unusableAppendClockMs = Long.MIN_VALUE;
   private long downtimeClockMs;
+  private int leaderId = LogEntry.NO_LEADER_ID;
   private volatile long clockMs;
   private volatile long producerClockMs;
   private volatile long timeMs = SegmentRecord.NO_TIME;
@@ -217,6 +219,10 @@ public final class ShardState {
     return restartMarks;
   }
 
+  public UnconfirmedTails getUnconfirmedTails() {
+    return unconfirmedTails;
+  }
+
   boolean hasIncompleteBlock(String producer) {
     return appender
         .findRow(producer)
@@ -310,6 +316,7 @@ public final class ShardState {
     clockMs = Math.max(clockMs, entry.clockMs());
     producerClockMs = Math.max(producerClockMs, entry.producerClockMs());
     long missedMs = timeMs == SegmentRecord.NO_TIME ? 0 : entry.timeMs() - timeMs - stepMs;
+    long previousTimeMs = timeMs;
     timeMs = Math.max(timeMs, entry.timeMs());
     if (entry.outageMs() != LogEntry.NO_OUTAGE_TOTAL) {
       if (missedMs > MIN_DOWNTIME_MS) {
@@ -318,7 +325,11 @@ public final class ShardState {
       if (entry.isNewTerm() && missedMs > MIN_DOWNTIME_MS) {
         downtimeClockMs = downtimeMs == 0 ? clockMs : downtimeClockMs;
         downtimeMs = Math.addExact(downtimeMs, missedMs);
+        if (entry.leaderId() == leaderId && getScoredCount() < getAdmittedCount()) {
+          unconfirmedTails.addTail(getScoredCount(), previousTimeMs, timeMs);
+        }
       }
+      leaderId = entry.leaderId();
       recordClock.addOutage(clockMs, Math.min(stepMs, entry.outageMs() - getOutageMs()));
       keyClock.addOutage(clockMs, stepMs - producerStepMs);
     }
@@ -333,6 +344,8 @@ public final class ShardState {
     writer.writeLong(downtimeMs);
     writer.writeLong(downtimeClockMs);
     restartMarks.writeTo(writer);
+    unconfirmedTails.writeTo(writer);
+    writer.writeInt(leaderId);
     return writer.toByteArray();
   }
 
@@ -346,6 +359,8 @@ public final class ShardState {
       downtimeMs = reader.readLong();
       downtimeClockMs = reader.readLong();
       restartMarks.restoreFrom(reader);
+      unconfirmedTails.restoreFrom(reader);
+      leaderId = reader.readInt();
     }
   }
 

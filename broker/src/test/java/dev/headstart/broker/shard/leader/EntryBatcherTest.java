@@ -45,6 +45,7 @@ class EntryBatcherTest {
           this::appendEntry,
           StorageConfig.DEFAULTS,
           new LeaderClock(
+              0,
               () -> 0,
               0,
               0,
@@ -85,7 +86,15 @@ class EntryBatcherTest {
             },
             StorageConfig.DEFAULTS,
             new LeaderClock(
-                () -> 0, 0, 0, 0, () -> 0, 0, time, LogEntry.Settings.from(StorageConfig.DEFAULTS)),
+                0,
+                () -> 0,
+                0,
+                0,
+                0,
+                () -> 0,
+                0,
+                time,
+                LogEntry.Settings.from(StorageConfig.DEFAULTS)),
             () -> 0)) {
       waiting.addScores(0, new float[] {1}, new String[] {""});
 

@@ -25,6 +25,8 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup is a copy of the log, and a restore applies it to an empty shard a minute later. */
@@ -38,11 +40,41 @@ class RestoredPositionTest {
   private final ReadExecutors executors = new ReadExecutors();
   private List<LogEntry> log;
   private ShardState state;
+  private int leaderId;
   private long timeMs = 1_800_000_000_000L;
 
   @AfterEach
   void stopExecutors() {
     executors.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 10", "1, 20"})
+  void resumesBeforeTheUnscoredMessagesOnlyIfTheSurvivorWroteThemAsLeader(
+      int survivorId, long expectedOffset) throws IOException {
+    restoreBackup(List.of());
+    saveBatches(1);
+    applyEntry(100, List.of(createAppend()));
+    List<LogEntry> survivorLog = List.copyOf(log);
+    saveBatches(2);
+    List<ShardPosition> lostPositions = listPositions();
+    leaderId = survivorId;
+    restoreBackup(survivorLog);
+    saveBatches(3);
+    state =
+        new ShardState(directory, 1 << 20, REPAIRER, Optional.of(state.captureSnapshot().get()));
+
+    assertThat(state.getUnconfirmedTails().findUnconfirmedOffset(lostPositions.get(30)))
+        .isEqualTo(survivorId == 0 ? 10 : Long.MAX_VALUE);
+    restoreBackup(log);
+    assertThat(lostPositions)
+        .allSatisfy(
+            position ->
+                assertThat(checkPosition(position).resumeOffset())
+                    .isEqualTo(Math.min(expectedOffset, position.offset())));
+    ShardPosition reconnected =
+        new ShardPosition(20, lostPositions.get(0).timeMs(), listPositions().get(0).restarts());
+    assertThat(checkPosition(reconnected).resumeOffset()).isEqualTo(20);
   }
 
   @Test
@@ -247,20 +279,24 @@ class RestoredPositionTest {
   /** Saves and scores batches of ten messages, and returns a backup. */
   private List<LogEntry> saveBatches(int batchCount) throws IOException {
     for (int index = 0; index < batchCount; index++) {
-      var block = ShardFixtures.encodeBlock(0, ShardFixtures.createMessages(new Random(1), 10, 1));
       applyEntry(
           100,
-          List.of(
-              new ShardCommand.Append(new BatchId("p", log.size(), 0), block.sliceChunks(0, 10)),
-              new ShardCommand.Scores(state.getScoredCount(), new float[10])));
+          List.of(createAppend(), new ShardCommand.Scores(state.getScoredCount(), new float[10])));
     }
     return List.copyOf(log);
+  }
+
+  private ShardCommand createAppend() {
+    var block = ShardFixtures.encodeBlock(0, ShardFixtures.createMessages(new Random(1), 10, 1));
+    return new ShardCommand.Append(new BatchId("p", log.size(), 0), block.sliceChunks(0, 10));
   }
 
   private void applyEntry(long stepMs, List<ShardCommand> commands) throws IOException {
     long clockMs = state.getClockMs() + stepMs;
     timeMs += stepMs;
-    LogEntry entry = new LogEntry(clockMs, clockMs, timeMs, SETTINGS, commands);
+    LogEntry entry =
+        new LogEntry(
+            clockMs, clockMs, 0, /* isNewTerm= */ true, leaderId, timeMs, SETTINGS, commands);
     log.add(entry);
     state.apply(entry);
   }

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.cluster.ClusterService;
+import dev.headstart.broker.replication.InMemoryGroup;
 import dev.headstart.broker.replication.InMemoryReplication;
+import dev.headstart.broker.rpc.ClusterTimeSource;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.RestartMark;
 import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.ShardPosition;
 import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.replica.LocalReplicas;
@@ -25,6 +29,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +41,7 @@ class ReadRouterTest {
   private static final int LEADER_RECORD_COUNT = 20;
 
   /** One independent replica of shard 0, and the client that calls it. */
-  private record Shard(LocalReplicas replicas, ShardClient client) {}
+  private record Shard(LocalReplicas replicas, ShardClient client, InMemoryGroup group) {}
 
   @TempDir Path directory;
   private final ResourceStack resources = new ResourceStack();
@@ -75,12 +81,50 @@ class ReadRouterTest {
     }
   }
 
+  @Test
+  void positionCheckAfterARestartWaitsForTheRestartMark() throws Exception {
+    AtomicLong downtimeMs = new AtomicLong();
+    AtomicBoolean isConfirmed = new AtomicBoolean(true);
+    ClusterTimeSource clock =
+        new ClusterTimeSource() {
+          @Override
+          public long getAsLong() {
+            return System.currentTimeMillis() + downtimeMs.get();
+          }
+
+          @Override
+          public boolean isConfirmed() {
+            return isConfirmed.get();
+          }
+        };
+    try (resources) {
+      Shard shard = createShard("restarted", LOCAL_RECORD_COUNT, clock);
+      isConfirmed.set(false);
+      shard.group().restart();
+      downtimeMs.set(600_000);
+
+      assertThat(shard.replicas().findReplica(0).orElseThrow().checkPosition(ShardPosition.START))
+          .isCompletedExceptionally();
+      var check = shard.client().call(LeaderOperation.CHECK_POSITION, 0, ShardPosition.START);
+      isConfirmed.set(true);
+
+      assertThat(check.get().restarts())
+          .extracting(RestartMark::offset)
+          .contains((long) LOCAL_RECORD_COUNT);
+    }
+  }
+
   private BrokerContext createContext() {
     PeerRpc rpc = resources.add(new PeerRpc(config, new BrokerAddress(0, "127.0.0.1", 1)));
     return new BrokerContext(config, rpc, new SimpleMeterRegistry());
   }
 
   private Shard createShard(String name, int recordCount) throws Exception {
+    return createShard(name, recordCount, System::currentTimeMillis);
+  }
+
+  private Shard createShard(String name, int recordCount, ClusterTimeSource clock)
+      throws Exception {
     BrokerContext context = createContext();
     LocalReplicas replicas =
         resources.add(
@@ -89,7 +133,7 @@ class ReadRouterTest {
                 new TextHashDispatcher(),
                 new ShardPeers(0, shard -> List.of(0), (id, fetch) -> new CompletableFuture<>()),
                 () -> 0,
-                System::currentTimeMillis));
+                clock));
     InMemoryReplication replication =
         resources.add(new InMemoryReplication(context.address(), 1, directory.resolve(name)));
     replication.register(GroupId.Kind.SHARD, replicas);
@@ -103,7 +147,7 @@ class ReadRouterTest {
     client.call(LeaderOperation.SUBMIT, 0, append).get();
     waitUntil(
         () -> replicas.findReplica(0).orElseThrow().getState().getScoredCount() == recordCount);
-    return new Shard(replicas, client);
+    return new Shard(replicas, client, replication.getGroup(GroupId.ofShard(0)));
   }
 
   private static List<ShardFixtures.Output> readRecords(ReadRouter router) throws Exception {

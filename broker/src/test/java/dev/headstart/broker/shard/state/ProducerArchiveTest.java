@@ -85,6 +85,7 @@ class ProducerArchiveTest {
                     1,
                     LogEntry.NO_OUTAGE_TOTAL,
                     /* isNewTerm= */ false,
+                    LogEntry.NO_LEADER_ID,
                     1,
                     settings,
                     current.commands())))

@@ -472,6 +472,7 @@ class ShardStateTest {
             clockMs - outageMs,
             ownOutageMs,
             isNewTerm,
+            0,
             clockMs + downtimeMs,
             new LogEntry.Settings(
                 RETENTION_MS, MIN_STATE_RETENTION_MS, 1 << 20, maxProducers, 1000, 0),

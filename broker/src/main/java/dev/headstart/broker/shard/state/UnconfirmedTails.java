@@ -1,0 +1,59 @@
+package dev.headstart.broker.shard.state;
+
+import dev.headstart.broker.shard.RestartMark;
+import dev.headstart.broker.shard.ShardPosition;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The messages at the end of a leader's own log from which the shard restarted. A lost majority may
+ * have committed others at their offsets. A follower's entries are on a majority, and a score
+ * proves that its message was committed. One thread writes; any may read.
+ */
+public final class UnconfirmedTails {
+  /** Only a lost history has a time between {@code stopTimeMs} and {@code restartTimeMs}. */
+  private record Tail(long firstOffset, long stopTimeMs, long restartTimeMs) {
+    boolean isFromLostHistory(ShardPosition position) {
+      return position.timeMs() > stopTimeMs
+          && position.timeMs() < restartTimeMs
+          && position.restarts().stream().allMatch(mark -> mark.timeMs() < restartTimeMs);
+    }
+  }
+
+  private volatile List<Tail> tails = List.of();
+
+  /**
+   * Returns the first offset from which the history of {@code position} may have had other
+   * messages, or {@link Long#MAX_VALUE}.
+   */
+  public long findUnconfirmedOffset(ShardPosition position) {
+    return tails.stream()
+        .filter(tail -> tail.isFromLostHistory(position))
+        .mapToLong(Tail::firstOffset)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void addTail(long firstOffset, long stopTimeMs, long restartTimeMs) {
+    List<Tail> all = new ArrayList<>(tails);
+    all.add(new Tail(firstOffset, stopTimeMs, restartTimeMs));
+    tails = List.copyOf(all.subList(Math.max(0, all.size() - RestartMark.MAX_COUNT), all.size()));
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer.writeList(
+        tails,
+        (tail, output) -> {
+          output.writeLong(tail.firstOffset());
+          output.writeLong(tail.stopTimeMs());
+          output.writeLong(tail.restartTimeMs());
+        });
+  }
+
+  void restoreFrom(BinaryReader reader) {
+    tails =
+        reader.readList(input -> new Tail(input.readLong(), input.readLong(), input.readLong()));
+  }
+}
