@@ -17,7 +17,7 @@ The leader checks a position only after it has applied an entry of its term.
 
 ## Cost
 
-A stream that opens during an election waits for one more commit, and one retry of 25 ms.
+A stream that opens during an election waits for one more commit, and one retry of 25 ms. While two brokers run alone with clocks that disagree, no stream opens.
 
 ## Test
 

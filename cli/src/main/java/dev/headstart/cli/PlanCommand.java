@@ -12,6 +12,7 @@ import dev.headstart.core.config.Rate;
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.core.config.WarmTier;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -40,6 +41,11 @@ final class PlanCommand implements Callable<Integer> {
   /** The fields that the output adds to a message's line. */
   private static final int OUTPUT_FIELD_BYTES = 100;
 
+  /** The series store this much for each player and second with a message. */
+  private static final int SERIES_ROW_BYTES = 35;
+
+  private static final double HISTORY_BYTES_PER_SECOND = 50e6 / Duration.ofDays(1).toSeconds();
+
   private static final int HOURS_PER_MONTH = 730;
 
   @Spec @Nullable CommandSpec spec;
@@ -59,6 +65,13 @@ final class PlanCommand implements Callable<Integer> {
       paramLabel = "RATE",
       description = "The mean load over one retention period (default: the baseline).")
   @Nullable Rate meanRateOption;
+
+  @Option(
+      names = "--players",
+      paramLabel = "COUNT",
+      description =
+          "The mean number of players, over all matches, who get a message in one second (default: ${DEFAULT-VALUE}).")
+  int playerCount = 90;
 
   @Option(
       names = "--message-size",
@@ -95,6 +108,9 @@ final class PlanCommand implements Callable<Integer> {
     if (baseline.perSecond() > ceiling.perSecond()) {
       throw new InvalidInputException(
           "--baseline " + baseline + " exceeds admission.ceiling " + ceiling);
+    }
+    if (playerCount < 1) {
+      throw new InvalidInputException("--players must be at least 1, found " + playerCount);
     }
     checkPrice("--core-hour-price", coreHourPrice);
     checkPrice("--disk-month-price", diskMonthPrice);
@@ -183,9 +199,17 @@ final class PlanCommand implements Callable<Integer> {
     long segmentBytes =
         Math.round(
             meanRate.perSecond() * retentionSeconds * RETENTION_OVERSHOOT * messageSize.bytes());
+    double seriesSeconds =
+        Math.max(retentionSeconds, (double) config.storage().seriesRetention().toSeconds());
+    double rowsPerSecond = Math.min(playerCount, meanRate.perSecond());
+    long seriesBytes =
+        Math.round(
+            (rowsPerSecond * SERIES_ROW_BYTES + HISTORY_BYTES_PER_SECOND)
+                * seriesSeconds
+                * RETENTION_OVERSHOOT);
     long logBytes = computeLogBytes(config);
     ByteSize minFreeDisk = config.storage().minFreeDisk();
-    long diskBytes = segmentBytes + logBytes + minFreeDisk.bytes();
+    long diskBytes = segmentBytes + seriesBytes + logBytes + minFreeDisk.bytes();
     getOutput()
         .printf(
             Locale.ROOT,
@@ -193,6 +217,7 @@ final class PlanCommand implements Callable<Integer> {
 
         Disk on each broker: %s
           %s for %.1f h of retention at a mean of %s and %s per message
+          %s for %.1f h of series and history, with %d players a second
           %s for the Raft logs
           %s for storage.min_free_disk
         Writes on each broker at the ceiling: %s/s, half of it with fsync
@@ -202,6 +227,9 @@ final class PlanCommand implements Callable<Integer> {
             retentionSeconds / 3600,
             meanRate,
             messageSize,
+            new ByteSize(seriesBytes),
+            seriesSeconds / 3600,
+            playerCount,
             new ByteSize(logBytes),
             minFreeDisk,
             new ByteSize(

@@ -54,12 +54,14 @@ class DeploymentCommandsTest {
                 "plan --mean-rate 1024/s --message-size 1KiB --set admission.ceiling=15360/s --set storage.retention=8192s --set cluster.shards=2 --set replication.snapshot_log_size=1GiB --disk-month-price 730"))
         .isZero();
     // 8 GiB are within the retention, and an eighth more is in the oldest segments.
+    // The series take 90 * 35 bytes a second, and the history 50 MB a day, for 33.75 days.
     assertThat(output.toString())
         .contains(
-            "Disk on each broker: 20 GiB",
+            "Disk on each broker: 30.1 GiB",
+            "10.1 GiB for 720.0 h of series and history",
             " 9 GiB for 2.3 h",
             "10 GiB for the Raft logs",
-            "3 disks cost 60.00 per hour");
+            "3 disks cost 90.38 per hour");
   }
 
   @Test
