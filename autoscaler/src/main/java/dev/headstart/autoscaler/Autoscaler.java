@@ -165,6 +165,11 @@ public final class Autoscaler {
         pollSaveDue(forecast, nowMs) || reset);
   }
 
+  /** Returns the measured messages per second of a worker, or else those of a new one. */
+  public double getWorkerRate(String workerId) {
+    return workerRates.getRate(workerId);
+  }
+
   /**
    * Continues from another controller's {@code state}. An instance that has run as a standby keeps
    * its detector baselines, its own text warnings and its measurements of each worker.

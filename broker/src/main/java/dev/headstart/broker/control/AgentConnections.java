@@ -48,7 +48,7 @@ final class AgentConnections {
         && !hasLaterFence(report, current.report())) {
       lastConflict = new Conflict(report.agentId(), nowMs);
       if (connection.isWritable()) {
-        connection.send(AgentMessages.AGENT_REFUSAL, new byte[0]);
+        connection.sendJson(AgentMessages.AGENT_REFUSAL, current.report().position());
       }
       return false;
     }

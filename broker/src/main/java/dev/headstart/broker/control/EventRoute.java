@@ -23,7 +23,6 @@ import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.Utf8Slice;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +48,7 @@ final class EventRoute {
       @Nullable Value player,
       @Nullable Value id,
       @Nullable JsonNode timeMs,
-      @Nullable BigInteger headstartRequestId) {}
+      @Nullable Value headstartRequestId) {}
 
   /** The first token of a value, as it was written. */
   @JsonDeserialize(using = ValueDeserializer.class)
@@ -92,7 +91,7 @@ final class EventRoute {
           long requestId =
               body.headstartRequestId() == null
                   ? ControlClient.createRequestId()
-                  : body.headstartRequestId().longValue();
+                  : parseRequestId(body.headstartRequestId());
           return client
               .appendDerivedRequest(
                   settings -> {
@@ -101,7 +100,9 @@ final class EventRoute {
                     boolean stale =
                         timeMs >= MIN_UNIX_TIME_MS && nowMs - timeMs > config.maxLead().toMillis();
                     return new ControlEntry.AddEvent(
-                        requestId, new RecordedEvent(nowMs, event, stale));
+                        requestId,
+                        new RecordedEvent(
+                            nowMs, event, stale, !config.signals().isEventIgnored(event.event())));
                   })
               .thenApply(
                   committed -> {
@@ -150,6 +151,17 @@ final class EventRoute {
         parseName("event", requireField("event", body.event()), maxFeedBytes),
         body.player() == null ? null : parseName("player", body.player(), maxBytes),
         id);
+  }
+
+  /** Accepts signed and unsigned ids. Rounding any other number would merge different requests. */
+  private static long parseRequestId(Value value) {
+    try {
+      return value.text().startsWith("-")
+          ? Long.parseLong(value.text())
+          : Long.parseUnsignedLong(value.text());
+    } catch (NumberFormatException e) {
+      throw new ApiException(400, "field \"headstart_request_id\" must be a 64-bit integer");
+    }
   }
 
   private static String parseName(String field, Value value, long maxBytes) {

@@ -180,6 +180,16 @@ class ControlServiceTest {
   }
 
   @Test
+  void rejectsARequestIdThatIsNo64BitInteger() throws Exception {
+    for (String requestId : List.of("0.25", "18446744073709551616", "{}")) {
+      String body =
+          "{\"match\": \"m1\", \"event\": \"goal\", \"headstart_request_id\": " + requestId + "}";
+      assertThat(sendRequest("POST", "/v1/events", body).body())
+          .contains("must be a 64-bit integer");
+    }
+  }
+
+  @Test
   void acceptsAnEventForTheLongestMatchOfAMessage() throws Exception {
     String body = "{\"match\": \"" + "m".repeat(280) + "\", \"event\": \"goal\"}";
     assertThat(sendRequest("POST", "/v1/events", body).statusCode()).isEqualTo(200);

@@ -149,7 +149,7 @@ class HistoryRecorderTest implements HistoryStore {
     MatchEvent goal = new MatchEvent("m1", "goal", null, null);
     ControlState state = ControlState.INITIAL;
     for (int index = 0; index < 2; index++) {
-      RecordedEvent event = new RecordedEvent(TIME_MS, goal, index == 0);
+      RecordedEvent event = new RecordedEvent(TIME_MS, goal, index == 0, true);
       state = state.applyEntry(new ControlEntry.AddEvent(index, event), new LogPosition(1, index));
     }
     recorder.addRefusal(Refusal.Reason.CEILING, Map.of("m1", 1));

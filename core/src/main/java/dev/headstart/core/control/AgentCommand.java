@@ -15,8 +15,8 @@ import java.util.List;
  *   <li>If {@code epoch} or {@code position} is higher, write both to disk before acting.
  *   <li>Launch each listed worker whose {@code launchPosition} is after the fence's previous
  *       position. A listed worker that is absent and has an older {@code launchPosition} has exited
- *       and is not launched again, so that a worker id is launched at most once. An agent with
- *       remote workers launches none on its first command without a fence, and none that exists.
+ *       and is not launched again, so that a worker id is launched at most once. An agent launches
+ *       none on its first command without a fence, and no instance that exists.
  *   <li>Move each listed worker toward its target, and drain and terminate each unlisted worker.
  *   <li>Send an {@link AgentReport} on the same connection, also after a rejection.
  * </ol>

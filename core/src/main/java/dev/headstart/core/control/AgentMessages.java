@@ -10,7 +10,9 @@ public final class AgentMessages {
   /** Carries an {@link AgentCommand}. */
   public static final MessageType AGENT_COMMAND = MessageType.fromBroker(401, "agent_command");
 
-  /** Has no payload. Answers a report whose agent id another running agent has. */
+  /**
+   * Answers a report whose agent id another running agent has, with that one's {@link LogPosition}.
+   */
   public static final MessageType AGENT_REFUSAL = MessageType.fromBroker(402, "agent_refusal");
 
   private AgentMessages() {}

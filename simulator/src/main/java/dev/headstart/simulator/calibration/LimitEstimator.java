@@ -61,7 +61,7 @@ final class LimitEstimator {
         .with("autoscaler.policy", "signal")
         .with("autoscaler.signals.sentiment", "" + signals.contains(RecordedWarning.SENTIMENT))
         .with("autoscaler.signals.keyword_velocity", "" + signals.contains(RecordedWarning.KEYWORD))
-        .with("autoscaler.signals.warning_events", events.toString());
+        .with("autoscaler.signals.warning_events", Json.MAPPER.valueToTree(events).toString());
   }
 
   /**

@@ -28,6 +28,20 @@ class LimitEstimatorTest {
   }
 
   @Test
+  void keepsAnEventNameWithYamlSyntax() {
+    addWarning("goal, header #2", 0, 0);
+    addBurst(20, 600_000);
+
+    assertThat(
+            LimitEstimator.applySignals(
+                    HeadstartConfig.DEFAULTS, Set.of("goal, header #2"), List.of(), Narrowing.NONE)
+                .autoscaler()
+                .signals()
+                .warningEvents())
+        .containsExactly("goal, header #2");
+  }
+
+  @Test
   void extendsALimitAfterOneBurstButShortensItOnlyAfterMany() {
     for (int index = 0; index < 8; index++) {
       assertThat(estimateLimits()).isEqualTo(AutoscalerConfig.DEFAULTS);

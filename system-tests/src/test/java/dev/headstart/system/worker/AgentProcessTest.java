@@ -3,6 +3,7 @@ package dev.headstart.system.worker;
 import static dev.headstart.system.worker.WorkerTestbed.readState;
 import static dev.headstart.system.worker.WorkerTestbed.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.core.Json;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The life cycle of real workers under a real agent, with both provisioners. */
 @EnabledOnOs(OS.LINUX)
@@ -128,9 +130,29 @@ class AgentProcessTest {
 
       testbed.sendCommand(1, 0, 1, WorkerTarget.WARM);
       testbed.waitForWorkers(1, WorkerState.WARM);
-      testbed.getAgent().kill();
+      killAgentAndChildren(testbed);
       testbed.startAgent();
       waitUntil("the orphan has ended", () -> readState(firstPid) == 'Z');
+    }
+  }
+
+  @Test
+  void suspendedInstanceEndsWithAKilledAgentThatNeverRestarts() throws IOException {
+    try (WorkerTestbed testbed = new WorkerTestbed(directory, configureCommands(WORKER_LAUNCHER))) {
+      // The suspension lasts long enough for the watchdog to learn of it.
+      testbed.setTier(new TierSettings("slow", WarmTier.Kind.HIBERNATED, 0, 2000, 0));
+      testbed.sendCommand(1, 0, 1, WorkerTarget.WARM);
+      testbed.waitForWorkers(1, WorkerState.WARM);
+      ProcessHandle worker = ProcessHandle.of(readPid("w0")).orElseThrow();
+      try {
+        testbed.getAgent().kill();
+
+        waitUntil(
+            "the instance is terminated",
+            () -> readState(worker.pid()) == 'Z' && !Files.exists(directory.resolve("a--w0.log")));
+      } finally {
+        worker.destroyForcibly();
+      }
     }
   }
 
@@ -182,6 +204,36 @@ class AgentProcessTest {
       testbed.sendCommand(1, 0, 1, WorkerTarget.HOT);
       assertScoresMessages(testbed);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No process is left that may call the provider",
+      withExceptions = AssertionError.class)
+  void suspendedInstanceEndsAfterTheLossOfItsAgentsMachine() throws IOException {
+    try (WorkerTestbed testbed = new WorkerTestbed(directory, configureCommands(WORKER_LAUNCHER))) {
+      testbed.sendCommand(1, 0, 1, WorkerTarget.WARM);
+      testbed.waitForWorkers(1, WorkerState.WARM);
+      ProcessHandle worker = ProcessHandle.of(readPid("w0")).orElseThrow();
+      try {
+        killAgentAndChildren(testbed);
+
+        assertThatCode(
+                () -> waitUntil("the instance has ended", () -> readState(worker.pid()) == 'Z'))
+            .doesNotThrowAnyException();
+      } finally {
+        worker.destroyForcibly();
+      }
+    }
+  }
+
+  /** As in the loss of its machine. A running agent would replace its watchdog. */
+  private static void killAgentAndChildren(WorkerTestbed testbed) throws IOException {
+    ProcessHandle agent = testbed.getAgent().getProcess().toHandle();
+    WorkerTestbed.freezeProcess(agent);
+    waitUntil("the agent is stopped", () -> readState(agent.pid()) == 'T');
+    agent.children().forEach(ProcessHandle::destroyForcibly);
+    testbed.getAgent().kill();
   }
 
   private static void assertScoresMessages(WorkerTestbed testbed) {

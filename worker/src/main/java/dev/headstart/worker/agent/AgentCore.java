@@ -102,11 +102,9 @@ public final class AgentCore {
   public void onCommand(AgentCommand command, Consumer<AgentReport> sender, long nowMs) {
     detectPause(nowMs);
     // A controller assigns no worker before the agent has accepted its epoch, so the first command
-    // to an agent without a fence lists only instances that a lost data directory had launched.
+    // to an agent without a fence lists only workers that another data directory had launched.
     LogPosition previousPosition =
-        getFence().epoch() == 0 && settings.machineId() == null
-            ? command.position()
-            : getFence().position();
+        getFence().epoch() == 0 ? command.position() : getFence().position();
     String rejection = advanceFence(command);
     long hotCount =
         command.workers().stream().filter(intent -> intent.target() == WorkerTarget.HOT).count();
@@ -131,8 +129,14 @@ public final class AgentCore {
     sender.accept(createReport(nowMs));
   }
 
-  /** Records that a broker uses another agent with this id, whose workers are no orphans. */
-  void onRefusal(long nowMs) {
+  /**
+   * Records that a broker uses another agent with this id, whose workers are no orphans. If {@code
+   * ownerPosition} is later than this agent's, the controller has replaced this agent's workers.
+   */
+  void onRefusal(LogPosition ownerPosition, long nowMs) {
+    if (ownerPosition.isAfter(getFence().position())) {
+      workers.values().forEach(ManagedWorker::clearTarget);
+    }
     // The brokers do not all accept a successor at the same moment.
     ownershipUnknown |= nowMs > lastRefusalMs + REFUSAL_TIMEOUT_MS;
     lastRefusalMs = nowMs;

@@ -2,6 +2,7 @@ package dev.headstart.worker.agent;
 
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentMessages;
+import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.worker.process.BrokerLinks;
@@ -32,8 +33,11 @@ public final class AgentHandlers {
                 events.submit(nowMs -> handlers.handleCommand(connection, command, nowMs)));
     brokers
         .getHandlers()
-        .onMessage(
-            AgentMessages.AGENT_REFUSAL, (connection, payload) -> events.submit(core::onRefusal));
+        .onJsonMessage(
+            AgentMessages.AGENT_REFUSAL,
+            LogPosition.class,
+            (connection, position) ->
+                events.submit(nowMs -> handlers.handleRefusal(connection, position, nowMs)));
     brokers.addConnectListener(
         connection -> {
           String connectedId = brokers.getClusterId();
@@ -47,6 +51,12 @@ public final class AgentHandlers {
     clusterId = connectedId;
     core.followCluster(clusterId);
     connection.sendJson(AgentMessages.AGENT_REPORT, core.createReport(nowMs));
+  }
+
+  private void handleRefusal(Connection connection, LogPosition ownerPosition, long nowMs) {
+    if (clusterConnections.contains(connection)) {
+      core.onRefusal(ownerPosition, nowMs);
+    }
   }
 
   private void handleCommand(Connection connection, AgentCommand command, long nowMs) {

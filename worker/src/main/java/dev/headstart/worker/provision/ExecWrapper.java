@@ -40,13 +40,17 @@ enum ExecWrapper {
   static List<String> createCommandPrefix() {
     List<String> prefix = new ArrayList<>();
     for (ExecWrapper wrapper : values()) {
-      if (wrapper.isAvailable()) {
-        prefix.addAll(wrapper.words);
-      } else {
+      List<String> words = wrapper.getWordsIfAvailable();
+      if (words.isEmpty()) {
         LOG.warn("Cannot run {}, so {}", wrapper.words, wrapper.effectIfUnavailable);
       }
+      prefix.addAll(words);
     }
     return List.copyOf(prefix);
+  }
+
+  List<String> getWordsIfAvailable() {
+    return isAvailable() ? words : List.of();
   }
 
   private boolean isAvailable() {

@@ -44,6 +44,7 @@ public final class InstanceProvisioner implements WorkerDriver {
   private final CommandBatcher launches;
 
   private final CommandBatcher terminations;
+  private final InstanceWatchdog watchdog;
   private volatile Set<String> initialWorkerIds = Set.of();
   private final ExecutorService listings =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("list", true));
@@ -72,6 +73,7 @@ public final class InstanceProvisioner implements WorkerDriver {
     } catch (IOException e) {
       throw new InvalidInputException("cannot list the instances: " + e.getMessage(), e);
     }
+    watchdog = new InstanceWatchdog(config.terminate(), config.batchSize());
     launches = getBatcher("launch", provider::launchInstances);
     terminations = getBatcher("terminate", provider::terminateInstances);
     brokers.addConnectListener(
@@ -92,6 +94,7 @@ public final class InstanceProvisioner implements WorkerDriver {
   @Override
   public CompletableFuture<Void> suspend(String workerId, TierSettings tier) {
     cancelRequest(workerId);
+    watchdog.addInstance(formatInstanceId(workerId));
     return submitOperation(
         getBatcher("suspend " + tier, ids -> provider.suspendInstances(ids, tier)), workerId);
   }
@@ -102,6 +105,9 @@ public final class InstanceProvisioner implements WorkerDriver {
     CompletableFuture<Void> completion =
         submitOperation(
             getBatcher("resume " + tier, ids -> provider.resumeInstances(ids, tier)), workerId);
+    var unused =
+        completion.whenComplete(
+            (result, failure) -> watchdog.removeInstance(formatInstanceId(workerId)));
     return provider.stopsSuspendedWorkers() ? completion : completion.copy();
   }
 
@@ -115,7 +121,11 @@ public final class InstanceProvisioner implements WorkerDriver {
     return runningLaunch
         .map(call -> call.thenCompose(ended -> submitOperation(terminations, workerId)))
         .orElse(immediate)
-        .thenRun(() -> latestRequests.remove(workerId));
+        .thenRun(
+            () -> {
+              latestRequests.remove(workerId);
+              watchdog.removeInstance(instanceId);
+            });
   }
 
   @Override
@@ -174,6 +184,7 @@ public final class InstanceProvisioner implements WorkerDriver {
           agentName,
           latestRequests.keySet());
     }
+    watchdog.close();
     batchers.values().forEach(CommandBatcher::close);
     listings.shutdownNow();
   }

@@ -36,7 +36,7 @@ class AgentCoreTest implements FenceStore {
   private final FakeDriver driver = new FakeDriver();
   private final List<AgentEvent> history = new ArrayList<>();
   private final List<AgentReport> replies = new ArrayList<>();
-  private Fence fence = Fence.INITIAL;
+  private Fence fence = new Fence(null, 1, LogPosition.ORIGIN);
   private FenceStore fenceStore = this;
   private boolean diskFull;
   private List<TierSettings> tiers = List.of();
@@ -107,13 +107,14 @@ class AgentCoreTest implements FenceStore {
     sendCommand(1, 501);
     core = createCore("machine");
     core.followCluster("recreated");
+    sendCommand(1, 0);
     sendCommand(1, 2, HOT);
     sendCommand(1, 1);
 
     assertThat(history)
         .filteredOn(AgentEvent.Command.class::isInstance)
         .extracting("accepted")
-        .containsExactly(true, false, true, true, false);
+        .containsExactly(true, false, true, true, true, false);
     assertThat(history).containsOnlyOnce(new AgentEvent.Reset("recreated"));
     assertThat(driver.calls).containsExactly("launch w0");
   }
@@ -406,6 +407,26 @@ class AgentCoreTest implements FenceStore {
   }
 
   @Test
+  void reusesNoIdOfALocalWorkerAfterLosingItsDataDirectory() {
+    fence = Fence.INITIAL;
+
+    sendCommand(1, 1, HOT);
+
+    assertThat(driver.calls).isEmpty();
+  }
+
+  @Test
+  void refusedAgentEndsItsWorkersOnlyIfTheOtherHasALaterCommand() {
+    startHotWorker();
+    core.onRefusal(new LogPosition(1, 1), nowMs);
+    assertStateAfter(1000, WorkerState.HOT);
+
+    core.onRefusal(new LogPosition(1, 2), nowMs);
+
+    assertStateAfter(1000);
+  }
+
+  @Test
   void unusedSecondAgentWithTheSameIdTerminatesNothing() {
     startCloudWorkers(HOT, WARM);
     fence = Fence.INITIAL;
@@ -490,7 +511,7 @@ class AgentCoreTest implements FenceStore {
     core = createCore(null);
     for (int second = 0; second < 30; second++) {
       advanceTime(1000);
-      core.onRefusal(nowMs);
+      core.onRefusal(fence.position(), nowMs);
     }
     advanceTime(60_000);
     assertThat(driver.calls).isEmpty();

@@ -22,7 +22,11 @@ final class RangeCost {
 
   /** The figures at the end of one second. */
   private record Reading(
-      CostStatus total, ClusterStatus.Workers workers, List<TierStatus> tiers, long coldStarts) {
+      CostStatus total,
+      ClusterStatus.Workers workers,
+      List<TierStatus> tiers,
+      long coldStarts,
+      double capacity) {
     int countWorkers() {
       return workers.hot() + workers.starting() + workers.warm();
     }
@@ -33,15 +37,23 @@ final class RangeCost {
   }
 
   private final PricesConfig prices;
+  private final boolean isShadow;
   private final NavigableMap<Integer, Reading> readingsBySecond = new TreeMap<>();
 
-  RangeCost(PricesConfig prices) {
+  RangeCost(PricesConfig prices, boolean isShadow) {
+    this.isShadow = isShadow;
     this.prices = prices;
   }
 
   void addSample(int second, HistoryNote.Sample sample) {
     readingsBySecond.put(
-        second, new Reading(sample.cost(), sample.workers(), sample.tiers(), sample.coldStarts()));
+        second,
+        new Reading(
+            sample.cost(),
+            sample.workers(),
+            sample.tiers(),
+            sample.coldStarts(),
+            sample.load().capacity()));
   }
 
   /** Returns whether a sample shows the pools before the range. */
@@ -60,7 +72,10 @@ final class RangeCost {
             || readingsBySecond.lastKey() >= resumptionS + ADOPTION_S);
   }
 
-  /** Returns the cost of the first {@code durationS} seconds, and adds its tiers to the report. */
+  /**
+   * Returns the cost of the first {@code durationS} seconds, and adds its tiers and the pools of
+   * its gaps to the report.
+   */
   Report.Cost computeCost(int durationS, ReportBuilder report) {
     CostStatus sum = CostStatus.ZERO;
     double estimatedCost = 0;
@@ -83,7 +98,18 @@ final class RangeCost {
           || hasSurvivor(reading, next.getKey() - entry.getKey(), next.getKey())) {
         cost = pricePools(reading, billedS);
         estimatedCost += cost.coreSeconds();
+        if (entry.getKey() < 0) {
+          report.setFleet(
+              entry.getKey(),
+              new FleetSample(
+                  reading.workers.hot(),
+                  reading.workers.starting(),
+                  reading.workers.warm(),
+                  0,
+                  reading.capacity));
+        }
       } else {
+        report.setFleet(entry.getKey() + 1, new FleetSample(0, 0, 0, 0, 0));
         continue;
       }
       sum = sum.plus(cost);
@@ -104,11 +130,13 @@ final class RangeCost {
         durationS * prices.brokerCores());
   }
 
-  /** Returns false if the cluster was shut down: every later worker is a new one. */
+  /** Returns false if the cluster was shut down: every later worker is a new or simulated one. */
   private boolean hasSurvivor(Reading before, int intervalS, int resumptionS) {
     return intervalS <= ADOPTION_S
-        || readingsBySecond.subMap(resumptionS, resumptionS + ADOPTION_S).values().stream()
-            .anyMatch(
-                after -> after.countWorkers() > Math.max(0, after.coldStarts - before.coldStarts));
+        || (!isShadow
+            && readingsBySecond.subMap(resumptionS, resumptionS + ADOPTION_S).values().stream()
+                .anyMatch(
+                    after ->
+                        after.countWorkers() > Math.max(0, after.coldStarts - before.coldStarts)));
   }
 }

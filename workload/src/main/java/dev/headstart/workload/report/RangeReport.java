@@ -152,7 +152,7 @@ public final class RangeReport {
       CohortTable table,
       ClusterStatus.Parameters cluster) {
     deadlineMs = cluster.deadlineMs();
-    cost = new RangeCost(cluster.prices());
+    cost = new RangeCost(cluster.prices(), cluster.shadow());
     gaps = table.gaps;
     this.table = table;
     budget = table.budget;

@@ -42,6 +42,7 @@ class RangeReportTest implements HistorySource {
 
   private final List<HistoryNote> notes = new ArrayList<>();
   private final List<LatencyPage.Row> rows = new ArrayList<>();
+  private HeadstartConfig config = HeadstartConfig.DEFAULTS;
   private long firstPosition;
   private long firstLatencySecond;
   private long finalEndSecond = START_SECOND + DURATION_S + 10;
@@ -453,6 +454,21 @@ class RangeReportTest implements HistorySource {
     assertThat(buildReport().cost().hot()).isEqualTo(expectedCost);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 0"})
+  void shutdownHasNoWorkersAndDoesNotDiluteTheCostOfTheLoad(String shadow, long coldStartCount)
+      throws IOException {
+    config = config.with("cluster.shadow", shadow);
+    addSeconds(second -> second < 60, second -> second < 60 ? 1000 : 0);
+    addSample(200, CostStatus.of(120, 0, 0, 60), coldStartCount);
+
+    Report report = buildReport();
+
+    assertThat(report.cost().hot()).isEqualTo(120);
+    assertThat(report.costByReason().get("load")).isCloseTo(60, within(1e-6));
+    assertThat(report.timeline().get(90).hot()).isZero();
+  }
+
   @Test
   void addsItsOwnWaitToEachPartOfALargeBatch() throws IOException {
     addSeconds(second -> true, second -> 0);
@@ -623,7 +639,7 @@ class RangeReportTest implements HistorySource {
         List.of(),
         List.of(),
         List.of(),
-        ClusterStatus.Parameters.fromConfig(HeadstartConfig.DEFAULTS),
+        ClusterStatus.Parameters.fromConfig(config),
         false,
         Readiness.fromReasons(List.of()),
         List.of());

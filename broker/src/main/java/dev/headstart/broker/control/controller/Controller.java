@@ -124,7 +124,7 @@ public final class Controller {
             epoch, new AgentCommander(epoch, state, commandedTiers, agents, output, nowMs));
     autoscaler.adoptState(
         state.checkpoint().autoscaler(),
-        eventCursor.resumeAfter(state.checkpoint().handledEventCount(), state.events()),
+        eventCursor.resumeAfter(state.checkpoint().handledEventCount(), state),
         nowMs);
     listeningSinceMs = nowMs;
   }
@@ -208,7 +208,7 @@ public final class Controller {
               acting.epoch,
               decision,
               fleet,
-              () -> new LaunchPlacement(fleet, agents, nowMs),
+              () -> new LaunchPlacement(fleet, agents, autoscaler::getWorkerRate, nowMs),
               wallClockMs),
           fleet,
           unhealthyIds,
@@ -237,7 +237,9 @@ public final class Controller {
     long durationMs = Math.min(elapsedMs, Autoscaler.MAX_DECISION_GAP_MS);
     long unbilledMs = adoptedCostTimeMs > 0 ? wallClockMs - adoptedCostTimeMs : elapsedMs;
     adoptedCostTimeMs = 0;
-    if (unbilledMs > Autoscaler.MAX_DECISION_GAP_MS) {
+    // Simulated workers outlast every shutdown.
+    boolean isShutdown = config.cluster().shadow() && unbilledMs > AgentTable.EXPIRY_MS;
+    if (unbilledMs > Autoscaler.MAX_DECISION_GAP_MS && !isShutdown) {
       cost.addGap(state.fleet().workers().keySet(), nowMs - unbilledMs, nowMs - durationMs);
     }
     cost.addInterval(pools, durationMs, nowMs);
@@ -255,7 +257,7 @@ public final class Controller {
     autoscaler = new Autoscaler(calibrated, saved);
     long handledCount = eventCursor.getHandledCount();
     eventCursor = new EventCursor(calibrated.autoscaler().signals());
-    autoscaler.adoptState(saved, eventCursor.resumeAfter(handledCount, state.events()), nowMs);
+    autoscaler.adoptState(saved, eventCursor.resumeAfter(handledCount, state), nowMs);
     status = new StatusCalculator(calibrated);
   }
 
@@ -285,8 +287,7 @@ public final class Controller {
 
   private Observation createObservation(
       FleetView fleet, List<ShardStatistics> shards, long wallClockMs, long nowMs) {
-    List<MatchEvent> events =
-        hasUnhandledEvents() ? eventCursor.pollEvents(state.events()) : List.of();
+    List<MatchEvent> events = hasUnhandledEvents() ? eventCursor.pollEvents(state) : List.of();
     int allowedLaunchCount = Math.max(0, maxWorkers - fleet.existingCount());
     maxWaitMs =
         newReports.stream()

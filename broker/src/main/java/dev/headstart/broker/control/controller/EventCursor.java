@@ -1,7 +1,7 @@
 package dev.headstart.broker.control.controller;
 
 import dev.headstart.autoscaler.PastEvent;
-import dev.headstart.broker.control.state.RecentItems;
+import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.core.config.SignalsConfig;
 import dev.headstart.core.message.MatchEvent;
@@ -26,11 +26,10 @@ final class EventCursor {
    * Continues after {@code eventCount} events that another autoscaler has handled, and returns the
    * retained ones.
    */
-  List<PastEvent> resumeAfter(long eventCount, RecentItems<RecordedEvent> events) {
+  List<PastEvent> resumeAfter(long eventCount, ControlState state) {
     handledCount = eventCount;
-    int retainedCount =
-        events.items().size() - events.getLastItems(events.totalCount() - eventCount).size();
-    return selectEffective(events.items().subList(0, retainedCount), events)
+    List<RecordedEvent> known = state.streamKnownEvents().toList();
+    return selectEffective(known.subList(0, known.size() - listUnhandled(state).size()), state)
         .map(recorded -> new PastEvent(recorded.event(), recorded.timeMs()))
         .toList();
   }
@@ -39,23 +38,28 @@ final class EventCursor {
     return handledCount;
   }
 
-  List<MatchEvent> pollEvents(RecentItems<RecordedEvent> events) {
-    List<RecordedEvent> added = events.getLastItems(events.totalCount() - handledCount);
-    handledCount = events.totalCount();
-    return selectEffective(added, events).map(RecordedEvent::event).toList();
+  List<MatchEvent> pollEvents(ControlState state) {
+    List<RecordedEvent> added = listUnhandled(state);
+    handledCount = state.events().totalCount();
+    return selectEffective(added, state).map(RecordedEvent::event).toList();
+  }
+
+  private List<RecordedEvent> listUnhandled(ControlState state) {
+    return state.events().getLastItems(state.events().totalCount() - handledCount);
   }
 
   private Stream<RecordedEvent> selectEffective(
-      List<RecordedEvent> candidates, RecentItems<RecordedEvent> events) {
+      List<RecordedEvent> candidates, ControlState state) {
     return candidates.stream()
-        .filter(recorded -> !recorded.stale() && !mayCancelUnknownEvent(recorded, events));
+        .filter(recorded -> !recorded.stale() && !mayCancelUnknownEvent(recorded, state));
   }
 
-  private boolean mayCancelUnknownEvent(RecordedEvent recorded, RecentItems<RecordedEvent> events) {
+  private boolean mayCancelUnknownEvent(RecordedEvent recorded, ControlState state) {
     String name = recorded.event().event();
 
     return config.getEventAction(name) == SignalsConfig.EventAction.CANCEL
-        && events.items().stream()
+        && state
+            .streamKnownEvents()
             .filter(RecordedEvent::stale)
             .filter(
                 unknown ->

@@ -155,11 +155,7 @@ final class ProposalBuilder {
     int targetCount = Math.min(fleet.existingCount(), countTargetWorkers());
     change
         .launchAgentIds()
-        .addAll(
-            placement.selectAgents(
-                Math.min(
-                    placement.countRebalancingLaunches(targetCount),
-                    maxWorkers - fleet.existingCount())));
+        .addAll(placement.selectRebalancingAgents(targetCount, maxWorkers - fleet.existingCount()));
     addExplanation(
         new ScalingDecision.Actions(change.launchAgentIds().size(), 0, 0, 0),
         "the fleet is on too few of the machines");

@@ -9,12 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The replicated state of the control group: an immutable, deterministic function of the log.
  *
  * @param position the last entry that took effect
  * @param version the number of proposals that took effect
+ * @param earlierEvents the latest events that have left {@code events} and are not ignored, so that
+ *     a feed of ignored events displaces no goal or cancellation
  * @param requestIds the latest requests, whose retries are ignored
  * @param retentionOverrideMs the retention that was set at run time, or 0
  * @param settingVersions the version of each setting that has been changed, by name
@@ -27,6 +30,7 @@ public record ControlState(
     RecentItems<ScalingDecision> decisions,
     RuntimeSettings settings,
     RecentItems<RecordedEvent> events,
+    RecentItems<RecordedEvent> earlierEvents,
     RecentItems<Long> requestIds,
     long retentionOverrideMs,
     Map<String, SettingVersion> settingVersions) {
@@ -56,11 +60,19 @@ public record ControlState(
           RuntimeSettings.NONE,
           RecentItems.createEmpty(),
           RecentItems.createEmpty(),
+          RecentItems.createEmpty(),
           0,
           Map.of());
 
   public ControlState {
     settingVersions = Objects.requireNonNullElse(settingVersions, Map.of()); // Format version 1.
+    earlierEvents =
+        Objects.requireNonNullElse(earlierEvents, RecentItems.createEmpty()); // Up to 3.
+  }
+
+  /** Returns {@code earlierEvents} and then {@code events}. */
+  public Stream<RecordedEvent> streamKnownEvents() {
+    return Stream.concat(earlierEvents.items().stream(), events.items().stream());
   }
 
   public RetentionOverride getRetention() {
@@ -103,13 +115,14 @@ public record ControlState(
         decisions.appendItems(indexed, MAX_DECISIONS),
         settings,
         events,
+        earlierEvents,
         requestIds,
         retentionOverrideMs,
         settingVersions);
   }
 
   private boolean hasDuplicate(RecordedEvent added) {
-    return events.items().stream().anyMatch(added::isDuplicateOf);
+    return streamKnownEvents().anyMatch(added::isDuplicateOf);
   }
 
   private SettingVersion getSettingVersion(String name) {
@@ -146,6 +159,11 @@ public record ControlState(
         request instanceof ControlEntry.AddEvent added && !hasDuplicate(added.event())
             ? List.of(added.event())
             : List.of();
+    List<RecordedEvent> displacedEvents =
+        events.items().stream()
+            .limit(Math.max(0, events.items().size() + addedEvents.size() - MAX_EVENTS))
+            .filter(RecordedEvent::retained)
+            .toList();
     return new ControlState(
         entryPosition,
         version,
@@ -154,6 +172,7 @@ public record ControlState(
         decisions,
         nextSettings,
         events.appendItems(addedEvents, MAX_EVENTS),
+        earlierEvents.appendItems(displacedEvents, MAX_EVENTS),
         requestIds.appendItems(List.of(submitted.requestId()), MAX_REQUEST_IDS),
         request instanceof ControlEntry.SetRetention change
             ? change.retentionMs()

@@ -7,8 +7,10 @@ import dev.headstart.core.message.MatchEvent;
  * A match event, with the wall-clock time at which a broker received it.
  *
  * @param stale whether it was too old on arrival to affect an alert
+ * @param retained whether it enters {@link ControlState#earlierEvents}: false for an ignored event,
+ *     and before format version 4
  */
-public record RecordedEvent(long timeMs, MatchEvent event, boolean stale) {
+public record RecordedEvent(long timeMs, MatchEvent event, boolean stale, boolean retained) {
   // Longer than a match. A feed may reuse its match and event ids on another night.
   private static final long DUPLICATE_WINDOW_MS = 12 * 3_600_000L;
 
@@ -23,6 +25,6 @@ public record RecordedEvent(long timeMs, MatchEvent event, boolean stale) {
   }
 
   public RecordedEvent(long timeMs, MatchEvent event) {
-    this(timeMs, event, false);
+    this(timeMs, event, false, true);
   }
 }

@@ -154,7 +154,7 @@ class ControllerTest {
     harness.commitEntry(
         new ControlEntry.AddEvent(
             harness.state.events().totalCount(),
-            new RecordedEvent(harness.nowMs, new MatchEvent("m1", type, null), stale)));
+            new RecordedEvent(harness.nowMs, new MatchEvent("m1", type, null), stale, true)));
     harness.advanceTime(1000);
   }
 
@@ -471,6 +471,19 @@ class ControllerTest {
     harness.advanceTime(250);
 
     assertThat(harness.update.cost().hot()).isEqualTo(expectedCoreSeconds);
+  }
+
+  @Test
+  void billsNoSimulatedWorkerForAShutdown() {
+    harness = new ControllerHarness(ControllerHarness.CONFIG.with("cluster.shadow", "true"));
+    buildReserve();
+
+    harness.nowMs += 3_600_000;
+    harness.replaceWithStandby();
+    harness.electController();
+    harness.advanceTime(5000);
+
+    assertThat(harness.update.cost().estimated()).isZero();
   }
 
   @Test

@@ -14,7 +14,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a new controller knows of the events of its predecessors. Only match m1 has messages. */
 class EventFailoverTest {
-  private final ControllerHarness harness = new ControllerHarness(ControllerHarness.CONFIG);
+  private final ControllerHarness harness =
+      new ControllerHarness(
+          ControllerHarness.CONFIG.with("autoscaler.signals.ignored_events", "[pass]"));
 
   @BeforeEach
   void buildReserve() {
@@ -57,6 +59,42 @@ class EventFailoverTest {
     harness.advanceTime(3000);
 
     assertThat(harness.update.phase()).isEqualTo(Phase.QUIET);
+  }
+
+  @Test
+  void ignoredEventsDisplaceNoGoalThatMakesACancellationAmbiguous() {
+    commitEvent("m1", "goal");
+    commitIgnoredEvents();
+    harness.advanceTime(600_000);
+    replaceController();
+    commitEvent("m1", "goal");
+
+    commitEvent("m1", "goal_disallowed");
+
+    assertThat(harness.update.phase()).isNotEqualTo(Phase.QUIET);
+  }
+
+  @Test
+  void ignoredEventsDisplaceNoIdOfACancellation() {
+    RecordedEvent cancellation =
+        new RecordedEvent(harness.nowMs, new MatchEvent("m1", "goal_disallowed", null, "c1"));
+    harness.commitEntry(new ControlEntry.AddEvent(-1, cancellation));
+    commitIgnoredEvents();
+    long eventCount = harness.state.events().totalCount();
+
+    harness.commitEntry(new ControlEntry.AddEvent(-2, cancellation));
+
+    assertThat(harness.state.events().totalCount()).isEqualTo(eventCount);
+  }
+
+  private void commitIgnoredEvents() {
+    for (int index = 0; index < 2500; index++) {
+      harness.commitEntry(
+          new ControlEntry.AddEvent(
+              harness.state.events().totalCount(),
+              new RecordedEvent(
+                  harness.nowMs, new MatchEvent("m1", "pass", null, null), false, false)));
+    }
   }
 
   private void replaceController() {
