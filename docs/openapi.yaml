@@ -215,7 +215,7 @@ paths:
       security: [{produce: []}]
       responses:
         "200":
-          description: The id differs for another cluster, and changes when a restore or a recovery may have removed saved messages.
+          description: The id differs for another cluster, and changes with each `recover` of a shard, which a restore includes and a rollback does not.
           content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
 

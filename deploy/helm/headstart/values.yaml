@@ -21,6 +21,7 @@ brokers:
   resources:
     requests: {cpu: 4, memory: 5Gi}
     limits: {memory: 5Gi}
+  # Set the size that "headstart plan" prints before the installation. The default fits a mean of 30,000/s.
   storage: {size: 200Gi, className: ""}
   nodeSelector: {}
   tolerations: []

@@ -156,6 +156,22 @@ class HelmChartTest {
   }
 
   @Test
+  void passesTheConfiguredSlotsToTheAgents() throws Exception {
+    String chart = Path.of("../deploy/helm/headstart").toAbsolutePath().toString();
+
+    assertThat(
+            controlPlane
+                .runClient(
+                    "helm",
+                    "template",
+                    chart,
+                    "--values=values.yaml",
+                    "--set=config.agent.slots=17")
+                .requireOutput())
+        .contains("--set=agent.slots=17");
+  }
+
+  @Test
   void recoversWhenEveryBrokerPodRestartsAtAnotherAddress() throws Exception {
     assertThat(listPods("broker"))
         .extracting(pod -> pod.at("/spec/nodeName").asText())

@@ -184,6 +184,7 @@ final class EntryBatcher implements AutoCloseable {
       List<Submission> submissions, long latencyNs, byte[] results, @Nullable Throwable failure) {
     synchronized (this) {
       pacer.recordCommitLatency(latencyNs);
+      clock.recordOutcome(failure == null);
       scores.discardCommitted(scoredCount.getAsLong());
       if (failure != null) {
         scores.requeueProposed();

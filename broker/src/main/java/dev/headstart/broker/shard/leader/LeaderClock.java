@@ -34,6 +34,7 @@ final class LeaderClock {
   private long previousEntryMs;
   private long nextSampleMs;
   private boolean areAllShardsCommitting;
+  private boolean isFailing;
   private final ClusterTimeSource clusterTimeMs;
   private long previousTimeMs;
   private long timeMs;
@@ -82,7 +83,7 @@ final class LeaderClock {
     if (areAllShardsCommitting && nowMs - previousEntryMs <= MAX_COMMIT_AGE_MS) {
       producerClockMs += nowMs - previousEntryMs;
     }
-    outageMs += computeOutageMs(nowMs - previousEntryMs);
+    outageMs += isFailing ? nowMs - previousEntryMs : computeOutageMs(nowMs - previousEntryMs);
     previousEntryMs = nowMs;
     previousTimeMs = advanceTime(nowMs);
     firstEntryMs = Math.min(firstEntryMs, nowMs);
@@ -90,6 +91,11 @@ final class LeaderClock {
     boolean isNewTerm = nowMs - firstEntryMs <= MAX_COMMIT_AGE_MS;
     return new LogEntry(
         nowMs, producerClockMs, outageMs, isNewTerm, brokerId, previousTimeMs, settings, commands);
+  }
+
+  /** After a failure, the time until the next commit is an outage, however many entries it has. */
+  synchronized void recordOutcome(boolean isCommitted) {
+    isFailing = !isCommitted;
   }
 
   /** Returns the time until the Unix second after that of the previous entry. */

@@ -14,6 +14,7 @@ import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.record.ModelNames;
 import dev.headstart.replication.GroupId;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -59,6 +60,32 @@ class EntryBatcherTest {
   @AfterEach
   void closeBatcher() {
     batcher.close();
+  }
+
+  @Test
+  void countsTheTimeOfFailingEntriesAsAnOutage() throws Exception {
+    AtomicLong logClockMs = new AtomicLong();
+    AtomicLong outageMs = new AtomicLong();
+    LogEntry.Settings settings = LogEntry.Settings.from(StorageConfig.DEFAULTS);
+    try (EntryBatcher failing =
+        new EntryBatcher(
+            GroupId.ofShard(1),
+            entry -> {
+              outageMs.set(entry.outageMs());
+              return CompletableFuture.failedFuture(new IOException("the disk is full"));
+            },
+            StorageConfig.DEFAULTS,
+            new LeaderClock(
+                0, logClockMs::get, 0, 0, 0, () -> 0, 0, System::currentTimeMillis, settings),
+            () -> 0)) {
+      for (int second = 0; second <= 10; second++) {
+        logClockMs.set(1000L * second);
+        assertThat(failing.submit(new ShardCommand.Register(new BatchId("p", 1, 0))))
+            .failsWithin(30, TimeUnit.SECONDS);
+      }
+    }
+
+    assertThat(outageMs).hasValue(10_000);
   }
 
   @Test
