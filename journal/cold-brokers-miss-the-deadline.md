@@ -19,4 +19,6 @@ The 32-core machine was overloaded, which slows a compiler most, so the figures 
 **Why it stays.** Admission cannot refuse the first batches, because nothing has been measured yet. A broker would have to run its write, dispatch and read paths
 before it reports ready, without storing anything. That was not built. Sending some traffic before a match avoids the delay.
 
-No test shows this reliably: it needs cold JVMs and a shortage of CPU.
+Four later starts at 50,000/s on six cores, at load averages of about 50, peaked at 1.1, 1.2, 1.4 and 3.7 s. Each delay was mostly in saving, and ended within 10 s.
+
+**Test.** `SlowdownPacerTest.admitsOnlyWhatIsOnTimeWhileANewBrokerIsCold` is expected to fail. It models the slow saves, not the JVM.

@@ -2,6 +2,8 @@
 
 Found by an independent tester (a model).
 
+The fix below [was replaced](paced-brokers-refused-too-much.md).
+
 ## How it showed
 
 With a cgroup that gave each broker 36% of the CPU that it had used, 62% of the messages acknowledged after the first 6 s were on time.

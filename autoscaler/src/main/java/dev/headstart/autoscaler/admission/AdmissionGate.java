@@ -4,6 +4,7 @@ import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.control.Refusal;
+import dev.headstart.core.task.TaskProtocol;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class AdmissionGate {
   /** The part of the queue that only matches without a burst may fill. */
   private static final double SPARED_WAIT_MULTIPLIER = 1.03;
+
+  /** The same for the limit of the {@link SlowdownPacer}. */
+  private static final double SPARED_PACING_MULTIPLIER = 1.05;
 
   /** Large batches fill at most this share of the queue, and start only below half of it. */
   private static final double LARGE_BATCH_QUEUE_SHARE = 0.5;
@@ -123,6 +127,9 @@ public final class AdmissionGate {
       return createRefusal(
           overCeiling ? Refusal.Reason.CEILING : Refusal.Reason.CAPACITY, CAPACITY_RETRY_AFTER_MS);
     }
+    if (isPaced(countsByMatch)) {
+      return createRefusal(Refusal.Reason.CAPACITY, CAPACITY_RETRY_AFTER_MS);
+    }
     limiter.debitLocalBatch(countsByMatch, messageCount);
     addToQueue(messageCount, nowMs);
     return Optional.empty();
@@ -167,7 +174,7 @@ public final class AdmissionGate {
       return createRefusal(Refusal.Reason.CEILING, delayMs);
     }
     return backlog.getMessageCount(nowMs) < getLargeBatchQueueLimit(capacity.getCapacity()) / 2
-            && (budget.getCurrentMaxBacklogMs() > 0 || !config.refuseOverCapacity())
+            && !(config.refuseOverCapacity() && pacer.refusesBatch(1))
         ? Optional.empty()
         : createRefusal(Refusal.Reason.CAPACITY, CAPACITY_RETRY_AFTER_MS);
   }
@@ -267,11 +274,14 @@ public final class AdmissionGate {
     backlog.setCapacity(capacity.getCapacity(), nowMs);
     demand.correctBacklog(backlog, nowMs);
 
-    budget.addReadings(
-        reports.stream().map(AdmissionReport::pipeline).toList(),
+    List<PipelineReading> readings = reports.stream().map(AdmissionReport::pipeline).toList();
+    budget.addReadings(readings, demand.getBacklogCount(), capacity.getCapacity());
+    pacer.addReadings(
+        readings,
         demand.getBacklogCount(),
-        capacity.getCapacity());
-    pacer.addInterval(report, budget, nowMs);
+        capacity.getCapacity() * TaskProtocol.TASK_DURATION_MS / 1000 / reports.size(),
+        report.durationMs(),
+        nowMs);
     boolean overloaded =
         demand.getOfferedRate() > OVERLOAD_OF_CEILING * limiter.getCeiling()
             || reports.stream()
@@ -320,10 +330,8 @@ public final class AdmissionGate {
         overloadMs > config.burstAllowance().toMillis() ? OVERLOAD_WAIT_MULTIPLIER : 1;
     if (capacityAllocation.sparesBatch(countsByMatch)) {
       multiplier = SPARED_WAIT_MULTIPLIER;
-    } else if (pacer.refusesBatch(nowMs)) {
-      return true;
     }
-    long budgetMs = Math.round(multiplier * budget.getCurrentMaxBacklogMs());
+    long budgetMs = Math.round(multiplier * budget.getMaxBacklogMs());
     double scoredCount =
         capacity.predictScoredCount(
             nowMs, nowMs + Math.max(0, budgetMs - schedule.getDelayMs(nowMs)));
@@ -335,6 +343,13 @@ public final class AdmissionGate {
                 * Math.min(messageCount, MAX_PEER_BATCH_SECONDS * capacity.getCapacity());
     // A batch too large for the deadline is admitted on a short queue, or it could never be.
     return queuedCount + Math.min(addedCount, scoredCount / 2) >= scoredCount;
+  }
+
+  private boolean isPaced(Map<String, ? extends Number> countsByMatch) {
+    return config.refuseOverCapacity()
+        && capacityAllocation != null
+        && pacer.refusesBatch(
+            capacityAllocation.sparesBatch(countsByMatch) ? SPARED_PACING_MULTIPLIER : 1);
   }
 
   /** The end of the queue is worth its risk only while it can avoid refusals altogether. */
@@ -373,7 +388,7 @@ public final class AdmissionGate {
     admittedCount += messageCount;
     unannouncedCount += messageCount;
     schedule.addLocalMessages(messageCount, nowMs);
-    pacer.debitMessages(messageCount);
+    pacer.addMessages(messageCount, nowMs);
     backlog.addMessages(messageCount, nowMs);
   }
 

@@ -13,9 +13,6 @@ import java.util.List;
  * observe, less the measured overhead: the time to save a batch, and the part of the scoring
  * latency's 99th percentile that the backlog does not explain. The overhead is a median over 30 s,
  * so that a failover does not shorten the queue just when it is needed.
- *
- * <p>Lateness that outlasts any failover means that brokers or workers are slower than assumed.
- * Admission then uses the current overhead, until the pipeline has been on time for a while.
  */
 final class QueueBudget {
   private static final double CLIENT_SHARE_OF_DEADLINE = 0.075;
@@ -32,19 +29,12 @@ final class QueueBudget {
 
   private static final double MAX_STEADY_SPREAD_MS = 250;
 
-  private static final double SLOW_TARGET_OF_DEADLINE = 0.65;
-  private static final int LATE_INTERVALS_BEFORE_REFUSAL = 12;
-  private static final int ON_TIME_INTERVALS_BEFORE_RECOVERY = 40;
-
   private final long deadlineMs;
   private final Deque<Double> waitsMs = new ArrayDeque<>();
   private final Deque<Double> overheadsMs = new ArrayDeque<>();
   private double overheadMs;
   private int peerCount;
   private long intervalCount;
-  private int lateIntervalCount;
-  private int remainingSlowIntervalCount;
-  private double currentOverheadMs;
 
   QueueBudget(long deadlineMs) {
     this.deadlineMs = deadlineMs;
@@ -56,12 +46,9 @@ final class QueueBudget {
     peerCount = readings.size() - 1;
     long scoringMs = readings.stream().mapToLong(PipelineReading::scoringP99Ms).max().orElse(0);
     if (scoringMs == 0 || capacity == 0) {
-      lateIntervalCount = 0;
-      currentOverheadMs = 0;
       return;
     }
     double waitMs = 1000 * backlogCount / capacity;
-    trackLateness(readings, scoringMs, waitMs);
     addSample(waitsMs, waitMs, WAIT_SAMPLES);
     if (++intervalCount % INTERVALS_PER_OVERHEAD_SAMPLE != 0) {
       return;
@@ -76,40 +63,6 @@ final class QueueBudget {
       double[] sorted = overheadsMs.stream().mapToDouble(Double::doubleValue).sorted().toArray();
       overheadMs = sorted[sorted.length / 2];
     }
-  }
-
-  private void trackLateness(List<PipelineReading> readings, long scoringMs, double waitMs) {
-    // The median, because clients leave a broker whose saves alone are slow.
-    long[] savesMs = readings.stream().mapToLong(PipelineReading::longestSaveMs).sorted().toArray();
-    long saveMs = savesMs[(savesMs.length - 1) / 2];
-    currentOverheadMs = saveMs + Math.max(0, scoringMs - waitMs);
-    lateIntervalCount = saveMs + scoringMs > deadlineMs ? lateIntervalCount + 1 : 0;
-    if (lateIntervalCount >= LATE_INTERVALS_BEFORE_REFUSAL
-        || (remainingSlowIntervalCount > 0 && currentOverheadMs > deadlineMs / 2.0)) {
-      remainingSlowIntervalCount = ON_TIME_INTERVALS_BEFORE_RECOVERY;
-    } else if (remainingSlowIntervalCount > 0) {
-      remainingSlowIntervalCount--;
-    }
-  }
-
-  boolean isSlow() {
-    return remainingSlowIntervalCount > 0;
-  }
-
-  /** Returns the latest time to save and to score, less the wait behind the backlog. */
-  double getCurrentOverheadMs() {
-    return currentOverheadMs;
-  }
-
-  /** Like {@link #getMaxBacklogMs}, but down to 0 while the pipeline is slow. */
-  long getCurrentMaxBacklogMs() {
-    if (!isSlow()) {
-      return getMaxBacklogMs();
-    }
-    // Latency rises for a while after the last admission, so refusals start well before the
-    // deadline.
-    double budgetMs = SLOW_TARGET_OF_DEADLINE * deadlineMs - currentOverheadMs;
-    return Math.max(0, Math.min(getMaxBacklogMs(), Math.round(budgetMs)));
   }
 
   /** Returns the limit on the whole backlog, as time at the fleet's capacity. */

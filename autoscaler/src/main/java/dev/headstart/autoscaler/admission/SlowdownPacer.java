@@ -1,99 +1,130 @@
 package dev.headstart.autoscaler.admission;
 
 import dev.headstart.autoscaler.signal.MovingAverage;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
 
 /**
- * Limits one gate to the rate that slow brokers sustain. Not thread-safe.
+ * Limits one gate to what slow brokers or workers really score in time. Not thread-safe.
  *
- * <p>The queue budget admits at the workers' capacity whenever it is above 0, so under a lasting
- * slowdown every recovery is followed by late messages. Pacing starts at the first such relapse,
- * which a single outage does not cause, and ends once it has refused nothing for 10 s.
+ * <p>Messages count as scored once they are older than the measured latency, which gives the gate's
+ * throughput and its unscored messages. While pacing, those may not exceed what that throughput
+ * scores in the lowest recent latency plus a short queue, or within the deadline. The limit
+ * therefore grows until a queue forms, also if the latency without a queue is high.
+ *
+ * <p>Pacing starts when lateness outlasts any failover, and ends after 10 s without a refusal.
  */
 final class SlowdownPacer {
-  private static final double RATE_WINDOW_MS = 10_000;
-  private static final double INITIAL_SHARE_OF_ADMITTED_RATE = 0.5;
-  private static final double MIN_SHARE_OF_ADMITTED_RATE = 0.1;
-  private static final double BUCKET_SECONDS = 0.25;
+  private static final double THROUGHPUT_WINDOW_MS = 3000;
+  private static final double MAX_TARGET_OF_DEADLINE = 0.925;
+
+  /** A longer queue stalls a broker that lacks CPU, which then scores less. */
+  private static final double QUEUE_OF_DEADLINE = 0.35;
+
+  private static final int MAX_LATENCY_SAMPLES = 40;
+  private static final int LATE_INTERVALS_BEFORE_START = 12;
+
+  /** Lower, because the percentile of the scoring latency shows one stall for up to 2 s. */
+  private static final int LATE_SAVE_INTERVALS_BEFORE_START = 4;
+
   private static final int INTERVALS_BEFORE_END = 40;
 
-  // Shares of the deadline that the overhead takes.
-  private static final double LOW_OVERHEAD = 0.15;
-  private static final double HIGH_OVERHEAD = 0.45;
-  private static final double RELAPSE_OVERHEAD = 0.75;
+  /** Admissions within this time share an element of {@link #unscored}. */
+  private static final long RESOLUTION_MS = 10;
 
-  // Factors for each report interval.
-  private static final double RECOVERY_INCREASE = 1.5;
-  private static final double FAST_INCREASE = 1.07;
-  private static final double SLOW_INCREASE = 1.02;
-  private static final double DECREASE = 0.85;
-
-  /** A low overhead at this multiple of the rate that was last too high means a recovery. */
-  private static final double RECOVERY_RATIO = 1.5;
+  private record Admission(long timeMs, double messageCount) {}
 
   private final long deadlineMs;
-  private final MovingAverage admittedRate = new MovingAverage(RATE_WINDOW_MS);
-  private boolean hasRecovered;
-  private boolean hasRefused;
+  private final Deque<Admission> unscored = new ArrayDeque<>();
+  private final MovingAverage messagesPerMs = new MovingAverage(THROUGHPUT_WINDOW_MS);
+  private final Deque<Long> latenciesMs = new ArrayDeque<>();
+  private double unscoredCount;
+  private double maxUnscoredCount;
+  private int lateIntervalCount;
+  private int lateSaveIntervalCount;
   private int remainingIntervalCount;
-  private double rate;
-  private double minRate;
-  private double overloadRate;
-  private boolean isOverloaded;
-  private double tokenCount;
-  private long refilledMs;
 
   SlowdownPacer(long deadlineMs) {
     this.deadlineMs = deadlineMs;
   }
 
-  /** Ends the interval of this gate's {@code report}, which {@code budget} already includes. */
-  void addInterval(AdmissionReport report, QueueBudget budget, long nowMs) {
-    refillTokens(nowMs);
-    double durationMs = (double) report.durationMs();
-    admittedRate.addValue(1000 * report.admittedCount() / durationMs, durationMs);
-    double overhead = budget.getCurrentOverheadMs() / deadlineMs;
-    if (remainingIntervalCount > 0) {
-      adjustRate(overhead);
-      remainingIntervalCount = hasRefused ? INTERVALS_BEFORE_END : remainingIntervalCount - 1;
-    } else if (hasRecovered && overhead > RELAPSE_OVERHEAD && admittedRate.getMean() >= 1) {
-      rate = INITIAL_SHARE_OF_ADMITTED_RATE * admittedRate.getMean();
-      minRate = MIN_SHARE_OF_ADMITTED_RATE * admittedRate.getMean();
-      overloadRate = admittedRate.getMean();
-      isOverloaded = true;
-      tokenCount = 0;
+  /**
+   * Ends an interval, given each broker's latest reading.
+   *
+   * @param minLimitCount the messages that the gate may have unscored, whatever its throughput
+   */
+  void addReadings(
+      List<PipelineReading> readings,
+      double backlogCount,
+      double minLimitCount,
+      long durationMs,
+      long nowMs) {
+    // The median, because clients leave a broker whose saves alone are slow.
+    long[] savesMs = readings.stream().mapToLong(PipelineReading::longestSaveMs).sorted().toArray();
+    long saveMs = savesMs[(savesMs.length - 1) / 2];
+    long scoringMs = readings.stream().mapToLong(PipelineReading::scoringP99Ms).max().orElse(0);
+    trackLateness(saveMs, scoringMs);
+    // The percentile outlasts the backlog, and is 0 while a backlog makes no progress.
+    long latencyMs = saveMs + (backlogCount > 0 ? scoringMs : 0);
+    double scoredCount =
+        backlogCount > 0 && scoringMs == 0 ? 0 : removeAdmissions(nowMs - latencyMs);
+    latenciesMs.addLast(latencyMs);
+    if (latenciesMs.size() > MAX_LATENCY_SAMPLES) {
+      latenciesMs.removeFirst();
+    }
+    messagesPerMs.addValue(scoredCount / durationMs, (double) durationMs);
+    maxUnscoredCount =
+        Math.max(
+            latencyMs > deadlineMs ? 0 : minLimitCount,
+            messagesPerMs.getMean() * getTargetLatencyMs());
+  }
+
+  /** {@code multiplier} scales the limit for this batch. */
+  boolean refusesBatch(double multiplier) {
+    if (remainingIntervalCount == 0 || unscoredCount < multiplier * maxUnscoredCount) {
+      return false;
+    }
+    remainingIntervalCount = INTERVALS_BEFORE_END;
+    return true;
+  }
+
+  void addMessages(double messageCount, long nowMs) {
+    unscoredCount += messageCount;
+    if (unscored.isEmpty() || nowMs - unscored.getLast().timeMs() >= RESOLUTION_MS) {
+      unscored.addLast(new Admission(nowMs, messageCount));
+    } else {
+      Admission last = unscored.removeLast();
+      unscored.addLast(new Admission(last.timeMs(), last.messageCount() + messageCount));
+    }
+  }
+
+  private double getTargetLatencyMs() {
+    return Math.min(
+        MAX_TARGET_OF_DEADLINE * deadlineMs,
+        Collections.min(latenciesMs) + QUEUE_OF_DEADLINE * deadlineMs);
+  }
+
+  private void trackLateness(long saveMs, long scoringMs) {
+    remainingIntervalCount = Math.max(0, remainingIntervalCount - 1);
+    // Without any score, there is an outage or no traffic.
+    int increment = scoringMs > 0 ? 1 : 0;
+    lateIntervalCount = saveMs + scoringMs > deadlineMs ? lateIntervalCount + increment : 0;
+    lateSaveIntervalCount = saveMs > deadlineMs ? lateSaveIntervalCount + increment : 0;
+    if (lateIntervalCount >= LATE_INTERVALS_BEFORE_START
+        || lateSaveIntervalCount >= LATE_SAVE_INTERVALS_BEFORE_START) {
       remainingIntervalCount = INTERVALS_BEFORE_END;
     }
-    hasRecovered = budget.isSlow() && (hasRecovered || budget.getCurrentMaxBacklogMs() > 0);
-    hasRefused = false;
   }
 
-  boolean refusesBatch(long nowMs) {
-    refillTokens(nowMs);
-    boolean isRefused = remainingIntervalCount > 0 && tokenCount < 0;
-    hasRefused |= isRefused;
-    return isRefused;
-  }
-
-  /** A debt lasts at most one deadline, because spared and large batches are never refused. */
-  void debitMessages(double messageCount) {
-    tokenCount = Math.max(tokenCount - messageCount, -rate * deadlineMs / 1000);
-  }
-
-  private void adjustRate(double overhead) {
-    if (overhead > HIGH_OVERHEAD) {
-      overloadRate = isOverloaded ? overloadRate : rate;
-      rate = Math.max(minRate, rate * DECREASE);
-    } else if (hasRefused && overhead >= LOW_OVERHEAD) {
-      rate *= SLOW_INCREASE;
-    } else if (hasRefused) {
-      rate *= rate > RECOVERY_RATIO * overloadRate ? RECOVERY_INCREASE : FAST_INCREASE;
+  /** Removes the messages that were admitted before {@code endMs}, and returns their number. */
+  private double removeAdmissions(long endMs) {
+    double removedCount = 0;
+    while (!unscored.isEmpty() && unscored.getFirst().timeMs() < endMs) {
+      removedCount += unscored.removeFirst().messageCount();
     }
-    isOverloaded = overhead > HIGH_OVERHEAD;
-  }
-
-  private void refillTokens(long nowMs) {
-    double seconds = Math.max(0, nowMs - refilledMs) / 1000.0;
-    refilledMs = Math.max(refilledMs, nowMs);
-    tokenCount = Math.min(rate * BUCKET_SECONDS, tokenCount + rate * seconds);
+    unscoredCount = unscored.isEmpty() ? 0 : unscoredCount - removedCount;
+    return removedCount;
   }
 }

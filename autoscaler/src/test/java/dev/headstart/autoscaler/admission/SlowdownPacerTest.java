@@ -3,6 +3,7 @@ package dev.headstart.autoscaler.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.AdmissionConfig;
+import dev.headstart.core.control.Refusal;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -14,10 +15,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Offers 300,000 messages/s to a gate whose broker saves batches in order, at a given rate. */
 class SlowdownPacerTest {
   private static final int BATCH_SIZE = 300;
-  private static final long SCORING_MS = 50;
 
   private final AdmissionGate gate = new AdmissionGate("b1", AdmissionConfig.DEFAULTS, 1000, 0);
   private final Deque<Long> admissionTimesMs = new ArrayDeque<>();
+  private long scoringMs = 50;
   private long nowMs;
   private int savedCount;
   private int lateCount;
@@ -39,40 +40,95 @@ class SlowdownPacerTest {
         Long admittedMs = admissionTimesMs.poll();
         if (admittedMs != null) {
           savedCount++;
-          lateCount += nowMs - admittedMs + SCORING_MS > 2000 ? 1 : 0;
+          lateCount += nowMs - admittedMs + scoringMs > 2000 ? 1 : 0;
         }
       }
       if (nowMs % 250 == 0) {
         long saveMs = admissionTimesMs.isEmpty() ? 0 : nowMs - admissionTimesMs.element();
-        gate.createReport(new PipelineReading(Map.of(0, 0.0), 0, saveMs, SCORING_MS), 630, nowMs);
+        gate.createReport(
+            new PipelineReading(Map.of(0, (double) BATCH_SIZE), 0, saveMs, scoringMs), 630, nowMs);
       }
     }
   }
 
   @ParameterizedTest
-  @ValueSource(doubles = {0.25, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9})
+  @ValueSource(doubles = {0.15, 0.25, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9})
   void admitsWhatASlowBrokerSavesOnTime(double savedShare) {
     offerLoad(30, 2);
     offerLoad(40, savedShare);
 
     offerLoad(120, savedShare);
     assertThat(lateCount).isLessThan(savedCount / 100);
-    assertThat((double) savedCount).isGreaterThan(0.7 * 120_000 * savedShare);
+    assertThat((double) savedCount).isGreaterThan(0.95 * 120_000 * savedShare);
 
-    offerLoad(8, 2);
+    offerLoad(3, 2);
     offerLoad(30, 2);
     assertThat(refusedCount).as("after the slowdown").isZero();
   }
 
   @Test
   @ExpectedToFail(
-      value = "A slowdown looks like a failover for 3 s, and pacing waits for a relapse",
+      value = "For its first seconds, a slowdown looks like a failover",
       withExceptions = AssertionError.class)
   void admitsOnlyWhatIsOnTimeFromTheStartOfASlowdown() {
     offerLoad(30, 2);
 
     offerLoad(40, 0.4);
     assertThat(lateCount).isLessThan(savedCount / 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/cold-brokers-miss-the-deadline.md",
+      withExceptions = AssertionError.class)
+  void admitsOnlyWhatIsOnTimeWhileANewBrokerIsCold() {
+    offerLoad(6, 0.3);
+
+    assertThat(lateCount).isLessThan(savedCount / 100);
+  }
+
+  @Test
+  void isOnTimeTenSecondsIntoASlowdown() {
+    offerLoad(30, 2);
+    offerLoad(10, 0.5);
+
+    offerLoad(30, 0.5);
+    assertThat(lateCount).isZero();
+    assertThat(savedCount).isGreaterThan(14_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1100, 1400})
+  void refusesNothingAtAHighSteadyLatencyAfterASlowdown(long steadyScoringMs) {
+    scoringMs = steadyScoringMs;
+    offerLoad(30, 2);
+    offerLoad(40, 0.4);
+    offerLoad(60, 2);
+
+    offerLoad(30, 2);
+    assertThat(refusedCount).isZero();
+    assertThat(lateCount).isZero();
+  }
+
+  @Test
+  void keepsRefusingWhileABacklogGetsNoScores() {
+    offerLoad(30, 2);
+    offerLoad(8, 0.1);
+
+    gate.createReport(new PipelineReading(Map.of(0, 1000.0), 0, 5000, 0), 630, nowMs + 250);
+    assertThat(gate.admit(Map.of("m1", BATCH_SIZE), nowMs + 250))
+        .map(Refusal::reason)
+        .contains(Refusal.Reason.CAPACITY);
+  }
+
+  @Test
+  void refusesNothingAfterAFailover() {
+    offerLoad(30, 2);
+    offerLoad(2, 0);
+    assertThat(refusedCount).isZero();
+
+    offerLoad(30, 2);
+    assertThat(refusedCount).isZero();
   }
 
   @Test

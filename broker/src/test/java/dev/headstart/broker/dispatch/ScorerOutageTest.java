@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ScorerOutageTest {
   @ParameterizedTest
@@ -185,6 +186,33 @@ class ScorerOutageTest {
   @ParameterizedTest
   @CsvSource({"1, 150", "4, 150", "4, 2000", "20, 10000"})
   void blamesOnlyTheTextThatCrashesTheModelServer(int workerCount, long restartMs) {
+    SimulatedFleet fleet = scoreCrashingText(workerCount, restartMs);
+
+    assertThat(fleet.scheduler.getStatistics().failedMessages()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/temporary-failures-block-a-shard.md",
+      withExceptions = AssertionError.class)
+  void scoresOtherTextsOnTimeBehindOneThatCrashesTheModelServer() {
+    assertThat(scoreCrashingText(4, 150).maxLatencyMs).isLessThan(2000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/temporary-failures-block-a-shard.md",
+      withExceptions = AssertionError.class)
+  void scoresOtherTextsOnTimeBehindOneThatAlwaysFailsTemporarily() {
+    SimulatedFleet fleet = new SimulatedFleet(4, 1000);
+
+    fleet.offerTexts(List.of("temporary"));
+    fleet.runLoad(200, 40_000);
+
+    assertThat(fleet.maxLatencyMs).isLessThan(2000);
+  }
+
+  private static SimulatedFleet scoreCrashingText(int workerCount, long restartMs) {
     SimulatedFleet fleet = new SimulatedFleet(workerCount, 1000);
     AtomicLong restartEndMs = new AtomicLong();
     for (SimulatedWorker worker : fleet.workers) {
@@ -203,7 +231,6 @@ class ScorerOutageTest {
     assertThat(fleet.broadcastTexts).containsExactly("crash");
     fleet.workers.forEach(worker -> worker.serverFails = false);
     fleet.finishAllMessages();
-
-    assertThat(fleet.scheduler.getStatistics().failedMessages()).isOne();
+    return fleet;
   }
 }

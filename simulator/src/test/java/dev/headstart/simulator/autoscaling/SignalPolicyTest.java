@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeded closed-loop runs of the {@code signal} policy at its defaults. */
 class SignalPolicyTest {
@@ -175,5 +176,15 @@ class SignalPolicyTest {
         Workload.fromPlan(Scenario.REFERENCE_NIGHT.createPlan(7130, Vocabulary.HELD_OUT), 1);
 
     assertThat(simulateWorkload(night, THREE_TIERS).listFailedWindows()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/long-stalls-in-the-steepest-burst.md",
+      withExceptions = AssertionError.class)
+  void holdsTheSteepestBurstWithAFailoverThatIsSlowerThanPlanned() {
+    Report report = simulateScenario(Scenario.STEEPEST_BURST, "simulation.failover_stall=1200ms");
+
+    assertThat(report.listFailedWindows()).isEmpty();
   }
 }

@@ -4,6 +4,7 @@ import static dev.headstart.core.task.TaskResult.DEFERRED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.WorkerConfig;
 import dev.headstart.core.task.ScorerState;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -229,6 +231,30 @@ class FailureIsolatorTest {
     serverDown = true;
 
     assertThat(scorePortuguese(isolator, "pt golo", true)).isEqualTo(DEFERRED);
+  }
+
+  /** The text's shard waits for three such trials, and a queue leaves room for one stall. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/temporary-failures-block-a-shard.md",
+      withExceptions = AssertionError.class)
+  void blamesATextOfASlowScorerWithinThePlannedStall() throws InterruptedException {
+    long textDurationMs = 13;
+    AtomicLong busyMs = new AtomicLong();
+    FailureIsolator isolator =
+        createIsolator(
+            () ->
+                texts -> {
+                  busyMs.addAndGet(textDurationMs * texts.size());
+                  return scoreByLength(texts);
+                });
+    scoreUnaffectedTexts(isolator);
+    busyMs.set(0);
+
+    scoreTexts(isolator, List.of("exception"), true);
+
+    assertThat(3 * busyMs.get())
+        .isLessThanOrEqualTo(AutoscalerConfig.DEFAULTS.failoverStall().toMillis());
   }
 
   @Test
