@@ -172,8 +172,9 @@ final class SamplingGate implements IngressGate {
   }
 
   @Override
-  public void recordRetry(BatchId id, Map<String, Integer> countsByMatch, long ageMs) {
-    history.recordRetry(id.producer(), id.sequence(), countsByMatch, ageMs);
+  public void recordRetry(
+      String producer, long sequence, Map<String, Integer> countsByMatch, long ageMs) {
+    history.recordRetry(producer, sequence, countsByMatch, ageMs);
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Takes a parsed batch through sampling, admission, registration and the shard appends.
@@ -52,20 +53,32 @@ final class BatchWriter {
 
   /**
    * Answers a batch whose body the broker could not hold: with {@code refusal}, or with 503 if its
-   * sequence is registered.
+   * sequence is registered, or if {@code isLateRetry} and that registration may have expired.
    */
   CompletableFuture<ApiResponse> refuseUnreadBatch(
-      String producer, long sequence, Map<String, Double> countsByMatch, ApiResponse refusal) {
+      String producer,
+      long sequence,
+      Map<String, Double> countsByMatch,
+      long ageMs,
+      boolean isLateRetry,
+      ApiResponse refusal) {
+    gate.recordRetry(
+        producer,
+        sequence,
+        countsByMatch.entrySet().stream()
+            .collect(
+                Collectors.toMap(Map.Entry::getKey, count -> (int) Math.ceil(count.getValue()))),
+        ageMs);
     return shards
         .findLatestBatch(producer)
         .thenCompose(
             latest -> {
-              if (isSequenceUsed(sequence, latest)) {
+              if (isLateRetry || isSequenceUsed(sequence, latest)) {
                 return CompletableFuture.completedFuture(
                     ApiResponse.ofUnavailable(
                         "sequence "
                             + sequence
-                            + " is registered, but this broker has reached limits.max_in_flight_size; retry"));
+                            + " may be saved, but this broker has reached limits.max_in_flight_size; retry"));
               }
               if (recentBatches.recordAttempt(producer, sequence)) {
                 countsByMatch.forEach(gate::sampleCount);
@@ -102,7 +115,11 @@ final class BatchWriter {
 
   private CompletableFuture<Void> saveAttempt(
       BatchId id, ParsedBatch batch, boolean isReported, long ageMs, boolean mayBeSaved) {
-    gate.recordRetry(id, batch.getMessageCountsByMatch(), Math.max(ageMs, measureWaitMs(id)));
+    gate.recordRetry(
+        id.producer(),
+        id.sequence(),
+        batch.getMessageCountsByMatch(),
+        Math.max(ageMs, measureWaitMs(id)));
     boolean isLarge = gate.isLargeBatch(batch);
     return admitAndSave(id, batch, isLarge, isReported, mayBeSaved)
         .thenRun(() -> countSave(id, batch, isLarge));

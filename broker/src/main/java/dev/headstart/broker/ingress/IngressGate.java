@@ -52,7 +52,7 @@ public interface IngressGate {
   void recordObservation(Map<String, ? extends Number> countsByMatch);
 
   /** Called for each attempt that begins {@code ageMs} after the first one, at any broker. */
-  void recordRetry(BatchId id, Map<String, Integer> countsByMatch, long ageMs);
+  void recordRetry(String producer, long sequence, Map<String, Integer> countsByMatch, long ageMs);
 
   /** Called for each part that entered the log {@code waitMs} after its large batch arrived. */
   void recordPart(BatchId id, Map<String, Integer> countsByMatch, long waitMs);

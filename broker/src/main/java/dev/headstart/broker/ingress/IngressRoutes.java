@@ -77,7 +77,7 @@ public final class IngressRoutes implements RouteHandler {
     ApiResponse acknowledgement = ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()));
     long ageMs = request.getWholeNumber("age_ms", 0);
     CompletableFuture<Void> save =
-        ageMs > storage.minStateRetention().toMillis()
+        isLateRetry(ageMs)
             ? writer.saveLateRetry(id, batch, isReported, ageMs)
             : writer.saveBatch(id, batch, isReported, ageMs);
     return save.thenApply(saved -> acknowledgement);
@@ -90,11 +90,18 @@ public final class IngressRoutes implements RouteHandler {
           getProducer(request), getSequence(request), estimator.estimateCountsByMatch(request));
       return completedFuture(createShadowResponse(0));
     }
+    long ageMs = request.getWholeNumber("age_ms", 0);
     return writer.refuseUnreadBatch(
         getProducer(request),
         getSequence(request),
         estimator.estimateCountsByMatch(request),
+        ageMs,
+        isLateRetry(ageMs),
         refusal);
+  }
+
+  private boolean isLateRetry(long ageMs) {
+    return ageMs > storage.minStateRetention().toMillis();
   }
 
   private static ApiResponse createShadowResponse(int observedCount) {

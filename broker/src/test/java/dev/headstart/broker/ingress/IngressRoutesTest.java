@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IngressRoutesTest implements IngressGate {
@@ -117,7 +118,8 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Override
-  public void recordRetry(BatchId id, Map<String, Integer> countsByMatch, long ageMs) {
+  public void recordRetry(
+      String producer, long sequence, Map<String, Integer> countsByMatch, long ageMs) {
     retryAgesMs.add(ageMs);
   }
 
@@ -145,6 +147,17 @@ class IngressRoutesTest implements IngressGate {
   @AfterEach
   void stopServer() {
     server.close();
+  }
+
+  private static void fillInFlightBudget(TestServer small, List<RawConnection> connections)
+      throws Exception {
+    small.router.addRoute(
+        "PUT", "/unanswered", AccessRole.PRODUCE, request -> new CompletableFuture<>());
+    for (RawConnection connection : connections) {
+      connection.sendText(
+          "PUT /unanswered HTTP/1.1\r\nContent-Length: 16384\r\n\r\n" + "x".repeat(16384));
+    }
+    small.waitForGauge("headstart.http.in.flight.bytes", 32 << 10);
   }
 
   private HttpResponse<String> putBatch(long sequence, String body) throws Exception {
@@ -214,13 +227,7 @@ class IngressRoutesTest implements IngressGate {
         RawConnection first = small.openConnection();
         RawConnection second = small.openConnection()) {
       IngressRoutes.registerRoutes(small.router, config, shards, this, small.meters);
-      small.router.addRoute(
-          "PUT", "/unanswered", AccessRole.PRODUCE, request -> new CompletableFuture<>());
-      for (RawConnection connection : List.of(first, second)) {
-        connection.sendText(
-            "PUT /unanswered HTTP/1.1\r\nContent-Length: 16384\r\n\r\n" + "x".repeat(16384));
-      }
-      small.waitForGauge("headstart.http.in.flight.bytes", 32 << 10);
+      fillInFlightBudget(small, List.of(first, second));
       byte[] body = BODY.repeat(10).getBytes(UTF_8);
 
       assertThat(small.sendPut("/v1/producers/p/batches/1", body).statusCode()).isEqualTo(202);
@@ -430,13 +437,7 @@ class IngressRoutesTest implements IngressGate {
         RawConnection second = small.openConnection()) {
       IngressRoutes.registerRoutes(small.router, config, shards, this, small.meters);
       small.sendPut("/v1/producers/p/batches/1", BODY.getBytes(UTF_8));
-      small.router.addRoute(
-          "PUT", "/unanswered", AccessRole.PRODUCE, request -> new CompletableFuture<>());
-      for (RawConnection connection : List.of(first, second)) {
-        connection.sendText(
-            "PUT /unanswered HTTP/1.1\r\nContent-Length: 16384\r\n\r\n" + "x".repeat(16384));
-      }
-      small.waitForGauge("headstart.http.in.flight.bytes", 32 << 10);
+      fillInFlightBudget(small, List.of(first, second));
 
       for (int attempt = 0; attempt < 2; attempt++) {
         assertThat(
@@ -460,6 +461,27 @@ class IngressRoutesTest implements IngressGate {
                   .counter("headstart.ingress.refused.messages", "reason", "capacity")
                   .count())
           .isEqualTo(400);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2500, 429", "90000000, 503"})
+  void usesTheAgeOfARetryWhoseBodyDoesNotFitInMemory(long ageMs, int expectedStatus)
+      throws Exception {
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS
+            .with("limits.max_body_size", "16KiB")
+            .with("limits.max_in_flight_size", "32KiB");
+    try (TestServer small = new TestServer(config);
+        RawConnection first = small.openConnection();
+        RawConnection second = small.openConnection()) {
+      IngressRoutes.registerRoutes(small.router, config, shards, this, small.meters);
+      fillInFlightBudget(small, List.of(first, second));
+
+      String path = "/v1/producers/p/batches/1?age_ms=" + ageMs;
+      assertThat(small.sendPut(path, BODY.repeat(10).getBytes(UTF_8)).statusCode())
+          .isEqualTo(expectedStatus);
+      assertThat(retryAgesMs).containsExactly(ageMs);
     }
   }
 
