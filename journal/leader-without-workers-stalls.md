@@ -14,6 +14,8 @@ of 42 to 55. No message was late. But plans allow a stall of 600 ms, so the same
 
 **Why it stays.** A leader cannot tell a lost link from a scorer that hangs on every worker, because workers send a heartbeat only every 2 s. The two delays
 together cover most of the 800 ms after which a worker reports a hung scorer. Shorter ones would [move shards in scorer outages](scorer-outages-move-shards.md), and a broker that has handed over
-is no target for 30 s. A fix needs the worker's I/O thread to answer a ping while a task is overdue. It was not built.
+is no target for 30 s. A fix needs the worker's I/O thread to answer a ping while a task is overdue. It was not built:
+a ping's timeout, the ticks, a shorter confirmation and the transfer would still add up to about 0.8 s, and would move shards on shorter pauses of workers.
+The steepest burst [holds up to 0.9 s](long-stalls-in-the-steepest-burst.md).
 
 **Test.** `MoveCoordinatorTest.aLeaderThatHasLostItsWorkersHandsOverWithinThePlannedStall` is expected to fail.
