@@ -29,6 +29,7 @@ public final class DelayEstimator {
   private static final int MIN_HANG_COUNT = 3;
   private static final long PROBE_INTERVAL_MS = 30_000;
   private static final long PROBE_EXCESS_MS = 1000;
+  private static final long MAX_INTERRUPTION_MS = 600_000;
 
   /** A mean of recent samples that returns to the configured value without them. */
   private static final class Estimate {
@@ -79,6 +80,10 @@ public final class DelayEstimator {
   private final List<Estimate> resumes = new ArrayList<>();
   private final Estimate failures;
   private final Map<String, Long> suspendEndMsByWorker = new HashMap<>();
+
+  /** When each pending worker was lost. If it returns, its time in the state has begun anew. */
+  private final Map<String, Long> lossMsByWorker = new HashMap<>();
+
   private Map<String, PoolWorker> pendingWorkers = new HashMap<>();
 
   public DelayEstimator(HeadstartConfig config, LearnedValues initial) {
@@ -100,9 +105,10 @@ public final class DelayEstimator {
     Map<String, PoolWorker> stillPending = new HashMap<>();
     for (PoolWorker worker : workers) {
       PoolWorker previous = pendingWorkers.isEmpty() ? null : pendingWorkers.remove(worker.id());
-      if (worker.state() != PoolState.HOT
-          && worker.state() != PoolState.WARM
-          && worker.stateSinceMs() > firstDecisionMs) {
+      if (worker.state() == PoolState.HOT || worker.state() == PoolState.WARM) {
+        lossMsByWorker.remove(worker.id());
+      } else if (worker.stateSinceMs() > firstDecisionMs
+          && !lossMsByWorker.containsKey(worker.id())) {
         stillPending.put(worker.id(), worker);
       }
       if (previous != null && previous.state() == PoolState.SUSPENDING) {
@@ -120,6 +126,8 @@ public final class DelayEstimator {
     pendingWorkers.values().stream()
         .filter(lost -> lost.state() == PoolState.RESUMING)
         .forEach(lost -> recordLostResume(lost, nowMs));
+    pendingWorkers.keySet().forEach(workerId -> lossMsByWorker.put(workerId, nowMs));
+    lossMsByWorker.values().removeIf(lossMs -> nowMs - lossMs > MAX_INTERRUPTION_MS);
     pendingWorkers = stillPending;
     suspendEndMsByWorker.keySet().retainAll(stillPending.keySet());
   }

@@ -25,6 +25,24 @@ class EstimatorsTest {
   }
 
   @Test
+  void learnsNoDelayFromAnInterruptedTransition() {
+    DelayEstimator estimator = createDelayEstimator();
+    long coldStartMs = estimator.getColdStartMs();
+    for (PoolState state : List.of(PoolState.RESUMING, PoolState.STARTING)) {
+      estimator.observeWorkers(createWorkers(2, state, 1000), 0, 1000);
+      estimator.observeWorkers(List.of(), 0, 5000);
+      estimator.observeWorkers(createWorkers(2, state, 9000), 0, 9000);
+      estimator.observeWorkers(createWorkers(2, PoolState.HOT, 11_000), 0, 11_000);
+    }
+    assertThat(estimator.getResumeMsByTier()).isEmpty();
+    assertThat(estimator.getColdStartMs()).isEqualTo(coldStartMs);
+
+    estimator.observeWorkers(createWorkers(2, PoolState.RESUMING, 20_000), 0, 20_000);
+    estimator.observeWorkers(createWorkers(2, PoolState.HOT, 22_000), 0, 22_000);
+    assertThat(estimator.getResumeMsByTier()).containsValue(2000L);
+  }
+
+  @Test
   void neitherLearnsFromNorFailsAResumeThatWaitsForASuspension() {
     DelayEstimator estimator = createDelayEstimator();
     estimator.observeWorkers(createWorkers(1, PoolState.SUSPENDING, 1000), 0, 16_000);

@@ -7,6 +7,7 @@ import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.TierStatus;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
+import dev.headstart.core.control.WorkerTarget;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +30,16 @@ final class PoolCounts {
       for (WorkerReport worker : agent.report().workers()) {
         WorkerAssignment assignment = intent.workers().get(worker.workerId());
         String tierName = assignment == null ? "" : assignment.intent().tier();
+        // A restarted agent reports its suspended instances as stopping, but they have not run.
+        boolean isWarmOrphan =
+            worker.state() == WorkerState.STOPPING
+                && assignment != null
+                && assignment.intent().target() == WorkerTarget.WARM;
         workers.put(
             worker.workerId(),
-            new BilledWorker(worker.state(), tiersByName.getOrDefault(tierName, tiers.get(0))));
+            new BilledWorker(
+                isWarmOrphan ? WorkerState.WARM : worker.state(),
+                tiersByName.getOrDefault(tierName, tiers.get(0))));
       }
     }
   }

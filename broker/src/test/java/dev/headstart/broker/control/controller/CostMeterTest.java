@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CostMeterTest {
@@ -52,6 +53,16 @@ class CostMeterTest {
     assertThat(billSeconds(58, "frozen", WorkerState.WARM)).isEqualTo(50 + 2);
     assertThat(billSeconds(10, "stopped", WorkerState.HOT)).isEqualTo(10);
     assertThat(billSeconds(100, "stopped")).isEqualTo(50);
+  }
+
+  @Test
+  void billsASuspendedOrphanAsWarmForTheGapBeforeIt() {
+    meter.addGap(Set.of("w0"), 0, 80_000);
+    nowMs = 80_000;
+    billSeconds(1, "stopped", WorkerState.STOPPING);
+
+    assertThat(meter.getTotal().hot()).isZero();
+    assertThat(meter.getTotal().warm()).isEqualTo(81 * 0.125);
   }
 
   @Test
