@@ -48,7 +48,7 @@ final class CeilingLimiter {
     ceiling = config.ceiling().perSecond();
     tokenCount = ceiling * allowanceSeconds;
     refilledMs = nowMs;
-    allocation = new ClusterDemand.Allocation(Set.of(), Set.of(), 0, ceiling);
+    allocation = new ClusterDemand.Allocation(Set.of(), Set.of(), Set.of(), 0, ceiling);
   }
 
   double getCeiling() {
@@ -82,9 +82,10 @@ final class CeilingLimiter {
       return 0;
     }
     double excessDebt = -tokenCount - ceiling * allowanceSeconds;
-    if (allocation.sparesBatch(countsByMatch)) {
+    // New matches are spared on trust, so they must leave the second allowance to steady ones.
+    if (allocation.isSteadyBatch(countsByMatch)) {
       excessDebt -= ceiling * allowanceSeconds;
-    } else if (excessDebt <= 0 && pacingTokenCount <= 0) {
+    } else if (!allocation.sparesBatch(countsByMatch) && excessDebt <= 0 && pacingTokenCount <= 0) {
       return 1
           + (long) (-1000 * pacingTokenCount / Math.max(allocation.localRate(), ceiling / 100));
     }

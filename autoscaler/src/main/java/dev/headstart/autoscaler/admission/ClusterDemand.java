@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,24 +46,36 @@ final class ClusterDemand {
    * One broker's part of a cluster-wide limit.
    *
    * @param sparedMatches matches that are admitted in full
+   * @param steadyMatches those of them that are old enough to be known as steady
    * @param limitedMatches the other tracked matches
    * @param maxUntrackedCount a match that is not tracked is spared up to this many messages a batch
    * @param localRate messages per second that this broker admits of all other matches
    */
   record Allocation(
       Set<String> sparedMatches,
+      Set<String> steadyMatches,
       Set<String> limitedMatches,
       double maxUntrackedCount,
       double localRate) {
     /** A batch is atomic, so it is spared when most of its messages are. */
     boolean sparesBatch(Map<String, ? extends Number> countsByMatch) {
+      return hasMajority(
+          countsByMatch,
+          (match, count) ->
+              sparedMatches.contains(match)
+                  || (count <= maxUntrackedCount && !limitedMatches.contains(match)));
+    }
+
+    boolean isSteadyBatch(Map<String, ? extends Number> countsByMatch) {
+      return hasMajority(countsByMatch, (match, count) -> steadyMatches.contains(match));
+    }
+
+    private static boolean hasMajority(
+        Map<String, ? extends Number> countsByMatch, BiPredicate<String, Double> isIncluded) {
       double balance = 0;
       for (Map.Entry<String, ? extends Number> entry : countsByMatch.entrySet()) {
         double count = entry.getValue().doubleValue();
-        boolean isSpared =
-            sparedMatches.contains(entry.getKey())
-                || (count <= maxUntrackedCount && !limitedMatches.contains(entry.getKey()));
-        balance += isSpared ? count : -count;
+        balance += isIncluded.test(entry.getKey(), count) ? count : -count;
       }
       return balance > 0;
     }
@@ -214,6 +227,7 @@ final class ClusterDemand {
                 .thenComparingDouble(demand -> demand.rate.getMean())));
     Set<String> limited = new HashSet<>();
     Set<String> spared = new HashSet<>();
+    Set<String> steady = new HashSet<>();
     double sparedRate = 0;
     double limitedRate = 0;
     double localLimitedRate = 0;
@@ -229,6 +243,9 @@ final class ClusterDemand {
           && sparedRate + rate <= MAX_SPARED_SHARE * limit) {
         spared.add(entry.getKey());
         sparedRate += rate;
+        if (demand.getAgeMs() >= MIN_STEADY_AGE_MS) {
+          steady.add(entry.getKey());
+        }
       } else {
         limited.add(entry.getKey());
         limitedRate += rate;
@@ -250,7 +267,11 @@ final class ClusterDemand {
                 && requireNonNull(matches.get(TrafficSampler.OVERFLOW_MATCH)).rate.getMean()
                     > (1 - MAX_SPARED_SHARE) * limit);
     return new Allocation(
-        spared, limited, mayHideBurst ? 0 : maxUntrackedCount, (limit - sparedRate) * localShare);
+        spared,
+        steady,
+        limited,
+        mayHideBurst ? 0 : maxUntrackedCount,
+        (limit - sparedRate) * localShare);
   }
 
   private List<ReceivedReport> listReceivedReports() {

@@ -430,6 +430,32 @@ class AdmissionGateTest {
   }
 
   @Test
+  void holdsTheCeilingAndSparesASteadyMatchWhileParallelBackfillsChangeTheirMatches() {
+    Cluster cluster = new Cluster(3);
+    Source steady = new Source(0, "steady", 0.2 * CEILING);
+    cluster.offerLoad(15, List.of(steady));
+
+    int batchSize = (int) (0.05 * CEILING);
+    long[] nextAttemptMs = new long[12];
+    double admittedCount = 0;
+    for (int elapsedMs = 0; elapsedMs < 60_000; elapsedMs += 50) {
+      for (int index = 0; index < nextAttemptMs.length; index++) {
+        if (cluster.nowMs >= nextAttemptMs[index]) {
+          Map<String, Integer> batch = Map.of("old " + index + " " + elapsedMs / 3000, batchSize);
+          Optional<Refusal> refusal = cluster.gates.get(index % 3).admit(batch, cluster.nowMs);
+          admittedCount += refusal.isEmpty() ? batchSize : 0;
+          nextAttemptMs[index] = cluster.nowMs + refusal.map(Refusal::retryAfterMs).orElse(0L);
+        }
+      }
+      cluster.offerLoadForMs(50, List.of(steady));
+    }
+
+    assertThat(steady.refusedCount).isZero();
+    // The bucket can go from full to a debt of twice the allowance of 2 s.
+    assertThat(admittedCount).isBetween(0.95 * 60 * 0.8 * CEILING, (60 * 0.8 + 6) * CEILING);
+  }
+
+  @Test
   void sparesAMatchThatSendsEveryTenSecondsDuringAnothersOverload() {
     Cluster cluster = new Cluster(3);
     Source burst = new Source(0, "burst", 4 * CEILING);
