@@ -38,6 +38,7 @@ final class AutoscalerDriver {
   int launchCount;
   Decision decision;
   double rate = 40_000;
+  double combinedRate;
   double warningShare;
   List<String> warningWords = List.of("zork", "blip", "quux", "frob");
   boolean sendDigests = true;
@@ -137,6 +138,9 @@ final class AutoscalerDriver {
           ("w" + random.nextInt(200) + " w" + random.nextInt(200) + " " + word)
               .getBytes(StandardCharsets.UTF_8);
       sampler.offer("m1", text, 0, text.length, rate / 4 / LINES_PER_INTERVAL);
+    }
+    if (combinedRate > 0) {
+      sampler.offerUnsampled(TrafficSampler.OVERFLOW_MATCH, combinedRate / 4);
     }
     return sampler.drain(TrafficDigest.INTERVAL_MS);
   }

@@ -208,10 +208,12 @@ public final class Forecaster {
       boolean isWarning = config.signals().getEventAction(event.event()) == EventAction.WARN;
       List<String> targets = router.selectTargets(event.match(), isWarning, liveMatches, nowMs);
       targets.forEach(match -> getMatch(match, nowMs).addEvent(event, nowMs));
-      named
-          .getAlert()
-          .setMuted(
-              targets.isEmpty() && !liveMatches.isEmpty() && !router.isPlaying(event.match()));
+      // The named match may be one of those that the brokers report together.
+      MatchForecaster combined = matches.get(TrafficSampler.OVERFLOW_MATCH);
+      boolean mayBeLive =
+          router.isPlaying(event.match())
+              || (combined != null && combined.getBurst().getLoad() > 0);
+      named.getAlert().setMuted(targets.isEmpty() && !liveMatches.isEmpty() && !mayBeLive);
     }
   }
 
