@@ -104,11 +104,12 @@ final class BatchWriter {
    */
   CompletableFuture<Void> saveLateRetry(
       BatchId id, ParsedBatch batch, boolean isReported, long ageMs) {
+    List<Integer> blockShards = batch.compressBlocks().stream().map(ShardBlock::shard).toList();
     return shards
-        .mayHaveForgotten(id.producer(), ageMs, List.of())
+        .hasAppended(id, blockShards)
         .thenComposeAsync(
             mayBeSaved ->
-                requireDeduplication(id.producer(), ageMs, batch)
+                requireDeduplication(id.producer(), ageMs, blockShards)
                     .thenComposeAsync(
                         unused -> saveAttempt(id, batch, isReported, ageMs, mayBeSaved)));
   }
@@ -127,10 +128,9 @@ final class BatchWriter {
 
   /** Fails with 410 unless every shard can deduplicate a retry of an attempt {@code ageMs} ago. */
   private CompletableFuture<Void> requireDeduplication(
-      String producer, long ageMs, ParsedBatch batch) {
+      String producer, long ageMs, List<Integer> blockShards) {
     return shards
-        .mayHaveForgotten(
-            producer, ageMs, batch.compressBlocks().stream().map(ShardBlock::shard).toList())
+        .mayHaveForgotten(producer, ageMs, blockShards)
         .thenAccept(
             isForgotten -> {
               if (isForgotten) {

@@ -40,6 +40,9 @@ public interface ShardService {
   CompletableFuture<Boolean> mayHaveForgotten(
       String producer, long ageMs, List<Integer> blockShards);
 
+  /** Returns whether one of {@code blockShards} has a part of {@code batch} or of a later one. */
+  CompletableFuture<Boolean> hasAppended(BatchId batch, List<Integer> blockShards);
+
   /** Returns the limit that saving {@code blocks} would exceed, if any. Saves nothing. */
   CompletableFuture<Optional<StateLimit>> checkLimits(KeySource source, List<ShardBlock> blocks);
 

@@ -190,6 +190,12 @@ public final class InMemoryShards implements ShardService {
   }
 
   @Override
+  public CompletableFuture<Boolean> hasAppended(BatchId batch, List<Integer> blockShards) {
+    return completedFuture(
+        savedCounts.keySet().stream().map(BlockId::batch).anyMatch(batch::equals));
+  }
+
+  @Override
   public CompletableFuture<Boolean> mayHaveForgotten(
       String producer, long ageMs, List<Integer> blockShards) {
     return blockShards.isEmpty()

@@ -499,6 +499,17 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Test
+  void refusesALateRetryThatNoShardHasSaved() throws Exception {
+    assertThat(putBatch(1, BODY).body()).isEqualTo(ACCEPTED);
+    shards.expireRegistrations();
+    refusal = Optional.of(new Refusal(Refusal.Reason.CAPACITY, 1));
+
+    String path = "/v1/producers/p/batches/2?age_ms=90000000";
+    assertThat(server.sendPut(path, BODY.getBytes(UTF_8)).statusCode()).isEqualTo(429);
+    assertThat(shards.countSavedMessages()).isEqualTo(20);
+  }
+
+  @Test
   void neverRefusesALateRetryWhoseRegistrationHasExpired() throws Exception {
     assertThat(putBatch(1, BODY).body()).isEqualTo(ACCEPTED);
     shards.expireRegistrations();

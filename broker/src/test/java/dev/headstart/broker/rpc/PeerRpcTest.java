@@ -123,7 +123,7 @@ class PeerRpcTest {
 
     waitUntil(() -> !isSuccessful(callServer(GET_SENDER)));
     Connection connection = connectToServer();
-    assertErrorCode(createOffer(1, 1).sendOffer(connection), ErrorCode.FOREIGN_CLUSTER);
+    assertErrorCode(createOffer(2, 2).sendOffer(connection), ErrorCode.FOREIGN_CLUSTER);
     assertErrorCode(connection.request(GET_SENDER.type(), new byte[0], TIMEOUT), ErrorCode.FENCED);
   }
 
@@ -146,6 +146,11 @@ class PeerRpcTest {
         .isEqualTo(Handshake.createOffer(PeerIdentity.NON_BROKER).maxVersion());
     assertErrorCode(
         createOffer(899, 900).sendOffer(connectToServer()), ErrorCode.UNSUPPORTED_VERSION);
+  }
+
+  @Test
+  void handshakeRefusesANodeOfRelease03() {
+    assertErrorCode(createOffer(1, 1).sendOffer(connectToServer()), ErrorCode.UNSUPPORTED_VERSION);
   }
 
   @Test

@@ -197,6 +197,12 @@ public final class ShardReplica implements ReplicatedStateMachine {
         .findLatestBatch(producer, dependencies.executors().getDiskExecutor());
   }
 
+  public CompletableFuture<Boolean> hasAppended(BatchId batch) {
+    return getCommittedOffsets()
+        .thenCompose(
+            ignored -> state.hasAppended(batch, dependencies.executors().getDiskExecutor()));
+  }
+
   /**
    * Returns whether this shard may have forgotten the producer's attempt of {@code ageMs} ago: its
    * registration if {@code isHome}, or else its append.

@@ -90,7 +90,14 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
                   .getCommittedOffsets()
                   .thenCompose(ignored -> replica.findLatestBatch(producer)));
 
-  /** A request can have 100,000 keys, so it is binary, and runs off the I/O thread. */
+  static final LeaderOperation<BatchId, Boolean> HAS_APPENDED =
+      declareQuery(
+          226,
+          "shard-has-appended",
+          BatchId.class,
+          Codec.ofJson(Boolean.class),
+          (replica, leader, batch) -> replica.hasAppended(batch));
+
   static final LeaderOperation<LateRetry, Boolean> CHECK_LATE_RETRY =
       declareQuery(
           225,
@@ -100,6 +107,7 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           (replica, leader, retry) ->
               replica.mayHaveForgotten(retry.producer(), retry.ageMs(), retry.isHome()));
 
+  /** A request can have 100,000 keys, so it is binary, and runs off the I/O thread. */
   static final LeaderOperation<KeyRequest, Optional<StateLimit>> RESERVE_KEYS =
       declare(
           203,
@@ -199,6 +207,7 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           APPEND,
           READ,
           FIND_LATEST_BATCH,
+          HAS_APPENDED,
           CHECK_LATE_RETRY,
           RESERVE_KEYS,
           CANCEL_RESERVATIONS,

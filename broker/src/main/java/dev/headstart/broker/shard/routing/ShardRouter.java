@@ -158,6 +158,17 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Boolean> hasAppended(BatchId batch, List<Integer> blockShards) {
+    return leaders
+        .callShards(
+            LeaderOperation.HAS_APPENDED,
+            blockShards.stream().mapToInt(Integer::intValue),
+            batch,
+            0)
+        .thenApply(results -> results.contains(true));
+  }
+
+  @Override
   public CompletableFuture<Optional<StateLimit>> checkLimits(
       KeySource source, List<ShardBlock> blocks) {
     Map<Integer, LeaderOperation.KeyRequest> requestsByShard = new HashMap<>();

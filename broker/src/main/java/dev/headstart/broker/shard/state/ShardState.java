@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.Registration;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -205,6 +207,21 @@ public final class ShardState {
         // A probe with sequence 0 creates a registration for a forgotten producer.
         .thenApply(latest -> latest.filter(row -> !isHome || row.batch().sequence() > 0))
         .thenApply(latest -> latest.filter(row -> row.clockMs() > unusableThroughMs).isPresent());
+  }
+
+  /** Returns whether a part of {@code batch} or of a later one is saved. Any thread may call it. */
+  public CompletableFuture<Boolean> hasAppended(BatchId batch, Executor diskExecutor) {
+    Predicate<BatchId> isReached = saved -> saved.sequence() >= batch.sequence();
+    // In this order, because a block enters the table before it loses its row.
+    return appender
+            .findRow(batch.producer())
+            .map(BlockAppender.Row::batch)
+            .filter(isReached)
+            .isPresent()
+        ? CompletableFuture.completedFuture(true)
+        : appendedBatches
+            .findLatestBatch(batch.producer(), diskExecutor)
+            .thenApply(latest -> latest.filter(isReached).isPresent());
   }
 
   /**

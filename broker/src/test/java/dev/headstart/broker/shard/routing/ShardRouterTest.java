@@ -71,6 +71,17 @@ class ShardRouterTest {
   }
 
   @Test
+  void reportsOnlyASavedSequenceAsAppended() throws Exception {
+    BatchId batch = new BatchId("producer", 5, -1);
+    saveBatch(cluster.leader, batch, ShardFixtures.createMessages(random, 100, 50)).get();
+
+    assertThat(cluster.remote.hasAppended(batch, List.of(0)).get()).isTrue();
+    assertThat(cluster.remote.hasAppended(new BatchId("producer", 6, -1), List.of(0)).get())
+        .isFalse();
+    assertThat(cluster.remote.hasAppended(batch, List.of()).get()).isFalse();
+  }
+
+  @Test
   void concurrentAttemptsThroughLeaderChangesAndRestartsAppearOnce() throws Exception {
     InMemoryGroup group = cluster.getGroup(0);
     for (int sequence = 0; sequence < 40; sequence++) {
