@@ -9,11 +9,15 @@ import java.util.Arrays;
  * <p>It is a low quantile over the latest blocks, as in an ordered-statistic constant false alarm
  * rate (CFAR) detector. A mean, or a count of false alarms, would let a series of decoys raise the
  * threshold above the real warning that follows them.
+ *
+ * <p>It is never above either of the last two blocks. A baseline that was frozen during a burst
+ * differs more from drifting texts than the renewed one, for which that quantile is too high.
  */
 final class NoiseFloorEstimator {
   private static final long MIN_BLOCK_MS = 10_000;
   private static final double MIN_BLOCK_OBSERVATIONS = 100;
   private static final int BLOCK_COUNT = 60;
+  private static final int RECENT_BLOCK_COUNT = 2;
   private static final double QUANTILE = 0.3;
 
   private final double[] blockShares = new double[BLOCK_COUNT];
@@ -34,6 +38,9 @@ final class NoiseFloorEstimator {
       double[] sorted = Arrays.copyOf(blockShares, (int) Math.min(blockCount, BLOCK_COUNT));
       Arrays.sort(sorted);
       share = sorted[(int) (QUANTILE * sorted.length)];
+      for (int age = 1; age <= RECENT_BLOCK_COUNT; age++) {
+        share = Math.min(share, blockShares[(int) ((blockCount - age) % BLOCK_COUNT)]);
+      }
       blockMs = 0;
       blockExcessCount = 0;
       blockObservationCount = 0;

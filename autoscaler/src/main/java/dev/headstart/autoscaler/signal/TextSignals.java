@@ -33,6 +33,8 @@ public final class TextSignals {
   private static final int MAX_TAIL_INTERVALS = 1200;
   private static final double MIN_NEW_TOPIC_SCORE = 2;
   private static final double MIN_DILUTION = 0.15;
+  // A token counts from its second occurrence, so a topic of rare tokens shows only in part.
+  private static final double DIFFUSE_TOPIC_COVERAGE = 0.6;
   private static final int REPORTED_KEYWORD_COUNT = 5;
 
   private final SignalsConfig config;
@@ -45,6 +47,7 @@ public final class TextSignals {
   private final EarlierTopic earlierTopic = new EarlierTopic();
   private final MovingAverage sentiment = new MovingAverage(500);
   private final MovingAverage topicShare = new MovingAverage(SETTLING_INTERVALS);
+  private final MovingAverage unseenShare = new MovingAverage(SETTLING_INTERVALS);
   private List<String> keywords = List.of();
   private boolean explained;
   private int topicIntervalCount;
@@ -146,6 +149,12 @@ public final class TextSignals {
       List<char[]> texts, double ordinaryShare, boolean burstRising, long startMs) {
     Thresholds thresholds =
         new Thresholds(config.minKeywordShare(), config.warningShare(), config.noiseMargin(), 1);
+    Thresholds diffuseThresholds =
+        new Thresholds(
+            thresholds.firing(),
+            DIFFUSE_TOPIC_COVERAGE * thresholds.strong(),
+            config.noiseMargin(),
+            1);
     // A slower test that fires for a confirmed topic would only prolong its alert. Outside a burst,
     // the other signal may be a second warning, which the context would absorb before its test.
     List<SignalKind> confirmedSignals =
@@ -160,10 +169,15 @@ public final class TextSignals {
               : topicIntervalCount > TextHistory.MIN_LAG_INTERVALS
                   && confirmedSignals.contains(detector.subset.signal);
       boolean mayFire = (burstRising || !explained) && (!known || detector.getFiring().isPresent());
-      detector.addTexts(texts, Reference.BASELINE, thresholds, mayFire, startMs);
+      boolean diffuse =
+          detector.subset == Subset.UNSEEN_TOKENS
+              && topicShare.getMean() < unseenShare.getMean() / 2;
+      detector.addTexts(
+          texts, Reference.BASELINE, diffuse ? diffuseThresholds : thresholds, mayFire, startMs);
     }
     TopicDetector tokens = getTokenDetector(againstBaseline);
     topicShare.addValue(tokens.getShare());
+    unseenShare.addValue(requireNonNull(againstBaseline.get(Subset.UNSEEN_TOKENS)).getShare());
     int topicCount = 0;
     for (int index = 0; index < texts.size(); index++) {
       if (tokens.model.computeScore(texts.get(index)) > MIN_NEW_TOPIC_SCORE) {

@@ -14,6 +14,8 @@ import java.util.Optional;
  */
 final class TopicDetector {
   private static final double THRESHOLD = 5;
+  // Many ordinary texts have a polarity or a keyword, so chance gives those tests more evidence.
+  private static final double FIXED_FEATURE_THRESHOLD = 6.5;
   private static final double MAX_STRENGTH = 1.5;
   // Evidence that takes minutes to accumulate is no warning.
   private static final double LEAK_PER_INTERVAL = 0.02;
@@ -35,6 +37,7 @@ final class TopicDetector {
 
   final Subset subset;
   final TopicModel model;
+  private final double evidenceThreshold;
   private final FiringTracker tracker;
   // Drift affects each subset and reference differently, so no test takes another's floor.
   private final NoiseFloorEstimator noiseFloor = new NoiseFloorEstimator();
@@ -46,6 +49,7 @@ final class TopicDetector {
 
   TopicDetector(TextHistory history, Subset subset, long minDurationMs, double warningShare) {
     this.subset = subset;
+    evidenceThreshold = subset.hasFixedFeatures() ? FIXED_FEATURE_THRESHOLD : THRESHOLD;
     model = new TopicModel(history, subset);
     tracker = new FiringTracker(subset.signal, minDurationMs, warningShare);
   }
@@ -100,7 +104,7 @@ final class TopicDetector {
 
   /** Returns the evidence, normalized so that the test fires at 1. */
   double getStrength() {
-    return Math.max(smallTopicEvidence, largeTopicEvidence) / THRESHOLD;
+    return Math.max(smallTopicEvidence, largeTopicEvidence) / evidenceThreshold;
   }
 
   /** Returns the share of the latest texts that the topic has replaced. */
@@ -123,7 +127,7 @@ final class TopicDetector {
   }
 
   /** Returns the new sum of the test for a topic of {@code topicShare}. */
-  private static double addEvidence(
+  private double addEvidence(
       double sum, double[] ratios, double topicShare, Thresholds thresholds, double noise) {
     double toleratedShare =
         thresholds.dilution() * Math.max(thresholds.firing() / 3, topicShare / 8) + noise;
@@ -132,6 +136,6 @@ final class TopicDetector {
     for (double ratio : ratios) {
       evidence += Math.log((1 + raisedShare * (ratio - 1)) / (1 + toleratedShare * (ratio - 1)));
     }
-    return Math.max(0, Math.min(sum + evidence, MAX_STRENGTH * THRESHOLD));
+    return Math.max(0, Math.min(sum + evidence, MAX_STRENGTH * evidenceThreshold));
   }
 }

@@ -40,6 +40,11 @@ final class TopicFeatures {
       this.endFeature = endFeature;
     }
 
+    /** Returns whether a text's features in this subset are independent of the history. */
+    boolean hasFixedFeatures() {
+      return endFeature <= NEW_TOPIC.firstFeature;
+    }
+
     boolean hasTokens() {
       return endFeature == FEATURE_COUNT;
     }

@@ -49,8 +49,11 @@ final class TopicModel {
   void setReference(Reference reference) {
     this.reference = reference;
     // Ordinary tokens must not seem to rise when reactions that the baseline has learned fade.
+    // Drift marks texts too, so this would overstate the baseline's polarities and keywords.
     double ordinaryShare =
-        Math.max(0.5, 1 - history.baseline.getShare(Subset.NEW_TOPIC.firstFeature));
+        subset.hasFixedFeatures()
+            ? 1
+            : Math.max(0.5, 1 - history.baseline.getShare(Subset.NEW_TOPIC.firstFeature));
     baselineTextShare = 1 / (ordinaryShare * history.baseline.getTextCount());
     contextTextShare = reference.contextWeight / (history.context.getTextCount() + 1);
     // The mixture is fitted to the repeated tokens, and may understate the reactions' rare ones.

@@ -268,6 +268,45 @@ class TextSignalsTest {
     assertThat(firings).anyMatch(firing -> firing.confirmed() && firing.startMs() > warningMs);
   }
 
+  @Test
+  void confirmsAWarningSoonAfterTheDriftHasFallen() {
+    sendTexts(() -> createText("t" + nowMs / 10_000 + "x", 0.3), 600);
+    sendTopic("", 0, 60);
+
+    assertThat(sendTopic("corner", 0.22, 15)).anyMatch(TextFiring::confirmed);
+  }
+
+  @Test
+  void confirmsASwingOfSentimentAmidDriftingTopics() {
+    Supplier<String> driftingTexts = () -> createText("t" + nowMs / 10_000 + "x", 0.4);
+    sendTexts(() -> driftingTexts.get() + drawMood(0.4), 600);
+    long swingMs = nowMs;
+
+    assertThat(sendTexts(() -> driftingTexts.get() + drawMood(0.53), 15))
+        .filteredOn(firing -> firing.signal() == SignalKind.SENTIMENT && firing.confirmed())
+        .anyMatch(firing -> firing.startMs() > swingMs);
+  }
+
+  @Test
+  void confirmsAWeakWarningInHundredsOfNewWords() {
+    textsPerInterval = 12;
+    Supplier<String> words = () -> "m" + random.nextInt(600) + " m" + random.nextInt(600);
+    sendTopic("", 0, 180);
+
+    assertThat(sendAppendedWords(0.15, words, 25)).anyMatch(TextFiring::confirmed);
+  }
+
+  @Test
+  void rarelyFiresByChanceOnCommonPolaritiesAndKeywords() {
+    textsPerInterval = 15;
+    Supplier<String> texts =
+        () -> drawWords("w", 3000, 5) + (random.nextDouble() < 0.1 ? "goal " : "") + drawMood(0.3);
+
+    List<TextFiring> firings = sendTexts(texts, 3600);
+
+    assertThat(firings.stream().map(TextFiring::startMs).distinct()).hasSizeLessThanOrEqualTo(3);
+  }
+
   private void sendBurst(int seconds) {
     burstRising = true;
     addedRate = 500_000;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CalibratorTest {
   private static Workload createNight(Scenario scenario, long seed) {
@@ -22,10 +23,14 @@ class CalibratorTest {
   }
 
   private static Calibration calibrateNights(Scenario scenario) {
+    return calibrateNights(scenario, Set.of());
+  }
+
+  private static Calibration calibrateNights(Scenario scenario, Set<Calibrator.Limit> limits) {
     return Calibrator.calibrate(
         List.of(createNight(scenario, 1), createNight(scenario, 2), createNight(scenario, 4)),
         HeadstartConfig.DEFAULTS,
-        Set.of(),
+        limits,
         2);
   }
 
@@ -66,6 +71,29 @@ class CalibratorTest {
     assertThat(runUnseenNight(Scenario.LONG_WARNING, calibration.getConfig()).contractHeld())
         .as("a longer lead than any recorded one")
         .isTrue();
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "Shallow recorded ramps raise min_ramp above the ramp of a later burst",
+      withExceptions = AssertionError.class)
+  void holdsASteeperBurstThanAnyRecordedOne() {
+    HeadstartConfig config = calibrateNights(Scenario.REPEATED_BURSTS).getConfig();
+
+    assertThat(runUnseenNight(Scenario.STEEPEST_BURST, config).contractHeld()).isTrue();
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "Limit.LEADS ends an alert before the onset of a burst with a longer lead",
+      withExceptions = AssertionError.class)
+  void holdsALongerLeadThanAnyRecordedOneAfterLimitingLeads() {
+    HeadstartConfig config =
+        calibrateNights(Scenario.REPEATED_BURSTS, Set.of(Calibrator.Limit.LEADS)).getConfig();
+
+    assertThat(runUnseenNight(Scenario.LONG_WARNING, config).contractHeld()).isTrue();
   }
 
   @Test
