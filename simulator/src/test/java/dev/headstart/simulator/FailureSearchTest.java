@@ -76,11 +76,18 @@ class FailureSearchTest {
 
   @Test
   @Tag("long")
-  @ExpectedToFail(
-      value = "A weak warning in sparse texts raises no alert that lasts until its burst",
-      withExceptions = AssertionError.class)
   void findsNoFailureInANightWithAWeakWarningInSparseTexts() {
     assertThat(listFailures(31, 31, ANY_RATE, HeadstartConfig.DEFAULTS)).isEmpty();
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(
+      value = "The measured share of a brief warning in common words is too noisy to confirm it",
+      withExceptions = AssertionError.class)
+  void findsNoFailureInANightWithAWeakWarningInCommonWords() {
+    assertThat(listFailures(12_004, 12_004, SearchOptions.NONE, HeadstartConfig.DEFAULTS))
+        .isEmpty();
   }
 
   @Test

@@ -155,6 +155,10 @@ public final class TextSignals {
             DIFFUSE_TOPIC_COVERAGE * thresholds.strong(),
             config.noiseMargin(),
             1);
+    TopicDetector tokens = getTokenDetector(againstBaseline);
+    boolean drifting = tokens.getNoiseFloor() > config.minKeywordShare();
+    againstBaseline.values().forEach(detector -> detector.selectEvidenceThreshold(drifting));
+    againstContext.values().forEach(detector -> detector.selectEvidenceThreshold(drifting));
     // A slower test that fires for a confirmed topic would only prolong its alert. Outside a burst,
     // the other signal may be a second warning, which the context would absorb before its test.
     List<SignalKind> confirmedSignals =
@@ -175,7 +179,6 @@ public final class TextSignals {
       detector.addTexts(
           texts, Reference.BASELINE, diffuse ? diffuseThresholds : thresholds, mayFire, startMs);
     }
-    TopicDetector tokens = getTokenDetector(againstBaseline);
     topicShare.addValue(tokens.getShare());
     unseenShare.addValue(requireNonNull(againstBaseline.get(Subset.UNSEEN_TOKENS)).getShare());
     int topicCount = 0;

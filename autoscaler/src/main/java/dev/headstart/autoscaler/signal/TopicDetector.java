@@ -37,19 +37,18 @@ final class TopicDetector {
 
   final Subset subset;
   final TopicModel model;
-  private final double evidenceThreshold;
   private final FiringTracker tracker;
   // Drift affects each subset and reference differently, so no test takes another's floor.
   private final NoiseFloorEstimator noiseFloor = new NoiseFloorEstimator();
   // Both span 1 to 3 s, depending on the number of texts.
   private final MovingAverage excessShare = new MovingAverage(100);
   private final MovingAverage referenceShare = new MovingAverage(100);
+  private double evidenceThreshold = THRESHOLD;
   private double smallTopicEvidence;
   private double largeTopicEvidence;
 
   TopicDetector(TextHistory history, Subset subset, long minDurationMs, double warningShare) {
     this.subset = subset;
-    evidenceThreshold = subset.hasFixedFeatures() ? FIXED_FEATURE_THRESHOLD : THRESHOLD;
     model = new TopicModel(history, subset);
     tracker = new FiringTracker(subset.signal, minDurationMs, warningShare);
   }
@@ -93,6 +92,18 @@ final class TopicDetector {
   /** Counts the latest interval, of {@code textCount} texts, towards the noise floor. */
   void updateNoiseFloor(int textCount) {
     noiseFloor.addInterval(getShare(), textCount);
+  }
+
+  double getNoiseFloor() {
+    return noiseFloor.getShare();
+  }
+
+  /**
+   * While {@code drifting}, topics raise most false alerts, so fewer by chance would save little.
+   */
+  void selectEvidenceThreshold(boolean drifting) {
+    evidenceThreshold =
+        subset.hasFixedFeatures() && !drifting ? FIXED_FEATURE_THRESHOLD : THRESHOLD;
   }
 
   void resetEvidence() {

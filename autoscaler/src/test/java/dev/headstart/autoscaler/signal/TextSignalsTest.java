@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextSignalsTest {
   private static final double BASELINE_RATE = 13_000;
@@ -305,6 +306,25 @@ class TextSignalsTest {
     List<TextFiring> firings = sendTexts(texts, 3600);
 
     assertThat(firings.stream().map(TextFiring::startMs).distinct()).hasSizeLessThanOrEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A topic that rises above the noise floor cannot be told from a warning",
+      withExceptions = AssertionError.class)
+  void confirmsUnevenDriftInFewerThanHalfOfTheMinutes() {
+    int alertedMinuteCount = 0;
+    for (int minute = 0; minute < 20; minute++) {
+      List<TextFiring> firings = new ArrayList<>();
+      for (int topic = 0; topic < 3; topic++) {
+        firings.addAll(sendTopic("t" + minute + "x" + topic + "x", random.nextDouble(0.3), 20));
+      }
+      // The first ten minutes establish the noise floor.
+      alertedMinuteCount +=
+          minute >= 10 && firings.stream().anyMatch(TextFiring::confirmed) ? 1 : 0;
+    }
+
+    assertThat(alertedMinuteCount).isLessThan(5);
   }
 
   private void sendBurst(int seconds) {
