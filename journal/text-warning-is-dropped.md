@@ -60,7 +60,7 @@ The last two columns include every fix of the alerts and the planner. Release 0.
 
 - A gradual warning in the words of an earlier burst's reactions, which fade as it rises. Hedging every tail would cost an estimated 14 points of `static`.
 - A warning of about 15% that is spread over hundreds of words, or in common ones, at 50 texts a second. Its measured share stays at 7%, like a decoy's
-  (`FailureSearchTest.findsNoFailureInANightWithAWeakWarningInSparseTexts`, expected to fail).
+  ([since reduced](strong-text-warning-is-missed.md)).
 - A small rise that comes while a gradual warning is still at a few percent.
 
 ## Tests
