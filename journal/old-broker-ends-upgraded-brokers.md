@@ -4,7 +4,8 @@ Found by an independent tester (a model).
 
 ## How it showed
 
-A machine that had missed the upgrade booted. Every other broker exited with a `NullPointerException`.
+A machine that had missed the upgrade booted. Every other broker exited with a `NullPointerException`. Workers from an old machine image were
+accepted too, and gave good messages a permanent `error`.
 
 ## Cause
 

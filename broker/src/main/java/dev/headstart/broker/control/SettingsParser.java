@@ -10,12 +10,14 @@ import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.ConfigLoader;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
+import dev.headstart.core.config.SignalsConfig;
 import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.config.Units;
 import dev.headstart.core.control.FixtureSchedule;
 import dev.headstart.core.message.MatchEventType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ final class SettingsParser {
 
   private record RetentionBody(@Nullable String retention) {}
 
-  private record PinBody(@Nullable Integer workers, @Nullable String duration) {}
+  private record PinBody(@Nullable Double workers, @Nullable String duration) {}
 
   private record CalibrationBody(@Nullable String autoscaler) {}
 
@@ -84,31 +86,39 @@ final class SettingsParser {
               + "; run calibrate with the cluster's --config");
     }
     // Calibration never disables an operator's own event name.
-    List<String> droppedNames = new ArrayList<>(configured.signals().warningEvents());
-    droppedNames.removeAll(calibrated.signals().warningEvents());
-    Stream.of(MatchEventType.values())
-        .map(MatchEventType::getWireName)
-        .forEach(droppedNames::remove);
+    SignalsConfig own = configured.signals();
+    SignalsConfig signals = calibrated.signals();
+    requireNames("warning_events", own.warningEvents(), signals.warningEvents());
+    requireNames("cancel_events", own.cancelEvents().keySet(), signals.cancelEvents().keySet());
+    requireNames("ignored_events", own.ignoredEvents(), signals.ignoredEvents());
+    return CalibrationFormat.encodeCalibration(calibrated, config);
+  }
+
+  private static void requireNames(
+      String setting, Collection<String> configuredNames, Collection<String> calibratedNames) {
+    List<String> droppedNames = new ArrayList<>(configuredNames);
+    droppedNames.removeAll(calibratedNames);
+    droppedNames.removeAll(
+        Stream.of(MatchEventType.values()).map(MatchEventType::getWireName).toList());
     if (!droppedNames.isEmpty()) {
       throw new ApiException(
           400,
-          "the calibration's warning_events lacks "
-              + droppedNames
-              + "; run calibrate with the cluster's --config");
+          "the calibration's %s lacks %s; run calibrate with the cluster's --config"
+              .formatted(setting, droppedNames));
     }
-    return CalibrationFormat.encodeCalibration(calibrated, config);
   }
 
   static RuntimeSettings.Pin parsePin(ApiRequest request, int maxWorkers, long timeMs) {
     PinBody body = request.parseJsonBody(PinBody.class);
-    int workerCount = requireField("workers", body.workers());
-    if (workerCount < 1 || workerCount > maxWorkers) {
+    double requestedCount = requireField("workers", body.workers());
+    int workerCount = (int) requestedCount;
+    if (workerCount != requestedCount || workerCount < 1 || workerCount > maxWorkers) {
       throw new ApiException(
           400,
-          "field \"workers\" must be between 1 and autoscaler.max_workers ("
+          "field \"workers\" must be a whole number between 1 and autoscaler.max_workers ("
               + maxWorkers
               + "), found "
-              + workerCount);
+              + requestedCount);
     }
     Duration duration = Units.parseDuration(requireField("duration", body.duration()));
     if (duration.toSeconds() < 1 || duration.compareTo(MAX_PIN_DURATION) > 0) {

@@ -102,6 +102,8 @@ public final class OutputRoutes {
           long earliestOffset = checks.get(index).available().earliest();
           if (earliestOffset > 0 && resumeFrom.getOffset(shard) <= earliestOffset) {
             resumeFrom.setOffset(shard, earliestOffset);
+            // The earlier time would be refused again if the restart's offset has expired.
+            resumeFrom.raiseTime(shard, checks.get(index).timeMs());
             expiredShard = shard;
           }
         }

@@ -94,6 +94,7 @@ class ControlServiceTest {
             .with("node.data_directory", directory.toString())
             .with("admission.ceiling", "10k/s")
             .with("autoscaler.signals.warning_events", "[goal, wicket, try]")
+            .with("autoscaler.signals.ignored_events", "[lineout]")
             .with("admission.refuse_over_capacity", "false")
             .with("limits.max_identifier_size", "280B")
             .with("storage.min_free_disk", "0B");
@@ -315,6 +316,13 @@ class ControlServiceTest {
     assertRejected("POST", "/v1/events", "{\"match\": \"m1\", \"event\": \"corner\"}", "red_card");
     assertRejected(
         "PUT", "/v1/settings/calibration", "{\"autoscaler\": \"min_ramp: 12s\"}", "lacks [try]");
+    assertRejected(
+        "PUT",
+        "/v1/settings/calibration",
+        "{\"autoscaler\": \"signals: {warning_events: [try]}\"}",
+        "ignored_events lacks [lineout]");
+    assertRejected(
+        "PUT", "/v1/settings/pin", "{\"workers\": 1.5, \"duration\": \"1h\"}", "whole number");
     assertRejected(
         "POST",
         "/v1/events",
@@ -620,7 +628,9 @@ class ControlServiceTest {
 
   /** Applies the YAML line {@code setting}, and adds the warning event {@code corner}. */
   private void applyCalibration(String setting) throws Exception {
-    String section = setting + "\nsignals: {warning_events: [goal, wicket, try, corner]}";
+    String section =
+        setting
+            + "\nsignals: {warning_events: [goal, wicket, try, corner], ignored_events: [lineout]}";
     String body = Json.MAPPER.writeValueAsString(Map.of("autoscaler", section));
     parseResponse(sendRequest("PUT", "/v1/settings/calibration", body));
   }

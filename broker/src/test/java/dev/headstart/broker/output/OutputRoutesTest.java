@@ -155,7 +155,7 @@ class OutputRoutesTest {
 
     assertThat(response.statusCode()).isEqualTo(410);
     assertThat(response.body())
-        .contains("\"earliest_offset\":2", "\"resume_from\":\"0:2@7,1:2@7\"");
+        .contains("\"earliest_offset\":2", "\"resume_from\":\"0:2@8,1:2@7\"");
 
     shards.earliestOffset = 0;
     shards.firstReusedOffset = 0;

@@ -7,6 +7,7 @@ import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.core.membership.RecoveryResult;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -22,6 +23,9 @@ import picocli.CommandLine.Option;
 public final class RecoverCommand implements Callable<Integer> {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
 
+  /** A broker that has just started has heard from no broker, not even from itself. */
+  private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(3);
+
   @Mixin ClientOptions clientOptions = new ClientOptions();
 
   @Option(
@@ -30,22 +34,17 @@ public final class RecoverCommand implements Callable<Integer> {
   boolean acceptDataLoss;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (!acceptDataLoss) {
       throw new InvalidInputException(
           "recover gives up acknowledged messages that only the lost disks held. Bring those brokers back if you can; otherwise add --accept-data-loss");
     }
     // Every retry names the same brokers, so one that fails meanwhile is never given up.
-    List<Integer> lostIds =
-        clientOptions
-            .requestJson(
-                Role.ADMIN,
-                "GET",
-                "/v1/admin/cluster",
-                null,
-                AdminClient.ATTEMPT_TIMEOUT,
-                ClusterLayout.class)
-            .listUnreachableIds();
+    List<Integer> lostIds = new ArrayList<>(fetchUnreachableIds());
+    if (!lostIds.isEmpty()) {
+      Thread.sleep(CONFIRMATION_DELAY.toMillis());
+      lostIds.retainAll(fetchUnreachableIds());
+    }
     if (!lostIds.isEmpty()) {
       System.out.println("Brokers " + lostIds + " are unreachable, and count as lost.");
     }
@@ -74,5 +73,17 @@ public final class RecoverCommand implements Callable<Integer> {
                       + "."));
     }
     return 0;
+  }
+
+  private List<Integer> fetchUnreachableIds() throws IOException {
+    return clientOptions
+        .requestJson(
+            Role.ADMIN,
+            "GET",
+            "/v1/admin/cluster",
+            null,
+            AdminClient.ATTEMPT_TIMEOUT,
+            ClusterLayout.class)
+        .listUnreachableIds();
   }
 }

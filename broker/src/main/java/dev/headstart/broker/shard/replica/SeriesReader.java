@@ -141,9 +141,11 @@ public final class SeriesReader {
 
   private boolean isValidWithoutDiskRead(ShardPosition position) {
     long offset = position.offset();
+    if (offset > findUnsharedOffset(position)) {
+      return false;
+    }
     return offset <= state.getOffsets().earliest()
         || (offset <= state.getAdmittedCount()
-            && offset <= findUnsharedOffset(position)
             && listForeignMarks(position).isEmpty()
             && state.getMessageLog().readTail(offset - 1, offset, 1).stream()
                 .anyMatch(previous -> previous.getTimeMs() <= position.timeMs()));
@@ -154,7 +156,7 @@ public final class SeriesReader {
     long endOffset = Math.min(position.offset(), state.getAdmittedCount());
     long earliestOffset = state.getOffsets().earliest();
     long unsharedOffset = findUnsharedOffset(position);
-    endOffset = Math.min(endOffset, Math.max(unsharedOffset, earliestOffset));
+    endOffset = Math.min(endOffset, unsharedOffset);
     SegmentLog log = state.getMessageLog();
     for (RestartMark mark : listForeignMarks(position)) {
       long offset = Math.max(mark.offset(), earliestOffset);
@@ -172,7 +174,7 @@ public final class SeriesReader {
   /** Returns the offset from which a restart of this shard may have replaced what was read. */
   private long findUnsharedOffset(ShardPosition position) {
     return Math.min(
-        state.getRestartMarks().findUnsharedOffset(position.restarts()),
+        state.getRestartMarks().findUnsharedOffset(position),
         state.getUnconfirmedTails().findUnconfirmedOffset(position));
   }
 

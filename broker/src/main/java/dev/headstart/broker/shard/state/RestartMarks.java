@@ -1,6 +1,7 @@
 package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.RestartMark;
+import dev.headstart.broker.shard.ShardPosition;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import java.util.ArrayList;
@@ -31,17 +32,24 @@ public final class RestartMarks {
   }
 
   /**
-   * Returns the lowest offset of a restart that the history with {@code otherMarks}, a result of
-   * {@link #listMarks}, did not have, or {@link Long#MAX_VALUE}.
+   * Returns the lowest offset of a restart that the history of {@code position} did not have, or
+   * {@link Long#MAX_VALUE}.
    */
-  public long findUnsharedOffset(List<RestartMark> otherMarks) {
+  public long findUnsharedOffset(ShardPosition position) {
     return marks.stream()
-        .filter(own -> otherMarks.stream().anyMatch(other -> other.timeMs() < own.timeMs()))
-        .filter(own -> otherMarks.stream().anyMatch(other -> other.timeMs() > own.timeMs()))
-        .filter(own -> otherMarks.stream().noneMatch(other -> other.impliesMark(own)))
+        .filter(own -> own.timeMs() > position.timeMs() || isOmitted(own, position.restarts()))
         .mapToLong(RestartMark::offset)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns whether {@code others}, a result of {@link #listMarks}, would have had {@code mark}.
+   */
+  private static boolean isOmitted(RestartMark mark, List<RestartMark> others) {
+    return others.stream().anyMatch(other -> other.timeMs() < mark.timeMs())
+        && others.stream().anyMatch(other -> other.timeMs() > mark.timeMs())
+        && others.stream().noneMatch(other -> other.impliesMark(mark));
   }
 
   void addMark(RestartMark mark) {

@@ -78,6 +78,23 @@ class RestoredPositionTest {
   }
 
   @Test
+  void findsReusedOffsetsThatHaveExpiredExactlyUpToThePosition() throws IOException {
+    restoreBackup(List.of());
+    List<LogEntry> backup = saveBatches(1);
+    saveBatches(1);
+    ShardPosition position = listPositions().get(20);
+    restoreBackup(backup);
+    saveBatches(1);
+    applyEntry(2 * RETENTION_MS, List.of());
+
+    PositionCheck check = checkPosition(position);
+
+    assertThat(check.available().earliest()).isEqualTo(20);
+    assertThat(check.resumeOffset()).isEqualTo(10);
+    assertThat(checkPosition(new ShardPosition(20, check.timeMs())).resumeOffset()).isEqualTo(20);
+  }
+
+  @Test
   void findsWhereANewerBackupDiffersFromTheRestoredOlderOne() throws IOException {
     restoreBackup(List.of());
     List<LogEntry> older = saveBatches(2);
