@@ -6,4 +6,6 @@
 
 **Fix.** Without an earlier sample, it searches backwards by position, in doubling steps. A shutdown is still not billed. A range that has no sample within 15 minutes is still refused.
 
-**Test.** `RangeReportTest.billsAnOutageThatBeganADayEarlierOnlyIfAWorkerOutlastedIt`.
+An independent tester (a model) noted that agents end their running workers after two minutes without a broker. So if only some workers outlast an outage, the lost ones are billed for that long.
+
+**Tests.** `RangeReportTest.billsAWorkerThatALongOutageEndedOnlyForTwoMinutes` and `RangeReportTest.billsAnOutageThatBeganADayEarlierOnlyIfAWorkerOutlastedIt`.

@@ -6,7 +6,7 @@
 
 **Fix.** A broker notes each part's matches and wait (`counts_by_part_wait_ms`, in history record 2). The report adds the wait to the highest latencies of that second, because a part waits only for a full queue. A delayed ordinary batch keeps its own field: its latency may include its wait already.
 
-The same batch now has 7,902 on time, and 6,974 at the client, whose time includes the upload and the read.
+The same batch now has 7,763 on time, and 6,646 at the client. That is 280 ms of work; the client's time also includes encoding, uploading and reading.
 
 **Cost.** One more scan of the block for each part, and up to 20 notes a second while a large batch is saved.
 

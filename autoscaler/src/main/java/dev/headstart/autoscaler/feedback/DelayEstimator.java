@@ -81,8 +81,8 @@ public final class DelayEstimator {
   private final Estimate failures;
   private final Map<String, Long> suspendEndMsByWorker = new HashMap<>();
 
-  /** When each pending worker was lost. If it returns, its time in the state has begun anew. */
-  private final Map<String, Long> lossMsByWorker = new HashMap<>();
+  /** The pending workers whose transitions were not observed throughout, and since when. */
+  private final Map<String, Long> interruptionMsByWorker = new HashMap<>();
 
   private Map<String, PoolWorker> pendingWorkers = new HashMap<>();
 
@@ -106,10 +106,12 @@ public final class DelayEstimator {
     for (PoolWorker worker : workers) {
       PoolWorker previous = pendingWorkers.isEmpty() ? null : pendingWorkers.remove(worker.id());
       if (worker.state() == PoolState.HOT || worker.state() == PoolState.WARM) {
-        lossMsByWorker.remove(worker.id());
+        interruptionMsByWorker.remove(worker.id());
       } else if (worker.stateSinceMs() > firstDecisionMs
-          && !lossMsByWorker.containsKey(worker.id())) {
+          && !interruptionMsByWorker.containsKey(worker.id())) {
         stillPending.put(worker.id(), worker);
+      } else {
+        interruptionMsByWorker.putIfAbsent(worker.id(), nowMs);
       }
       if (previous != null && previous.state() == PoolState.SUSPENDING) {
         if (worker.state() == PoolState.RESUMING) {
@@ -126,8 +128,10 @@ public final class DelayEstimator {
     pendingWorkers.values().stream()
         .filter(lost -> lost.state() == PoolState.RESUMING)
         .forEach(lost -> recordLostResume(lost, nowMs));
-    pendingWorkers.keySet().forEach(workerId -> lossMsByWorker.put(workerId, nowMs));
-    lossMsByWorker.values().removeIf(lossMs -> nowMs - lossMs > MAX_INTERRUPTION_MS);
+    pendingWorkers.keySet().forEach(workerId -> interruptionMsByWorker.put(workerId, nowMs));
+    interruptionMsByWorker
+        .values()
+        .removeIf(interruptionMs -> nowMs - interruptionMs > MAX_INTERRUPTION_MS);
     pendingWorkers = stillPending;
     suspendEndMsByWorker.keySet().retainAll(stillPending.keySet());
   }

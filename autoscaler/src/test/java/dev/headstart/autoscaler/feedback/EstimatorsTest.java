@@ -43,6 +43,15 @@ class EstimatorsTest {
   }
 
   @Test
+  void learnsNoDelayFromCancellingThePreviousControllersSuspension() {
+    DelayEstimator estimator = createDelayEstimator();
+    estimator.observeWorkers(createWorkers(1, PoolState.SUSPENDING, 1000), 1000, 1000);
+    estimator.observeWorkers(createWorkers(1, PoolState.RESUMING, 2000), 1000, 2000);
+    estimator.observeWorkers(createWorkers(1, PoolState.HOT, 2250), 1000, 2250);
+    assertThat(estimator.getResumeMsByTier()).isEmpty();
+  }
+
+  @Test
   void neitherLearnsFromNorFailsAResumeThatWaitsForASuspension() {
     DelayEstimator estimator = createDelayEstimator();
     estimator.observeWorkers(createWorkers(1, PoolState.SUSPENDING, 1000), 0, 16_000);

@@ -128,7 +128,7 @@ public final class HistoryRecorder {
     }
   }
 
-  /** Notes a part that entered the log {@code waitMs} after its large batch arrived. */
+  /** Notes a part that was saved {@code waitMs} after its large batch arrived. */
   void addPart(Map<String, Integer> messageCountsByMatch, long waitMs) {
     addWait(messageCountsByMatch, subtractPause(waitMs), counts -> counts.countsByPartWaitMs);
   }

@@ -54,7 +54,7 @@ public interface IngressGate {
   /** Called for each attempt that begins {@code ageMs} after the first one, at any broker. */
   void recordRetry(String producer, long sequence, Map<String, Integer> countsByMatch, long ageMs);
 
-  /** Called for each part that entered the log {@code waitMs} after its large batch arrived. */
+  /** Called for each part that was saved {@code waitMs} after its large batch arrived. */
   void recordPart(BatchId id, Map<String, Integer> countsByMatch, long waitMs);
 
   /**

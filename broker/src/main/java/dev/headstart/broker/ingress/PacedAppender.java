@@ -36,7 +36,7 @@ final class PacedAppender {
 
   /** Receives each range of a block that an attempt has saved, on a thread that may compute. */
   interface PartListener {
-    /** {@code waitMs} is the time from the batch's arrival until the part was submitted. */
+    /** {@code waitMs} is the time from the batch's arrival until the part was saved. */
     void onPartSaved(int shard, int firstIndex, int endIndex, long waitMs);
   }
 
@@ -152,7 +152,6 @@ final class PacedAppender {
           int firstIndex = attempt.savedCounts[index];
           int endIndex =
               firstIndex + (int) Math.ceil(share * (block.getMessageCount() - firstIndex));
-          long waitMs = TimeUnit.NANOSECONDS.toMillis(clockNs.getAsLong() - block.arrivalNs());
           return shards
               .appendPart(attempt.id, block, firstIndex, endIndex)
               .thenAcceptAsync(
@@ -161,6 +160,8 @@ final class PacedAppender {
                     if (result.isSkipped()) {
                       skippedCount.addAndGet(endIndex - firstIndex);
                     } else if (firstIndex < endIndex) {
+                      long waitMs =
+                          TimeUnit.NANOSECONDS.toMillis(clockNs.getAsLong() - block.arrivalNs());
                       attempt.listener.onPartSaved(block.shard(), firstIndex, endIndex, waitMs);
                     }
                   });

@@ -40,8 +40,8 @@ public record HistoryNote(
    * @param readmitted the messages of the batches that were saved after such an attempt
    * @param countsByWaitMs the other messages whose acknowledgement took at least 300 ms
    * @param countsByPartWaitMs the other messages of large batches, by the time from the batch's
-   *     arrival until their part entered the log, if that is at least 300 ms. Format 1 has them in
-   *     {@code countsByWaitMs}.
+   *     arrival until their part was saved, if that is at least 300 ms. Format 1 has them in {@code
+   *     countsByWaitMs}.
    * @param countsByRetryAgeMs the messages of retries, by the time since their first attempt at any
    *     broker, if that is at least 300 ms and the batch was not refused above the ceiling. Format
    *     1 lacks it.

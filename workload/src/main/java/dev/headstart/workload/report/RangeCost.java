@@ -20,6 +20,9 @@ final class RangeCost {
   /** The time in which the agents report to a restarted controller. */
   private static final int ADOPTION_S = 30;
 
+  /** An agent terminates a running worker that has had no broker for this long. */
+  private static final int ASSIGNMENT_TIMEOUT_S = 120;
+
   /** The figures at the end of one second. */
   private record Reading(
       CostStatus total,
@@ -97,6 +100,10 @@ final class RangeCost {
       } else if (next == null
           || hasSurvivor(reading, next.getKey() - entry.getKey(), next.getKey())) {
         cost = pricePools(reading, billedS);
+        int lateS = endS - Math.max(0, entry.getKey() + 1 + ASSIGNMENT_TIMEOUT_S);
+        if (next != null && lateS > 0) {
+          cost = cost.minus(priceLostWorkers(reading, next.getKey(), lateS));
+        }
         estimatedCost += cost.coreSeconds();
         if (entry.getKey() < 0) {
           report.setFleet(
@@ -132,11 +139,23 @@ final class RangeCost {
 
   /** Returns false if the cluster was shut down: every later worker is a new or simulated one. */
   private boolean hasSurvivor(Reading before, int intervalS, int resumptionS) {
-    return intervalS <= ADOPTION_S
-        || (!isShadow
-            && readingsBySecond.subMap(resumptionS, resumptionS + ADOPTION_S).values().stream()
-                .anyMatch(
-                    after ->
-                        after.countWorkers() > Math.max(0, after.coldStarts - before.coldStarts)));
+    return intervalS <= ADOPTION_S || (!isShadow && countSurvivors(before, resumptionS) > 0);
+  }
+
+  /** The workers that did not outlast a long interval are taken to be the running ones. */
+  private CostStatus priceLostWorkers(Reading before, int resumptionS, int durationS) {
+    long lostCount = Math.max(0, before.countWorkers() - countSurvivors(before, resumptionS));
+    long hotCount = Math.min(lostCount, before.workers.hot());
+    long startingCount = Math.min(lostCount - hotCount, before.workers.starting());
+    return CostStatus.of(
+        durationS * prices.hot() * hotCount, durationS * prices.starting() * startingCount, 0, 0);
+  }
+
+  private long countSurvivors(Reading before, int resumptionS) {
+    return readingsBySecond.subMap(resumptionS, resumptionS + ADOPTION_S).values().stream()
+        .mapToLong(
+            after -> after.countWorkers() - Math.max(0, after.coldStarts - before.coldStarts))
+        .max()
+        .orElse(0);
   }
 }

@@ -470,6 +470,14 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
+  void billsAWorkerThatALongOutageEndedOnlyForTwoMinutes() throws IOException {
+    addSample(-101, CostStatus.ZERO, 0);
+    addSample(DURATION_S - 1, CostStatus.ZERO, 1);
+
+    assertThat(buildReport().cost().hot()).isEqualTo(DURATION_S + 20);
+  }
+
+  @Test
   void addsItsOwnWaitToEachPartOfALargeBatch() throws IOException {
     addSeconds(second -> true, second -> 0);
     rows.add(
