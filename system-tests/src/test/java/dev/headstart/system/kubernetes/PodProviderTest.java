@@ -64,13 +64,27 @@ class PodProviderTest {
     provider =
         new PodProvider(
             "a",
-            new KubernetesConfig(Optional.of(template), apiUrl, directory, Optional.empty()),
+            new KubernetesConfig(Optional.of(template), apiUrl, directory, Optional.of("50m")),
             Duration.ofMinutes(1));
   }
 
   @AfterEach
   void stopServer() {
     server.stop(0);
+  }
+
+  @Test
+  void listsPodsWhileTheRepairOfAResizeFails() throws Exception {
+    setListedContainers(WORKER_CONTAINER.replace("1", "50m"));
+    server.createContext(
+        "/api/v1/namespaces/test/pods/a--w0/resize",
+        exchange -> {
+          exchange.sendResponseHeaders(403, -1);
+          exchange.close();
+        });
+    provider.launchInstances(List.of("a--w0"));
+
+    assertThat(provider.listInstances((podName, exitCode) -> {})).containsExactly("a--w0");
   }
 
   @Test

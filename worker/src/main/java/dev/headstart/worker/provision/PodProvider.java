@@ -142,7 +142,13 @@ public final class PodProvider implements InstanceProvider {
     exitCodesByPod.keySet().removeIf(podName -> expectedCpuByPod.remove(podName) == null);
     exitCodesByPod.forEach(exitListener::accept);
     terminateInstances(exitedPods);
-    sendRequests(missizedPods, this::sendResize);
+    try {
+      sendRequests(missizedPods, this::sendResize);
+    } catch (IOException e) {
+      // The next listing repeats it, and orphans are terminated only after a complete one.
+      LOG.warn(
+          "Cannot correct the CPU request of {} pods: {}", missizedPods.size(), e.getMessage());
+    }
     return livePods;
   }
 
