@@ -3,7 +3,10 @@ package dev.headstart.cli;
 import dev.headstart.broker.server.Broker;
 import dev.headstart.cli.common.NodeLifecycle;
 import dev.headstart.cli.common.NodeOptions;
+import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.ByteSize;
 import dev.headstart.core.config.HeadstartConfig;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
@@ -14,6 +17,9 @@ import picocli.CommandLine.Option;
 
 @Command(name = "broker", description = "Runs one broker.")
 final class BrokerCommand implements Callable<Integer> {
+  /** An idle broker uses about 70 MB, and stalled streams up to a quarter of the limit. */
+  private static final ByteSize MIN_DIRECT_MEMORY = new ByteSize(100 << 20);
+
   @Mixin NodeOptions nodeOptions = new NodeOptions();
 
   @Option(
@@ -25,6 +31,14 @@ final class BrokerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    ByteSize directMemory = new ByteSize(PlatformDependent.maxDirectMemory());
+    if (directMemory.bytes() < MIN_DIRECT_MEMORY.bytes()) {
+      throw new InvalidInputException(
+          "-XX:MaxDirectMemorySize must be at least "
+              + MIN_DIRECT_MEMORY
+              + ", found "
+              + directMemory);
+    }
     HeadstartConfig config = nodeOptions.prepareNode();
     Broker broker = Broker.start(config, brokerId);
     LoggerFactory.getLogger(Broker.class)

@@ -76,6 +76,15 @@ class LauncherTest {
         .doesNotContain("\tat ");
   }
 
+  @Test
+  void brokerRefusesTooLittleDirectMemory() throws Exception {
+    assertThat(
+            runShell(
+                "HEADSTART_JAVA_OPTS='-Xmx128m -XX:MaxDirectMemorySize=96m' timeout 60 bash bin/headstart broker --id 0"
+                    + " --data-dir data"))
+        .contains("MaxDirectMemorySize must be at least 100 MiB");
+  }
+
   /** Returns the output of a command that must fail. */
   private String runShell(String command) throws IOException, InterruptedException {
     ProcessBuilder builder =

@@ -1,5 +1,8 @@
 package dev.headstart.core.history;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.LoadStatus;
@@ -53,8 +56,8 @@ public record HistoryNote(
       Map<Refusal.Reason, Long> refused,
       long readmitted,
       Map<Long, Long> countsByWaitMs,
-      Map<Long, Long> countsByPartWaitMs,
-      Map<Long, Long> countsByRetryAgeMs,
+      @JsonInclude(NON_EMPTY) Map<Long, Long> countsByPartWaitMs,
+      @JsonInclude(NON_EMPTY) Map<Long, Long> countsByRetryAgeMs,
       @Nullable Long simulatedLatencyMs) {
     public Traffic {
       countsByPartWaitMs = Objects.requireNonNullElse(countsByPartWaitMs, Map.of());
