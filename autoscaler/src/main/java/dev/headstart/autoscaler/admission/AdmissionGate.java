@@ -277,7 +277,7 @@ public final class AdmissionGate {
     List<PipelineReading> readings = reports.stream().map(AdmissionReport::pipeline).toList();
     budget.addReadings(readings, demand.getBacklogCount(), capacity.getCapacity());
     pacer.addReadings(
-        readings,
+        reports,
         demand.getBacklogCount(),
         capacity.getCapacity() * TaskProtocol.TASK_DURATION_MS / 1000 / reports.size(),
         report.durationMs(),

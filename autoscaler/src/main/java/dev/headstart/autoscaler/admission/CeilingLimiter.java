@@ -26,6 +26,9 @@ final class CeilingLimiter {
    */
   private static final double MAX_EXCESS_DEBT_SECONDS = 0.5;
 
+  /** The share of the ceiling that spared matches get from the second allowance until steady. */
+  private static final double NEW_MATCH_SHARE = 0.1;
+
   // Shares of the full bucket.
   private static final double LARGE_BATCH_SHARE = 0.5;
   private static final double RESERVED_FOR_SMALL_BATCHES_SHARE = 0.25;
@@ -35,6 +38,8 @@ final class CeilingLimiter {
   private double ceiling;
   private double tokenCount;
   private double pacingTokenCount;
+  private double newMatchTokenCount;
+  private int brokerCount = 1;
 
   /** Messages of large batches, which are paid for only with tokens above the reserve. */
   private double largeBatchDebt;
@@ -65,6 +70,7 @@ final class CeilingLimiter {
   void updateAllocation(ClusterDemand demand, long nowMs) {
     refillTokens(nowMs);
     allocation = demand.allocateLimit(ceiling);
+    brokerCount = demand.getBrokerCount();
     if (tokenCount > ceiling * Math.min(RECOVERED_SECONDS, allowanceSeconds / 2)
         || (tokenCount > 0 && demand.getOfferedRate() < ceiling)) {
       limiting = false;
@@ -82,8 +88,10 @@ final class CeilingLimiter {
       return 0;
     }
     double excessDebt = -tokenCount - ceiling * allowanceSeconds;
-    // New matches are spared on trust, so they must leave the second allowance to steady ones.
-    if (allocation.isSteadyBatch(countsByMatch)) {
+    // New matches are spared on trust, so they get only a small part of the second allowance.
+    // A match that sends rarely is new each time.
+    if (allocation.isSteadyBatch(countsByMatch)
+        || (newMatchTokenCount > 0 && allocation.sparesBatch(countsByMatch))) {
       excessDebt -= ceiling * allowanceSeconds;
     } else if (!allocation.sparesBatch(countsByMatch) && excessDebt <= 0 && pacingTokenCount <= 0) {
       return 1
@@ -93,6 +101,9 @@ final class CeilingLimiter {
   }
 
   void debitLocalBatch(Map<String, ? extends Number> countsByMatch, double messageCount) {
+    if (-tokenCount > ceiling * allowanceSeconds && !allocation.isSteadyBatch(countsByMatch)) {
+      newMatchTokenCount -= messageCount;
+    }
     tokenCount -= messageCount;
     if (limiting && !allocation.sparesBatch(countsByMatch)) {
       pacingTokenCount -= messageCount;
@@ -141,6 +152,9 @@ final class CeilingLimiter {
     double repaidCount = Math.min(largeBatchDebt, getSpareTokenCount());
     largeBatchDebt -= repaidCount;
     tokenCount = Math.min(ceiling * allowanceSeconds, tokenCount - repaidCount);
+    double newMatchRate = NEW_MATCH_SHARE * ceiling / brokerCount;
+    newMatchTokenCount =
+        Math.min(newMatchRate * allowanceSeconds, newMatchTokenCount + newMatchRate * seconds);
     double pacingRate = allocation.localRate() * (tokenCount < 0 ? PACING_SHARE : 1);
     pacingTokenCount =
         Math.min(pacingRate * PACING_DEPTH_SECONDS, pacingTokenCount + pacingRate * seconds);

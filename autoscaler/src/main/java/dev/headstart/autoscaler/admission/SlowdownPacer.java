@@ -14,7 +14,8 @@ import java.util.List;
  * scores in the lowest recent latency plus a short queue, or within the deadline. The limit
  * therefore grows until a queue forms, also if the latency without a queue is high.
  *
- * <p>Pacing starts when lateness outlasts any failover, and ends after 10 s without a refusal.
+ * <p>Pacing starts when lateness outlasts any failover, and ends after 10 s without a refusal at a
+ * raised latency. Other refusals prove no slowdown: periodic flushes always exceed the limit.
  */
 final class SlowdownPacer {
   private static final double THROUGHPUT_WINDOW_MS = 3000;
@@ -22,6 +23,11 @@ final class SlowdownPacer {
 
   /** A longer queue stalls a broker that lacks CPU, which then scores less. */
   private static final double QUEUE_OF_DEADLINE = 0.35;
+
+  /** A latency is raised this far above the lowest recent one, or above the next constant. */
+  private static final double RAISE_OF_DEADLINE = 0.25;
+
+  private static final double RAISED_LATENCY_OF_DEADLINE = 0.75;
 
   private static final int MAX_LATENCY_SAMPLES = 40;
   private static final int LATE_INTERVALS_BEFORE_START = 12;
@@ -40,40 +46,46 @@ final class SlowdownPacer {
   private final Deque<Admission> unscored = new ArrayDeque<>();
   private final MovingAverage messagesPerMs = new MovingAverage(THROUGHPUT_WINDOW_MS);
   private final Deque<Long> latenciesMs = new ArrayDeque<>();
+
+  /** Of the intervals with scores, also without a backlog. */
+  private final Deque<Long> scoredLatenciesMs = new ArrayDeque<>();
+
   private double unscoredCount;
   private double maxUnscoredCount;
   private int lateIntervalCount;
   private int lateSaveIntervalCount;
   private int remainingIntervalCount;
+  private int largeBatchIntervalCount;
+  private boolean hasRefused;
 
   SlowdownPacer(long deadlineMs) {
     this.deadlineMs = deadlineMs;
   }
 
   /**
-   * Ends an interval, given each broker's latest reading.
+   * Ends an interval, given each broker's latest report.
    *
    * @param minLimitCount the messages that the gate may have unscored, whatever its throughput
    */
   void addReadings(
-      List<PipelineReading> readings,
+      List<AdmissionReport> reports,
       double backlogCount,
       double minLimitCount,
       long durationMs,
       long nowMs) {
+    List<PipelineReading> readings = reports.stream().map(AdmissionReport::pipeline).toList();
     // The median, because clients leave a broker whose saves alone are slow.
     long[] savesMs = readings.stream().mapToLong(PipelineReading::longestSaveMs).sorted().toArray();
     long saveMs = savesMs[(savesMs.length - 1) / 2];
     long scoringMs = readings.stream().mapToLong(PipelineReading::scoringP99Ms).max().orElse(0);
     trackLateness(saveMs, scoringMs);
+    extendPacing(
+        saveMs, scoringMs, reports.stream().anyMatch(report -> report.largeBatchCount() > 0));
     // The percentile outlasts the backlog, and is 0 while a backlog makes no progress.
     long latencyMs = saveMs + (backlogCount > 0 ? scoringMs : 0);
     double scoredCount =
         backlogCount > 0 && scoringMs == 0 ? 0 : removeAdmissions(nowMs - latencyMs);
-    latenciesMs.addLast(latencyMs);
-    if (latenciesMs.size() > MAX_LATENCY_SAMPLES) {
-      latenciesMs.removeFirst();
-    }
+    addLatency(latenciesMs, latencyMs);
     messagesPerMs.addValue(scoredCount / durationMs, (double) durationMs);
     maxUnscoredCount =
         Math.max(
@@ -86,7 +98,7 @@ final class SlowdownPacer {
     if (remainingIntervalCount == 0 || unscoredCount < multiplier * maxUnscoredCount) {
       return false;
     }
-    remainingIntervalCount = INTERVALS_BEFORE_END;
+    hasRefused = true;
     return true;
   }
 
@@ -115,6 +127,33 @@ final class SlowdownPacer {
     if (lateIntervalCount >= LATE_INTERVALS_BEFORE_START
         || lateSaveIntervalCount >= LATE_SAVE_INTERVALS_BEFORE_START) {
       remainingIntervalCount = INTERVALS_BEFORE_END;
+    }
+  }
+
+  private void extendPacing(long saveMs, long scoringMs, boolean hasLargeBatch) {
+    // A large batch fills half of the queue on purpose, and the percentile outlasts it.
+    largeBatchIntervalCount =
+        hasLargeBatch ? LATE_INTERVALS_BEFORE_START : Math.max(0, largeBatchIntervalCount - 1);
+    double raisedLatencyMs = RAISED_LATENCY_OF_DEADLINE * deadlineMs;
+    if (scoringMs > 0) {
+      addLatency(scoredLatenciesMs, saveMs + scoringMs);
+      if (largeBatchIntervalCount == 0) {
+        raisedLatencyMs =
+            Math.min(
+                raisedLatencyMs,
+                Collections.min(scoredLatenciesMs) + RAISE_OF_DEADLINE * deadlineMs);
+      }
+    }
+    if (hasRefused && saveMs + scoringMs > raisedLatencyMs) {
+      remainingIntervalCount = INTERVALS_BEFORE_END;
+    }
+    hasRefused = false;
+  }
+
+  private static void addLatency(Deque<Long> samplesMs, long latencyMs) {
+    samplesMs.addLast(latencyMs);
+    if (samplesMs.size() > MAX_LATENCY_SAMPLES) {
+      samplesMs.removeFirst();
     }
   }
 

@@ -456,6 +456,26 @@ class AdmissionGateTest {
   }
 
   @Test
+  void sparesMatchesThatSendRarelyWhileBigBatchesKeepTheBucketInDebt() {
+    Cluster cluster = new Cluster(3);
+    Map<String, Integer> burst = Map.of("burst", (int) (0.5 * CEILING));
+    List<Refusal> refusals = new ArrayList<>();
+    int admittedBatchCount = 0;
+    for (int step = 0; step < 600; step++) {
+      for (AdmissionGate gate : cluster.gates) {
+        admittedBatchCount += gate.admit(burst, cluster.nowMs).isEmpty() ? 1 : 0;
+      }
+      cluster.offerLoadForMs(100, List.of());
+      // Each of the matches sends every 12 s.
+      Map<String, Integer> quiet = Map.of("quiet " + step % 120, 2);
+      cluster.gates.get(step % 3).admit(quiet, cluster.nowMs).ifPresent(refusals::add);
+    }
+
+    assertThat(refusals).isEmpty();
+    assertThat(0.5 * admittedBatchCount).isBetween(0.95 * 60, 60.0 + 6);
+  }
+
+  @Test
   void sparesAMatchThatSendsEveryTenSecondsDuringAnothersOverload() {
     Cluster cluster = new Cluster(3);
     Source burst = new Source(0, "burst", 4 * CEILING);

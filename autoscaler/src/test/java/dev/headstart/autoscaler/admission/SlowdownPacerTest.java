@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -108,6 +109,33 @@ class SlowdownPacerTest {
     offerLoad(30, 2);
     assertThat(refusedCount).isZero();
     assertThat(lateCount).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 50, false", "2000, 50, false", "2000, 1100, false", "6000, 50, true"})
+  void endsPacingWhileAHealthyClusterGetsPeriodicFlushes(
+      long periodMs, long steadyScoringMs, boolean isLarge) {
+    offerLoad(30, 2);
+    offerLoad(20, 0.4);
+
+    long lastRefusalMs = 0;
+    for (long elapsedMs = 0; elapsedMs < 60_000; elapsedMs += 250) {
+      boolean isFlush = elapsedMs % periodMs == 0;
+      if (isFlush && isLarge) {
+        assertThat(gate.admitPart(300_000, nowMs)).isPositive();
+      }
+      for (int index = 0; index < (isFlush && !isLarge ? 300 : 1); index++) {
+        if (gate.admit(Map.of("m1", BATCH_SIZE), nowMs).isPresent()) {
+          lastRefusalMs = elapsedMs;
+        }
+      }
+      nowMs += 250;
+      long latencyMs = steadyScoringMs + (isLarge && elapsedMs % periodMs < 2000 ? 800 : 0);
+      gate.createReport(
+          new PipelineReading(Map.of(0, (double) BATCH_SIZE), 0, 10, latencyMs), 630, nowMs);
+    }
+
+    assertThat(lastRefusalMs).isLessThan(12_000);
   }
 
   @Test
