@@ -172,6 +172,21 @@ class HelmChartTest {
   }
 
   @Test
+  void passesMaxWorkersAsTheSlotsIfTheAgentSectionIsEmpty() throws Exception {
+    String chart = Path.of("../deploy/helm/headstart").toAbsolutePath().toString();
+
+    assertThat(
+            controlPlane
+                .runClient(
+                    "helm",
+                    "template",
+                    chart,
+                    "--set=image=headstart,config.agent=null,config.autoscaler.max_workers=19")
+                .requireOutput())
+        .contains("--set=agent.slots=19");
+  }
+
+  @Test
   void recoversWhenEveryBrokerPodRestartsAtAnotherAddress() throws Exception {
     assertThat(listPods("broker"))
         .extracting(pod -> pod.at("/spec/nodeName").asText())

@@ -342,9 +342,12 @@ public final class ShardState {
       if (entry.isNewTerm() && missedMs > MIN_DOWNTIME_MS) {
         downtimeClockMs = downtimeMs == 0 ? clockMs : downtimeClockMs;
         downtimeMs = Math.addExact(downtimeMs, missedMs);
-        if (entry.leaderId() == leaderId && getScoredCount() < getAdmittedCount()) {
-          unconfirmedTails.addTail(getScoredCount(), previousTimeMs, timeMs);
-        }
+      }
+      // The log clock misses a downtime, but not a pause of the leader.
+      if (entry.leaderId() == leaderId
+          && getScoredCount() < getAdmittedCount()
+          && timeMs - MIN_DOWNTIME_MS > previousTimeMs) {
+        unconfirmedTails.addTail(getScoredCount(), previousTimeMs, timeMs);
       }
       leaderId = entry.leaderId();
       recordClock.addOutage(clockMs, Math.min(stepMs, entry.outageMs() - getOutageMs()));

@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The messages at the end of a leader's own log from which the shard restarted. A lost majority may
- * have committed others at their offsets. A follower's entries are on a majority, and a score
- * proves that its message was committed. One thread writes; any may read.
+ * The messages at the end of a leader's own log from which it continued after a downtime or a
+ * pause. A lost majority may have committed others at their offsets. A follower's entries are on a
+ * majority, and a score proves that its message was committed. One thread writes; any may read.
  */
 public final class UnconfirmedTails {
   /** Only a lost history has a time between {@code stopTimeMs} and {@code restartTimeMs}. */

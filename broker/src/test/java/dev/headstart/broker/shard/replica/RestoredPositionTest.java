@@ -95,6 +95,23 @@ class RestoredPositionTest {
   }
 
   @Test
+  void resumesBeforeTheUnscoredMessagesOfASurvivorThatWroteAgainAfterAPause() throws IOException {
+    restoreBackup(List.of());
+    saveBatches(1);
+    applyEntry(100, List.of(createAppend()));
+    long pauseTimeMs = timeMs;
+    ShardPosition lostPosition = new ShardPosition(30, pauseTimeMs + 1000);
+    applyEntry(5000, List.of());
+    restoreBackup(log);
+    saveBatches(3);
+
+    assertThat(checkPosition(lostPosition).resumeOffset()).isEqualTo(10);
+    // A stream that stayed open has read the backlog since, which did not raise its time.
+    ShardPosition ownPosition = new ShardPosition(20, pauseTimeMs);
+    assertThat(checkPosition(ownPosition).resumeOffset()).isEqualTo(20);
+  }
+
+  @Test
   void findsWhereANewerBackupDiffersFromTheRestoredOlderOne() throws IOException {
     restoreBackup(List.of());
     List<LogEntry> older = saveBatches(2);

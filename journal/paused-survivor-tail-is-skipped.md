@@ -1,0 +1,31 @@
+# After `recover`, a consumer skipped the uncommitted messages of a survivor that had been paused
+
+Found by an independent tester (a model).
+
+## How it showed
+
+A leader loses its network with an uncommitted batch, and is paused. The majority continues at that batch's offsets, and then loses its disks. The
+leader resumes, and `recover` commits its log. A consumer of the lost history got 409, but `resume_from` lay after the batch.
+
+## Cause
+
+The resumed leader can append an entry before it steps down. The downtime that identifies a lost history (see recovered-tail-is-skipped.md) then began
+at that entry, which is later than the consumer's time.
+
+## Fix
+
+The shard remembers every interval of over 2 s between two entries of one leader while messages were unscored, not only a downtime. No position of its
+own history has a time in such an interval.
+
+## Cost
+
+A shard keeps four intervals, and a pause now uses one.
+
+## Still possible
+
+A partitioned leader appends idle entries until it steps down, about 0.3 s after the election by default. A position with a time from before the last of
+them is not recognized. Treating those times as foreign would refuse a stream that stayed open through an ordinary outage. This was not reproduced.
+
+## Test
+
+`RestoredPositionTest.resumesBeforeTheUnscoredMessagesOfASurvivorThatWroteAgainAfterAPause`.
