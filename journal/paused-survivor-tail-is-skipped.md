@@ -21,10 +21,14 @@ own history has a time in such an interval.
 
 A shard keeps four intervals, and a pause now uses one.
 
-## Still possible
+## Still open
 
-A partitioned leader appends idle entries until it steps down, about 0.3 s after the election by default. A position with a time from before the last of
-them is not recognized. Treating those times as foreign would refuse a stream that stayed open through an ordinary outage. This was not reproduced.
+A partitioned leader appends entries until it steps down, which by its timeouts is a few hundred milliseconds after the majority's election. A position
+with a time from before the last of them is not recognized. This was reproduced with `replication.election_timeout: 3s`, and
+`resumesBeforeTheUnscoredMessagesOfASurvivorThatLedUntilAfterThePosition` is expected to fail.
+
+Two fixes were rejected by reasoning. Treating every time after the first unscored message as foreign would refuse a stream that stayed open through an
+ordinary outage. Omitting idle entries while one is uncommitted does not cover entries with messages.
 
 ## Test
 

@@ -112,6 +112,23 @@ class RestoredPositionTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The survivor's own history has times up to its last entry",
+      withExceptions = AssertionError.class)
+  void resumesBeforeTheUnscoredMessagesOfASurvivorThatLedUntilAfterThePosition()
+      throws IOException {
+    restoreBackup(List.of());
+    saveBatches(1);
+    applyEntry(100, List.of(createAppend()));
+    ShardPosition lostPosition = new ShardPosition(30, timeMs + 300);
+    applyEntry(400, List.of());
+    restoreBackup(log);
+    saveBatches(3);
+
+    assertThat(checkPosition(lostPosition).resumeOffset()).isEqualTo(10);
+  }
+
+  @Test
   void findsWhereANewerBackupDiffersFromTheRestoredOlderOne() throws IOException {
     restoreBackup(List.of());
     List<LogEntry> older = saveBatches(2);
