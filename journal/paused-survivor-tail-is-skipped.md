@@ -21,11 +21,14 @@ own history has a time in such an interval.
 
 A shard keeps four intervals, and a pause now uses one.
 
-## Still open
+## Before the leader steps down
 
 A partitioned leader appends entries until it steps down, which by its timeouts is a few hundred milliseconds after the majority's election. A position
-with a time from before the last of them is not recognized. This was reproduced with `replication.election_timeout: 3s`, and
-`resumesBeforeTheUnscoredMessagesOfASurvivorThatLedUntilAfterThePosition` is expected to fail.
+with a time from before the last of them was not recognized, as reproduced with `replication.election_timeout: 3s`. Now a position that the records
+show to be lost also resumes before those messages, whatever its time (`resumesBeforeTheUnscoredMessagesOfASurvivorThatLedUntilAfterThePosition`).
+
+Still open: such a position whose offset lies within those messages. It equals one of the survivor's own history, so
+`refusesAPositionInsideTheUnscoredMessagesOfASurvivorThatLedUntilAfterIt` is expected to fail.
 
 Two fixes were rejected by reasoning. Treating every time after the first unscored message as foreign would refuse a stream that stayed open through an
 ordinary outage. Omitting idle entries while one is uncommitted does not cover entries with messages.

@@ -165,17 +165,21 @@ public final class SeriesReader {
         endOffset = offset;
       }
     }
-    return searchOffset(
-        log,
-        new OffsetRange(Math.min(earliestOffset, endOffset), endOffset),
-        Math.min(position.timeMs(), Long.MAX_VALUE - 1) + 1);
+    long resumeOffset =
+        searchOffset(
+            log,
+            new OffsetRange(Math.min(earliestOffset, endOffset), endOffset),
+            Math.min(position.timeMs(), Long.MAX_VALUE - 1) + 1);
+    boolean isKnownLost = resumeOffset < position.offset();
+    return Math.min(
+        resumeOffset, state.getUnconfirmedTails().findUnconfirmedOffset(position, isKnownLost));
   }
 
   /** Returns the offset from which a restart of this shard may have replaced what was read. */
   private long findUnsharedOffset(ShardPosition position) {
     return Math.min(
         state.getRestartMarks().findUnsharedOffset(position),
-        state.getUnconfirmedTails().findUnconfirmedOffset(position));
+        state.getUnconfirmedTails().findUnconfirmedOffset(position, /* isKnownLost= */ false));
   }
 
   /** Returns the marks before {@code position} that only a record can confirm. */

@@ -15,9 +15,8 @@ import java.util.List;
 public final class UnconfirmedTails {
   /** Only a lost history has a time between {@code stopTimeMs} and {@code restartTimeMs}. */
   private record Tail(long firstOffset, long stopTimeMs, long restartTimeMs) {
-    boolean isFromLostHistory(ShardPosition position) {
-      return position.timeMs() > stopTimeMs
-          && position.timeMs() < restartTimeMs
+    boolean isLaterThan(ShardPosition position) {
+      return position.timeMs() < restartTimeMs
           && position.restarts().stream().allMatch(mark -> mark.timeMs() < restartTimeMs);
     }
   }
@@ -27,10 +26,14 @@ public final class UnconfirmedTails {
   /**
    * Returns the first offset from which the history of {@code position} may have had other
    * messages, or {@link Long#MAX_VALUE}.
+   *
+   * @param isKnownLost whether that history is lost whatever its time. A majority can elect a
+   *     leader before the partitioned one stops.
    */
-  public long findUnconfirmedOffset(ShardPosition position) {
+  public long findUnconfirmedOffset(ShardPosition position, boolean isKnownLost) {
     return tails.stream()
-        .filter(tail -> tail.isFromLostHistory(position))
+        .filter(tail -> tail.isLaterThan(position))
+        .filter(tail -> isKnownLost || position.timeMs() > tail.stopTimeMs())
         .mapToLong(Tail::firstOffset)
         .min()
         .orElse(Long.MAX_VALUE);

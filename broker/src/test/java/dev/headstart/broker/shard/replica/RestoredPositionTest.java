@@ -64,7 +64,10 @@ class RestoredPositionTest {
     state =
         new ShardState(directory, 1 << 20, REPAIRER, Optional.of(state.captureSnapshot().get()));
 
-    assertThat(state.getUnconfirmedTails().findUnconfirmedOffset(lostPositions.get(30)))
+    assertThat(
+            state
+                .getUnconfirmedTails()
+                .findUnconfirmedOffset(lostPositions.get(30), /* isKnownLost= */ false))
         .isEqualTo(survivorId == 0 ? 10 : Long.MAX_VALUE);
     restoreBackup(log);
     assertThat(lostPositions)
@@ -112,20 +115,29 @@ class RestoredPositionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The survivor's own history has times up to its last entry",
-      withExceptions = AssertionError.class)
   void resumesBeforeTheUnscoredMessagesOfASurvivorThatLedUntilAfterThePosition()
       throws IOException {
+    assertThat(findResumeOffsetBeforeStepDown(30)).isEqualTo(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A stream that stayed open through an ordinary outage has the same position",
+      withExceptions = AssertionError.class)
+  void refusesAPositionInsideTheUnscoredMessagesOfASurvivorThatLedUntilAfterIt()
+      throws IOException {
+    assertThat(findResumeOffsetBeforeStepDown(15)).isEqualTo(10);
+  }
+
+  private long findResumeOffsetBeforeStepDown(long lostOffset) throws IOException {
     restoreBackup(List.of());
     saveBatches(1);
     applyEntry(100, List.of(createAppend()));
-    ShardPosition lostPosition = new ShardPosition(30, timeMs + 300);
+    ShardPosition lostPosition = new ShardPosition(lostOffset, timeMs + 300);
     applyEntry(400, List.of());
     restoreBackup(log);
     saveBatches(3);
-
-    assertThat(checkPosition(lostPosition).resumeOffset()).isEqualTo(10);
+    return checkPosition(lostPosition).resumeOffset();
   }
 
   @Test
