@@ -6,8 +6,10 @@ import argparse
 import contextlib
 import http.client
 import json
+import random
 import re
 import ssl
+import threading
 import time
 import urllib.parse
 from pathlib import Path
@@ -18,6 +20,7 @@ ATTEMPT_TIMEOUT_S = 0.6
 MAX_ATTEMPT_TIMEOUT_S = 10
 POLL_TIMEOUT_S = 0.2
 DISCOVERY_TIMEOUT_S = 15
+DISCOVERY_INTERVAL_S = 10
 RETRY_TIMEOUT_S = 120
 MIN_REPORTED_AGE_MS = 1000
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
@@ -81,6 +84,8 @@ class Brokers:
         self, urls: list[str], credentials_directory: Path | None, role: str, discovery: bool = True
     ) -> None:
         """role is "produce" or "consume", and selects the token."""
+        self._seed_urls = list(urls)
+        self._listed_urls: list[str] = []
         self._urls = list(urls)
         self._connection = None
         self._headers = {}
@@ -95,10 +100,9 @@ class Brokers:
             self._tls_context = ssl.create_default_context(cafile=credentials_directory / "ca.pem")
         if discovery:
             target = "/v1/brokers" if role == "produce" else "/v1/status"
-            for broker in self.request_json("GET", target)[1].get("brokers", []):
-                url = broker["url"]
-                if url not in self._urls and any(is_usable_from(seed, url) for seed in urls):
-                    self._urls.append(url)
+            self._store_listed_urls(self.request_json("GET", target)[1])
+            self._urls = self.list_urls()
+            threading.Thread(target=self._repeat_discovery, args=(target,), daemon=True).start()
         self._retry_timeout_s = RETRY_TIMEOUT_S
 
     def request_json(
@@ -161,10 +165,14 @@ class Brokers:
         if self._connection:
             self._connection.close()
             self._connection = None
-        self._urls.append(self._urls.pop(0))
+        known_urls = self.list_urls()
+        new_urls = [url for url in known_urls if url not in self._urls]
+        rotated_urls = [*self._urls[1:], *new_urls, self._urls[0]]
+        self._urls = [url for url in rotated_urls if url in known_urls]
 
     def list_urls(self) -> list[str]:
-        return list(self._urls)
+        """Returns the given and the listed URLs. Any thread may call this."""
+        return list(dict.fromkeys(self._seed_urls + self._listed_urls))
 
     def fetch_header(self, url: str, target: str, name: str) -> str:
         """Asks one broker once, and returns "" after any failure. Any thread may call this."""
@@ -175,6 +183,30 @@ class Brokers:
                     return response.getheader(name, "")
             except NETWORK_ERRORS:
                 return ""
+
+    def _store_listed_urls(self, document: dict[str, Any]) -> None:
+        urls = [
+            broker["url"]
+            for broker in document.get("brokers", [])
+            if any(is_usable_from(seed, broker["url"]) for seed in self._seed_urls)
+        ]
+        self._listed_urls = urls or self._listed_urls
+
+    def _repeat_discovery(self, target: str) -> None:
+        """Follows the replacement of brokers. A random one answers, because its list may be stale."""
+        while True:
+            time.sleep(DISCOVERY_INTERVAL_S)
+            urls = self._listed_urls or self._seed_urls
+            for url in random.sample(urls, len(urls)):
+                with contextlib.closing(self._create_connection(url, ATTEMPT_TIMEOUT_S)) as connection:
+                    try:
+                        connection.request("GET", target, headers=self._headers)
+                        response = connection.getresponse()
+                        if response.status == 200:
+                            self._store_listed_urls(json.load(response))
+                            break
+                    except (*NETWORK_ERRORS, ValueError):
+                        pass
 
     def _get_timeout_s(self) -> float:
         round_count = self._failure_count // len(self._urls)

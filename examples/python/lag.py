@@ -103,20 +103,21 @@ def start_polling(brokers: Brokers, detector: LagDetector) -> threading.Event:
 
     It asks the brokers in turn, because a slow broker's offsets may be stale.
     """
-    urls = brokers.list_urls()
     stop_event = threading.Event()
 
     def poll_end_offsets() -> None:
-        for url in itertools.cycle(urls):
+        for poll_index in itertools.count():
             if stop_event.wait(POLL_INTERVAL_S):
                 return
             if time.monotonic() - detector.last_arrival_s < IDLE_TIMEOUT_S:
+                urls = brokers.list_urls()
+                url = urls[poll_index % len(urls)]
                 header = brokers.fetch_header(
                     url, "/v1/scores?from=latest&follow=false", "Headstart-End-Offsets"
                 )
                 for shard, end_offset in re.findall(r"(\d+):(\d+)", header):
                     detector.add_sample(int(shard), int(end_offset), time.monotonic())
 
-    if len(urls) > 1:
+    if len(brokers.list_urls()) > 1:
         threading.Thread(target=poll_end_offsets, daemon=True).start()
     return stop_event

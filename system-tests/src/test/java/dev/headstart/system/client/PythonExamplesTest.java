@@ -182,6 +182,38 @@ class PythonExamplesTest {
     }
   }
 
+  @Test
+  void discoveryFollowsTheReplacementOfEveryBroker() throws Exception {
+    String program =
+        """
+        import http.server, json, sys, threading
+        sys.path.insert(0, "../examples/python")
+        import brokers
+
+        brokers.DISCOVERY_INTERVAL_S = 0.01
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                is_removed = self.path == "/" and self.server is servers[0]
+                self.send_response_only(503 if is_removed else 200)
+                self.end_headers()
+                self.wfile.write(json.dumps({"brokers": [{"url": member_url}]}).encode())
+
+        servers = [http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(2)]
+        for server in servers:
+            server.handle_error = lambda *_: None
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+        member_url, new_url = (f"http://127.0.0.1:{server.server_port}" for server in servers)
+        client = brokers.Brokers([member_url], None, "produce")
+        member_url = new_url
+        print(client.request_json("GET", "/")[0])
+        """;
+    try (CommandProcess python = startPython("replacement", List.of("-c", program))) {
+      python.waitForExit();
+      assertThat(python.readOutput()).isEqualTo("200\n");
+    }
+  }
+
   /** Answers the next connection and closes it. Returns its decoded request line. */
   private static String answerRequest(ServerSocket server, UnaryOperator<String> responder)
       throws IOException {
