@@ -46,6 +46,22 @@ final class CommitWatermark {
     }
   }
 
+  /** Returns {@code offset} as text for Kafka's commit metadata. */
+  String formatOffset(long offset) {
+    return offset + " " + ClusterConnection.shortenIdentifier(producerId);
+  }
+
+  /**
+   * Stores a result of {@link #formatOffset}, whose task may have ended before its own write.
+   * Ignores an empty text, and another producer's. Thread-safe.
+   */
+  void restoreOffset(String text) throws RequestRejectedException, InterruptedException {
+    String[] parts = text.split(" ", 2);
+    if (parts.length == 2 && parts[1].equals(ClusterConnection.shortenIdentifier(producerId))) {
+      raiseOffset(Long.parseLong(parts[0]));
+    }
+  }
+
   /** Stores {@code offset} in the background, so that an outage delays no commit. */
   void startWrite(long offset) {
     if (offset > lastOffset) {

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Fails a task whose partition's offset no longer says what Headstart has saved. Each side stores
  * the other's identity, because it would lose its own in the change that must be detected.
  *
- * <p>Kafka's commit metadata holds the cluster's timeline id. Connect's offsets API clears it,
- * which is the operator's confirmation. Headstart holds the topic's id, as the latest sequence of a
- * producer whose batches are empty. Thread-safe.
+ * <p>Kafka's commit metadata holds the cluster's timeline id, and then the watermark. Connect's
+ * offsets API clears it, which is the operator's confirmation. Headstart holds the topic's id, as
+ * the latest sequence of a producer whose batches are empty. Thread-safe.
  */
 final class ContinuityCheck {
   private static final long RETRY_DELAY_MS = 500;
@@ -31,6 +31,7 @@ final class ContinuityCheck {
   private final KafkaMetadata kafka;
   private final RequestSender sender;
   private volatile @Nullable String commitMetadata;
+  private volatile String committedWatermark = "";
   private volatile @Nullable Uuid topicId;
 
   ContinuityCheck(
@@ -43,14 +44,27 @@ final class ContinuityCheck {
 
   /** Returns the metadata that each commit must carry, or null until Kafka has answered. */
   @Nullable String findCommitMetadata() {
-    return commitMetadata;
+    String timelineId = commitMetadata;
+    return timelineId == null || committedWatermark.isEmpty()
+        ? timelineId
+        : timelineId + " " + committedWatermark;
+  }
+
+  /** Returns the latest commit's {@link CommitWatermark#formatOffset}, or an empty string. */
+  String getCommittedWatermark() {
+    return committedWatermark;
+  }
+
+  void setCommittedWatermark(String text) {
+    committedWatermark = text;
   }
 
   /** Compares the stored identities with the current ones, and adopts those that are not stored. */
   void checkStoredIds(TimelineSource timeline)
       throws RequestRejectedException, InterruptedException {
-    String storedTimelineId = kafka.fetchCommitMetadata(partition);
-    commitMetadata = storedTimelineId;
+    String[] storedParts = kafka.fetchCommitMetadata(partition).split(" ", 2);
+    committedWatermark = storedParts.length == 2 ? storedParts[1] : "";
+    commitMetadata = storedParts[0];
     String timelineId = timeline.fetchTimelineId();
     checkTimelineId(timelineId);
     commitMetadata = timelineId;

@@ -51,6 +51,9 @@ public final class HeadstartSinkTask extends SinkTask {
   /** Limits the records of all partitions. One poll, and a batch being rebuilt, may exceed it. */
   static final long MAX_HEAP_BYTES = 48 << 20;
 
+  /** Shared equally beyond {@link #MAX_HEAP_BYTES}, so that refused partitions stop no other. */
+  private static final long RESERVE_HEAP_BYTES = 12 << 20;
+
   private record Assignment(
       PartitionBuffer buffer,
       CommitWatermark watermark,
@@ -149,6 +152,7 @@ public final class HeadstartSinkTask extends SinkTask {
               partition.toString(),
               () -> {
                 continuity.checkStoredIds(this::fetchTimelineId);
+                watermark.restoreOffset(continuity.getCommittedWatermark());
                 forwarder.run();
               });
       assignments.put(partition, new Assignment(buffer, watermark, continuity, loop));
@@ -160,6 +164,7 @@ public final class HeadstartSinkTask extends SinkTask {
     consumedOffsets = Map.of();
     threads.throwIfFailed();
     deadLetters.runPendingReports();
+    boolean usesReserve = sumHeapBytes() >= MAX_HEAP_BYTES;
     List<SinkRecord> all = List.copyOf(records);
     for (int start = 0, end = 1; start < all.size(); start = end++) {
       TopicPartition partition = getPartition(all.get(start));
@@ -171,12 +176,14 @@ public final class HeadstartSinkTask extends SinkTask {
         open(List.of(partition));
         getBuffer(partition).skipToOffset(all.get(start).originalKafkaOffset());
       }
-      getBuffer(partition).addRecords(all.subList(start, end));
+      PartitionBuffer buffer = getBuffer(partition);
+      buffer.addRecords(
+          all.subList(start, end),
+          usesReserve && !buffer.needsRecordsForRebuild()
+              ? RESERVE_HEAP_BYTES / assignments.size()
+              : Long.MAX_VALUE);
     }
-    long heapBytes =
-        assignments.values().stream()
-            .mapToLong(assignment -> assignment.buffer().getHeapBytes())
-            .sum();
+    long heapBytes = sumHeapBytes();
     assignments.forEach(
         (partition, assignment) -> controlConsumer(partition, assignment.buffer(), heapBytes));
     if (System.nanoTime() - lastCommitNs >= COMMIT_INTERVAL_NS) {
@@ -248,13 +255,19 @@ public final class HeadstartSinkTask extends SinkTask {
     for (Map.Entry<TopicPartition, OffsetAndMetadata> consumed : consumedOffsets.entrySet()) {
       Assignment assignment = assignments.get(consumed.getKey());
       if (assignment != null) {
-        String metadata = assignment.continuity().findCommitMetadata();
         OptionalLong offset =
             assignment.buffer().recordConsumedOffset(consumed.getValue().offset());
+        OptionalLong savedOffset = assignment.buffer().findSavedOffset();
+        if (savedOffset.isPresent()) {
+          assignment
+              .continuity()
+              .setCommittedWatermark(assignment.watermark().formatOffset(savedOffset.getAsLong()));
+        }
+        String metadata = assignment.continuity().findCommitMetadata();
         if (metadata == null || offset.isEmpty()) {
           return;
         }
-        assignment.buffer().findSavedOffset().ifPresent(assignment.watermark()::startWrite);
+        savedOffset.ifPresent(assignment.watermark()::startWrite);
         offsets.put(consumed.getKey(), new OffsetAndMetadata(offset.getAsLong(), metadata));
       }
     }
@@ -332,7 +345,7 @@ public final class HeadstartSinkTask extends SinkTask {
     boolean exceedsShare =
         taskHeapBytes >= MAX_HEAP_BYTES / 2
             && buffer.getHeapBytes() >= MAX_HEAP_BYTES / 2 / assignments.size();
-    boolean lacksMemory = exceedsShare || taskHeapBytes >= MAX_HEAP_BYTES;
+    boolean lacksMemory = exceedsShare || (taskHeapBytes >= MAX_HEAP_BYTES && !buffer.isEmpty());
     buffer.pollSeekOffset().ifPresent(offset -> context.offset(partition, offset));
     if (buffer.needsPause() || (lacksMemory && !buffer.needsRecordsForRebuild())) {
       if (pausedPartitions.add(partition)) {
@@ -341,6 +354,12 @@ public final class HeadstartSinkTask extends SinkTask {
     } else if (pausedPartitions.remove(partition)) {
       context.resume(partition);
     }
+  }
+
+  private long sumHeapBytes() {
+    return assignments.values().stream()
+        .mapToLong(assignment -> assignment.buffer().getHeapBytes())
+        .sum();
   }
 
   private PartitionBuffer getBuffer(TopicPartition partition) {

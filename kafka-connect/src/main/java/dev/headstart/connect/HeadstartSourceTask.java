@@ -66,7 +66,13 @@ public final class HeadstartSourceTask extends SourceTask {
 
   @Override
   public List<SourceRecord> poll() throws InterruptedException {
-    threads.throwIfFailed();
+    if (hasFailedReader()) {
+      // An error names a reader's position, so the stored offsets must reach it first.
+      queue.close();
+      if (queue.isDrained()) {
+        threads.throwIfFailed();
+      }
+    }
     RecordQueue.Batch batch = queue.takeRecords(100);
     TransactionContext transaction = context.transactionContext();
     if (transaction != null && batch.isOffsetsOnly()) {
@@ -78,6 +84,10 @@ public final class HeadstartSourceTask extends SourceTask {
     return audit == null || batch.isOffsetsOnly()
         ? batch.records()
         : TransactionAudit.stampRecords(batch.records(), System.currentTimeMillis());
+  }
+
+  boolean hasFailedReader() {
+    return threads.hasFailed();
   }
 
   @Override

@@ -61,7 +61,10 @@ final class PartitionBuffer {
   /** Connect applies a seek just before the next put; until then its consumed offset is stale. */
   private boolean seeking;
 
-  synchronized void addRecords(List<SinkRecord> records) {
+  /**
+   * Adds records until the buffer has {@code maxHeapBytes}, and has Connect deliver the rest again.
+   */
+  synchronized void addRecords(List<SinkRecord> records, long maxHeapBytes) {
     if (seekOffset.isPresent()) {
       return;
     }
@@ -75,6 +78,10 @@ final class PartitionBuffer {
                     record.originalKafkaOffset(),
                     lastOffset,
                     HeadstartSinkConnector.PRODUCER_PREFIX));
+      }
+      if (heapBytes >= maxHeapBytes) {
+        requestSeek(record.originalKafkaOffset());
+        break;
       }
       lastOffset = record.originalKafkaOffset();
       firstOffset = firstOffset < 0 ? lastOffset : firstOffset;
@@ -124,6 +131,10 @@ final class PartitionBuffer {
     entries.clear();
     byteCount = 0;
     heapBytes = 0;
+    requestSeek(offset);
+  }
+
+  private void requestSeek(long offset) {
     lastOffset = offset - 1;
     consumedOffset = offset;
     seeking = true;

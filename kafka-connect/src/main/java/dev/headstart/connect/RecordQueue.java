@@ -18,6 +18,7 @@ final class RecordQueue {
   private List<SourceRecord> offsetRecords = new ArrayList<>();
   private long byteCount;
   private boolean tookRecords;
+  private boolean closed;
 
   /**
    * {@code isOffsetsOnly} means that Kafka must store the records' offsets, but not the records.
@@ -30,9 +31,9 @@ final class RecordQueue {
     notifyAll();
   }
 
-  /** Blocks while the queue is full. Each value must be a byte array. */
+  /** Blocks while the queue is full or closed. Each value must be a byte array. */
   synchronized void addRecords(List<SourceRecord> newRecords) throws InterruptedException {
-    while (byteCount >= MAX_BYTES) {
+    while (byteCount >= MAX_BYTES || closed) {
       wait();
     }
     for (SourceRecord record : newRecords) {
@@ -40,6 +41,16 @@ final class RecordQueue {
     }
     records.addAll(newRecords);
     notifyAll();
+  }
+
+  /** Admits no further records, so that the polls can drain the queue. */
+  synchronized void close() {
+    closed = true;
+  }
+
+  /** Returns whether every record is taken, and a later batch has ended its transaction. */
+  synchronized boolean isDrained() {
+    return records.isEmpty() && offsetRecords.isEmpty() && !tookRecords;
   }
 
   /** Waits up to {@code timeoutMs} for a record, and returns all of one kind. */

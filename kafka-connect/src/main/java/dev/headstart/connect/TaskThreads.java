@@ -42,6 +42,10 @@ final class TaskThreads implements AutoCloseable {
         });
   }
 
+  boolean hasFailed() {
+    return failure != null;
+  }
+
   void throwIfFailed() {
     ConnectException first = failure;
     if (first != null) {

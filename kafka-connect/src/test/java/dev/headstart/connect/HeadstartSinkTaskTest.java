@@ -203,12 +203,14 @@ class HeadstartSinkTaskTest {
     assertThatThrownBy(() -> forwardRecords(QUIET, createMessages(4, 5)))
         .hasMessageContaining("was restored");
     harness.stopTask();
-    assertThat(harness.committedOffsets.get(QUIET)).isEqualTo(new OffsetAndMetadata(4, "first"));
+    assertThat(harness.committedOffsets.get(QUIET))
+        .isEqualTo(new OffsetAndMetadata(4, "first 4 kafka:sink:messages-1:end"));
 
     harness.committedOffsets.put(QUIET, new OffsetAndMetadata(0));
     forwardRecords(QUIET, List.of());
     assertThat(harness.savedLines).isEqualTo(createMessages(0, 5));
-    assertThat(harness.committedOffsets.get(QUIET)).isEqualTo(new OffsetAndMetadata(5, "restored"));
+    assertThat(harness.committedOffsets.get(QUIET))
+        .isEqualTo(new OffsetAndMetadata(5, "restored 5 kafka:sink:messages-1:end"));
   }
 
   @ParameterizedTest
@@ -303,6 +305,25 @@ class HeadstartSinkTaskTest {
   }
 
   @Test
+  void forwardsAQuietPartitionWhileRefusedOnesFillTheMemoryLimit() throws InterruptedException {
+    Reply longRefusal = new Reply(429, "{\"retry_after_ms\": 600000}");
+    harness.interceptor =
+        (path, body) -> !body.isEmpty() && path.contains("burst-") ? longRefusal : null;
+    List<String> backlog = Collections.nCopies(20_000, createMessages(0, 1).get(0));
+    IntStream.range(0, 100)
+        .forEach(index -> harness.appendRecords(new TopicPartition("burst", index), backlog));
+    harness.appendRecords(QUIET, List.of());
+    harness.startTask();
+    harness.pollUntil(() -> harness.pausedPartitions.size() >= 100);
+    assertThat(harness.pausedPartitions).doesNotContain(QUIET);
+
+    harness.appendRecords(QUIET, createMessages(0, 1000));
+    waitForCommit(QUIET);
+
+    assertThat(harness.savedLines).isEqualTo(createMessages(0, 1000));
+  }
+
+  @Test
   void limitsTheFirstPollSoThatAnIdleTaskReportsItsFailure() {
     harness.startTask();
 
@@ -345,6 +366,37 @@ class HeadstartSinkTaskTest {
     forwardRecords(EVENTS, List.of());
 
     assertThat(harness.savedLines).hasSize(6).containsAll(createMessages(0, 5));
+  }
+
+  @Test
+  void storesTheWatermarkThatItsPredecessorOnlyCommitted() throws InterruptedException {
+    harness.interceptor = (path, body) -> path.endsWith(":end/batches/4") ? UNAVAILABLE : null;
+    forwardRecords(QUIET, createMessages(0, 4));
+    harness.interceptor = (path, body) -> null;
+    harness.expireIdleProducers();
+    harness.startTask();
+    String watermarkId = "kafka:sink:messages-1:end";
+    harness.pollUntil(
+        () -> harness.isActive(watermarkId) && harness.getLatestSequence(watermarkId) == 4);
+    harness.stopTask();
+    harness.expireIdleProducers();
+
+    harness.committedOffsets.clear();
+    forwardRecords(QUIET, createMessages(4, 5));
+
+    assertThat(harness.savedLines).isEqualTo(createMessages(0, 5));
+  }
+
+  @Test
+  void resendsRecordsIfThePrefixChangesBeforeTheRewind() throws InterruptedException {
+    forwardRecords(QUIET, createMessages(0, 4));
+    harness.settings.put("headstart.producer.prefix", "other");
+    forwardRecords(EVENTS, List.of(EVENT));
+
+    harness.committedOffsets.remove(QUIET);
+    forwardRecords(QUIET, List.of());
+
+    assertThat(harness.savedLines).hasSize(9);
   }
 
   @Test

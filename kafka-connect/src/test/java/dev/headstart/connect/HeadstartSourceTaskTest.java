@@ -49,6 +49,7 @@ class HeadstartSourceTaskTest {
   private boolean definesTransactions = true;
   private volatile long endOffset;
   private volatile boolean hasReusedOffsets;
+  private volatile long lastOffsetOfStream = Long.MAX_VALUE;
 
   @BeforeEach
   void startBroker() throws IOException {
@@ -121,6 +122,23 @@ class HeadstartSourceTaskTest {
 
     assertThatThrownBy(() -> pollUntil(() -> hasStoredOffset(8)))
         .hasMessageContainingAll("reused after 0:3@1002~0-900", "{\"shard\": 0}");
+  }
+
+  @Test
+  void writesItsQueuedScoresBeforeItFailsForReusedOffsets() throws InterruptedException {
+    endOffset = 3;
+    startTask();
+    pollUntil(() -> hasStoredOffset(3));
+    hasReusedOffsets = true;
+    // The stream sends five more records and ends, while Connect does not poll.
+    lastOffsetOfStream = 7;
+    endOffset = 8;
+    while (!task.hasFailedReader()) {
+      Thread.sleep(10);
+    }
+
+    assertThatThrownBy(() -> pollUntil(() -> false)).hasMessageContaining("reused after 0:8@");
+    assertThat(listTopicOffsets()).containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L);
   }
 
   @Test
@@ -240,7 +258,7 @@ class HeadstartSourceTaskTest {
         .add("Headstart-Resume-From", "0:" + offset + "@" + (999 + offset) + "~0-900");
     exchange.sendResponseHeaders(200, 0);
     try (exchange) {
-      while (true) {
+      while (offset <= lastOffsetOfStream) {
         StringBuilder lines = new StringBuilder("\n");
         for (; offset < endOffset; offset++) {
           lines.append(

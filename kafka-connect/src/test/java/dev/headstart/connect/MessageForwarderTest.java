@@ -202,7 +202,7 @@ class MessageForwarderTest {
               .limit(maxCount)
               .toList();
       deadLetters.runPendingReports();
-      buffer.addRecords(records);
+      buffer.addRecords(records, Long.MAX_VALUE);
       records.forEach(record -> nextOffset = record.kafkaOffset() + 1);
       buffer.pollSeekOffset().ifPresent(offset -> nextOffset = offset);
     }
