@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -202,7 +203,10 @@ public final class AgentCore {
 
   private Fence getFence() {
     return isStoredFenceForeign()
-        ? fenceStore.findEarlierFence(clusterId).orElse(Fence.INITIAL)
+        ? fenceStore.listEarlierFences().stream()
+            .filter(earlier -> Objects.equals(earlier.clusterId(), clusterId))
+            .findFirst()
+            .orElse(Fence.INITIAL)
         : fenceStore.getFence();
   }
 
@@ -278,7 +282,8 @@ public final class AgentCore {
     if (!ownershipUnknown && nowMs >= orphanHoldEndMs) {
       for (String workerId : orphanIds) {
         boolean isForeign = WorkerIds.namesOtherCluster(workerId, clusterId);
-        if (isFromPreviousRun(workerId) || (!isForeign && nowMs >= isolationEndMs)) {
+        if (isFromPreviousRun(workerId)
+            || (isForeign ? isFromFormerCluster(workerId) : nowMs >= isolationEndMs)) {
           addWorker(workerId).terminate("orphan", nowMs);
         } else if (isForeign && !hasLoggedForeignInstance) {
           hasLoggedForeignInstance = true;
@@ -292,12 +297,21 @@ public final class AgentCore {
     }
   }
 
-  /** A successor's launches come after every position that this agent has applied. */
   private boolean isFromPreviousRun(String workerId) {
-    return initialIds.contains(workerId)
-        && !WorkerIds.namesOtherCluster(workerId, initialFence.clusterId())
+    return initialIds.contains(workerId) && isLaunchCovered(workerId, initialFence);
+  }
+
+  private boolean isFromFormerCluster(String workerId) {
+    return isLaunchCovered(workerId, fenceStore.getFence())
+        || fenceStore.listEarlierFences().stream()
+            .anyMatch(earlier -> isLaunchCovered(workerId, earlier));
+  }
+
+  /** A successor's launches come after every position that this agent has applied. */
+  private static boolean isLaunchCovered(String workerId, Fence fence) {
+    return !WorkerIds.namesOtherCluster(workerId, fence.clusterId())
         && WorkerIds.parseLaunchPosition(workerId)
-            .filter(position -> !position.isAfter(initialFence.position()))
+            .filter(position -> !position.isAfter(fence.position()))
             .isPresent();
   }
 

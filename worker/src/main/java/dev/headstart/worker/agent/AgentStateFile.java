@@ -10,10 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps the agent's generated id and its fences in one checksummed file. Not thread-safe. */
 final class AgentStateFile implements FenceStore {
@@ -66,10 +64,8 @@ final class AgentStateFile implements FenceStore {
   }
 
   @Override
-  public Optional<Fence> findEarlierFence(@Nullable String clusterId) {
-    return state.earlierFences().stream()
-        .filter(earlier -> Objects.equals(earlier.clusterId(), clusterId))
-        .findFirst();
+  public List<Fence> listEarlierFences() {
+    return state.earlierFences();
   }
 
   @Override

@@ -1,17 +1,16 @@
 package dev.headstart.worker.agent;
 
 import java.io.IOException;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /** The durable copy of an agent's {@link Fence}. */
 public interface FenceStore {
   /** Returns the fence that was saved last. */
   Fence getFence();
 
-  /** Returns the last fence of another cluster, unless the store keeps only one fence. */
-  default Optional<Fence> findEarlierFence(@Nullable String clusterId) {
-    return Optional.empty();
+  /** Returns the last fence of each other cluster, unless the store keeps only one fence. */
+  default List<Fence> listEarlierFences() {
+    return List.of();
   }
 
   /** Returns once {@code fence} would survive a power loss. */

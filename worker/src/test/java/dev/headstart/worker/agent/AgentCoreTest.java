@@ -568,6 +568,33 @@ class AgentCoreTest implements FenceStore {
     assertThat(driver.workers).isEmpty();
   }
 
+  @Test
+  void terminatesItsInstancesOfAFormerClusterThatItsFirstListingOmitted() {
+    fence = new Fence("first", 1, new LogPosition(1, 5));
+    core = createCore(null);
+    addInstance("first", 3);
+    core.followCluster("recreated");
+    advanceTime(60_000);
+
+    assertThat(driver.workers).isEmpty();
+  }
+
+  @Test
+  void terminatesOnlyItsOwnInstancesOfAFormerClusterAfterAnotherRestart(@TempDir Path directory)
+      throws IOException {
+    AgentStateFile stateFile = new AgentStateFile(directory);
+    stateFile.saveFence(new Fence("first", 1, new LogPosition(1, 5)));
+    stateFile.saveFence(new Fence("recreated", 1, new LogPosition(1, 9)));
+    addInstance("first", 5);
+    String successorId = addInstance("first", 6);
+    String foreignId = addInstance("second", 3);
+    fenceStore = new AgentStateFile(directory);
+    core = createCore(null);
+    advanceTime(60_000);
+
+    assertThat(driver.workers).containsOnlyKeys(successorId, foreignId);
+  }
+
   private String addInstance(String clusterId, long launchIndex) {
     String workerId =
         WorkerIds.formatId(

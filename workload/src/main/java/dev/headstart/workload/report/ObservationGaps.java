@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Finds the intervals in which messages may have missed the deadline inside their producers, where
@@ -50,8 +51,17 @@ final class ObservationGaps {
    * A message that was produced from {@code startMs} until {@code endMs} may have been late.
    *
    * @param messageCount the messages of the batch that is known to have waited
+   * @param share the fraction of the match's messages that may have waited
    */
-  record Gap(long startMs, long endMs, long messageCount, String cause) {}
+  record Gap(long startMs, long endMs, long messageCount, double share, String cause) {
+    Gap(long startMs, long endMs, long messageCount, String cause) {
+      this(startMs, endMs, messageCount, 1, cause);
+    }
+
+    Gap moveEnd(long nextEndMs) {
+      return new Gap(startMs, nextEndMs, messageCount, share, cause);
+    }
+  }
 
   private record Run(int startS, int endS) {}
 
@@ -214,7 +224,9 @@ final class ObservationGaps {
       if (brokerFailureSeconds.contains(failureS - 1)) {
         continue;
       }
-      double minRate = computeMinUsualRate(receipts, failureS - DETECTION_S);
+      long[] usualCounts =
+          listSortedCounts(receipts, failureS - DETECTION_S - BASELINE_S, failureS - DETECTION_S);
+      double minRate = computeMinUsualRate(usualCounts);
       int second = failureS - MAX_FAILOVER_S;
       while (second < failureS + DETECTION_S) {
         int startS = second;
@@ -222,7 +234,12 @@ final class ObservationGaps {
           second++;
         }
         if ((second - startS) * 1000L > deadlineMs && second >= failureS) {
-          drops.add(createFailureGap(new Run(startS, second), failureS, RATE_DROP));
+          Gap gap = createFailureGap(new Run(startS, second), failureS, RATE_DROP);
+          long[] dropCounts =
+              listSortedCounts(receipts, startS, (int) ((gap.endMs + deadlineMs) / 1000));
+          double share =
+              1 - LongStream.of(dropCounts).average().orElse(0) / usualCounts[3 * BASELINE_S / 4];
+          drops.add(new Gap(gap.startMs, gap.endMs, 0, share, RATE_DROP));
         }
         second++;
       }
@@ -230,13 +247,16 @@ final class ObservationGaps {
     return drops;
   }
 
-  /** Returns Tukey's lower fence of the messages per second before {@code endS}. */
-  private static double computeMinUsualRate(NavigableMap<Integer, Long> receipts, int endS) {
-    long[] counts =
-        IntStream.range(endS - BASELINE_S, endS)
-            .mapToLong(second -> receipts.getOrDefault(second, 0L))
-            .sorted()
-            .toArray();
+  private static long[] listSortedCounts(
+      NavigableMap<Integer, Long> receipts, int startS, int endS) {
+    return IntStream.range(startS, endS)
+        .mapToLong(second -> receipts.getOrDefault(second, 0L))
+        .sorted()
+        .toArray();
+  }
+
+  /** Returns Tukey's lower fence of {@code counts}, the sorted messages per second. */
+  private static double computeMinUsualRate(long[] counts) {
     long lowerQuartile = counts[BASELINE_S / 4];
     long upperQuartile = counts[3 * BASELINE_S / 4];
     return lowerQuartile
@@ -294,17 +314,13 @@ final class ObservationGaps {
         && receipts.getOrDefault(second, 0L) > CATCH_UP_RATIO * rate) {
       backlogCount -= receipts.getOrDefault(second++, 0L) - rate;
     }
-    return second == recoveryS + 1
-        ? gap
-        : new Gap(gap.startMs, second * 1000L - deadlineMs, gap.messageCount, gap.cause);
+    return second == recoveryS + 1 ? gap : gap.moveEnd(second * 1000L - deadlineMs);
   }
 
   /** In a long gap, a producer whose buffer is full drops its newest messages too. */
   private Gap extendToRecovery(Gap gap) {
     long recoveryMs = Math.floorDiv(gap.endMs + deadlineMs + 999, 1000) * 1000;
-    return gap.endMs - gap.startMs < deadlineMs
-        ? gap
-        : new Gap(gap.startMs, recoveryMs, gap.messageCount, gap.cause);
+    return gap.endMs - gap.startMs < deadlineMs ? gap : gap.moveEnd(recoveryMs);
   }
 
   private static boolean isLiveAround(NavigableMap<Integer, Long> receipts, Gap gap) {

@@ -341,7 +341,10 @@ public final class RangeReport {
           long nextMs = Math.min(endMs, (second + 1) * 1000L);
           budget.chargeMatch(match, second);
           report.addUnobserved(
-              match, second, nextMs - timeMs, timeMs == gap.startMs() ? gap.messageCount() : 0);
+              match,
+              second,
+              (long) Math.ceil(gap.share() * (nextMs - timeMs)),
+              timeMs == gap.startMs() ? gap.messageCount() : 0);
           report.addProblem(second, gap.cause());
           timeMs = nextMs;
         }

@@ -526,6 +526,18 @@ class RangeReportTest implements HistorySource {
     assertThat(buildReport().contractHeld()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"6, true", "30, false"})
+  void judgesASmallRateDropByTheMessagesThatItCanHide(int durationS, boolean expectedHeld)
+      throws IOException {
+    problemsBySecond = second -> second < 22 ? List.of() : List.of("broker_unreachable");
+    addSeconds(second -> true, second -> second >= 20 && second < 20 + durationS ? 960 : 1000);
+
+    assertThat(buildReport().matches())
+        .extracting(MatchVerdict::held, MatchVerdict::unknown)
+        .containsExactly(tuple(expectedHeld, !expectedHeld));
+  }
+
   @Test
   void holdsThroughABrokerFailureWhileABurstDecays() throws IOException {
     problemsBySecond = second -> second < 22 ? List.of() : List.of("broker_unreachable");

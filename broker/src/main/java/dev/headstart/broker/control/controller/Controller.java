@@ -240,7 +240,7 @@ public final class Controller {
     // Simulated workers outlast every shutdown.
     boolean isShutdown = config.cluster().shadow() && unbilledMs > AgentTable.EXPIRY_MS;
     if (unbilledMs > Autoscaler.MAX_DECISION_GAP_MS && !isShutdown) {
-      cost.addGap(state.fleet().workers().keySet(), nowMs - unbilledMs, nowMs - durationMs);
+      cost.addGap(state.fleet(), nowMs - unbilledMs, nowMs - durationMs);
     }
     cost.addInterval(pools, durationMs, nowMs);
   }

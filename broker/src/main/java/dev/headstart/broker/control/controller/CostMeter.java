@@ -1,24 +1,34 @@
 package dev.headstart.broker.control.controller;
 
 import dev.headstart.broker.control.controller.PoolCounts.BilledWorker;
+import dev.headstart.broker.control.state.FleetIntent;
+import dev.headstart.broker.control.state.WorkerAssignment;
+import dev.headstart.core.config.AgentConfig;
 import dev.headstart.core.config.PricesConfig;
 import dev.headstart.core.config.WarmTier;
 import dev.headstart.core.control.CostStatus;
+import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerState;
+import dev.headstart.core.control.WorkerTarget;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Accumulates priced core-seconds. A standby's meter restarts from each committed total, so the
  * time between two controllers is billed too. Agents keep their workers while no broker runs, so
  * each worker that is reported after such a gap is billed for it, at the price of its state then.
+ * If any is, the other running ones are billed until an agent without brokers ends them.
  *
  * <p>For {@code min_billing} after its resume begins, a worker that is suspended or terminated
  * again still costs {@code prices.hot}.
  */
 final class CostMeter {
+  private static final long ASSIGNMENT_TIMEOUT_MS =
+      AgentConfig.DEFAULTS.assignmentTimeout().toMillis();
+
   private final PricesConfig prices;
   private final Map<String, Long> minBillingEndMsById = new HashMap<>();
   private Map<String, BilledWorker> previousWorkers = Map.of();
@@ -27,7 +37,11 @@ final class CostMeter {
   /** The workers of the last gap that no agent has reported since, with the start of the gap. */
   private final Map<String, Long> unbilledSinceMsById = new HashMap<>();
 
+  /** The running workers of the last gap, until any worker is known to have outlasted it. */
+  private Set<String> unbilledRunningIds = Set.of();
+
   private long unbilledBrokerMs;
+  private long gapEndMs;
 
   CostMeter(PricesConfig prices) {
     this.prices = prices;
@@ -59,10 +73,16 @@ final class CostMeter {
     total = total.plus(cost);
   }
 
-  /**
-   * Records that nothing was billed for {@code workerIds} from {@code startMs} to {@code endMs}.
-   */
-  void addGap(Set<String> workerIds, long startMs, long endMs) {
+  /** Records that nothing was billed for {@code fleet} from {@code startMs} to {@code endMs}. */
+  void addGap(FleetIntent fleet, long startMs, long endMs) {
+    Set<String> workerIds = fleet.workers().keySet();
+    unbilledRunningIds =
+        fleet.workers().values().stream()
+            .map(WorkerAssignment::intent)
+            .filter(intent -> intent.target() == WorkerTarget.HOT)
+            .map(WorkerIntent::workerId)
+            .collect(Collectors.toSet());
+    gapEndMs = endMs;
     unbilledSinceMsById.keySet().retainAll(workerIds);
     workerIds.forEach(id -> unbilledSinceMsById.putIfAbsent(id, startMs));
     unbilledBrokerMs = endMs - startMs;
@@ -75,6 +95,7 @@ final class CostMeter {
 
   /** A gap that no worker outlasted was a shutdown, and costs nothing. */
   private void billGap(Map<String, BilledWorker> workers, long endMs) {
+    int unbilledCount = unbilledSinceMsById.size();
     workers.forEach(
         (id, worker) -> {
           Long startMs = unbilledSinceMsById.remove(id);
@@ -87,6 +108,21 @@ final class CostMeter {
             unbilledBrokerMs = 0;
           }
         });
+    if (unbilledSinceMsById.size() < unbilledCount) {
+      unbilledRunningIds.forEach(this::billUnreportedWorker);
+      unbilledRunningIds = Set.of();
+    }
+  }
+
+  /** If an agent reports the worker later, only the rest of the gap remains to be billed. */
+  private void billUnreportedWorker(String workerId) {
+    Long startMs = unbilledSinceMsById.get(workerId);
+    if (startMs != null) {
+      long durationMs = Math.min(gapEndMs - startMs, ASSIGNMENT_TIMEOUT_MS);
+      unbilledSinceMsById.put(workerId, startMs + durationMs);
+      total =
+          total.plus(CostStatus.of(durationMs / 1000.0 * prices.hot(), 0, 0, 0).markEstimated());
+    }
   }
 
   private CostStatus priceWorker(WorkerState state, WarmTier tier, long durationMs) {

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CostMeterTest {
@@ -57,12 +56,24 @@ class CostMeterTest {
 
   @Test
   void billsASuspendedOrphanAsWarmForTheGapBeforeIt() {
-    meter.addGap(Set.of("w0"), 0, 80_000);
+    meter.addGap(createFleet(WorkerTarget.WARM), 0, 80_000);
     nowMs = 80_000;
     billSeconds(1, "stopped", WorkerState.STOPPING);
 
     assertThat(meter.getTotal().hot()).isZero();
     assertThat(meter.getTotal().warm()).isEqualTo(81 * 0.125);
+  }
+
+  @Test
+  void billsARunningWorkerUntilItsAssignmentTimeoutOnlyIfAnotherOutlastedTheGap() {
+    meter.addGap(createFleet(WorkerTarget.WARM, WorkerTarget.HOT, WorkerTarget.WARM), 0, 599_000);
+    nowMs = 599_000;
+    assertThat(billSeconds(1, "stopped")).isZero();
+
+    assertThat(billSeconds(2, "stopped", WorkerState.WARM)).isEqualTo(602 * 0.125 + 115);
+
+    billSeconds(1, "stopped", WorkerState.WARM, WorkerState.HOT);
+    assertThat(meter.getTotal().hot()).isEqualTo(603);
   }
 
   @Test
@@ -81,6 +92,17 @@ class CostMeterTest {
       meter.addInterval(createPools(tier, states), 1000, nowMs);
     }
     return meter.getTotal().minus(before).coreSeconds();
+  }
+
+  private static FleetIntent createFleet(WorkerTarget... targets) {
+    Map<String, WorkerAssignment> assignments = new HashMap<>();
+    for (WorkerTarget target : targets) {
+      String id = "w" + assignments.size();
+      assignments.put(
+          id,
+          new WorkerAssignment("a", new WorkerIntent(id, target, LogPosition.ORIGIN, "stopped")));
+    }
+    return new FleetIntent(assignments, 0, 0, 0);
   }
 
   private static PoolCounts createPools(String tier, WorkerState... states) {
