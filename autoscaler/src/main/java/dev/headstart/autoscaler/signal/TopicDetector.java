@@ -46,6 +46,7 @@ final class TopicDetector {
   private double evidenceThreshold = THRESHOLD;
   private double smallTopicEvidence;
   private double largeTopicEvidence;
+  private boolean firingReported;
 
   TopicDetector(TextHistory history, Subset subset, long minDurationMs, double warningShare) {
     this.subset = subset;
@@ -82,11 +83,17 @@ final class TopicDetector {
         addEvidence(
             largeTopicEvidence, ratios, Math.max(smallShare, LARGE_TOPIC_SHARE), thresholds, noise);
     tracker.addInterval(
-        mayFire ? getStrength() : 0,
+        mayFire ? getEvidence() / THRESHOLD : 0,
         getShare(),
         thresholds.strong() + noise,
         texts.size(),
         startMs);
+    // A higher evidenceThreshold must not shorten the measured duration of a brief warning.
+    firingReported =
+        tracker
+            .getFiring()
+            .filter(firing -> firingReported || firing.confirmed() || getStrength() >= 1)
+            .isPresent();
   }
 
   /** Counts the latest interval, of {@code textCount} texts, towards the noise floor. */
@@ -111,11 +118,12 @@ final class TopicDetector {
     largeTopicEvidence = 0;
     excessShare.addValue(0, Double.MAX_VALUE);
     tracker.addInterval(0, 0, 1, 0, 0);
+    firingReported = false;
   }
 
   /** Returns the evidence, normalized so that the test fires at 1. */
   double getStrength() {
-    return Math.max(smallTopicEvidence, largeTopicEvidence) / evidenceThreshold;
+    return getEvidence() / evidenceThreshold;
   }
 
   /** Returns the share of the latest texts that the topic has replaced. */
@@ -124,7 +132,11 @@ final class TopicDetector {
   }
 
   Optional<TextFiring> getFiring() {
-    return tracker.getFiring();
+    return firingReported ? tracker.getFiring() : Optional.empty();
+  }
+
+  private double getEvidence() {
+    return Math.max(smallTopicEvidence, largeTopicEvidence);
   }
 
   /** Returns the share that is added to the thresholds. */

@@ -298,6 +298,21 @@ class TextSignalsTest {
   }
 
   @Test
+  void confirmsMostBriefSwingsOfSentimentInSparseTexts() {
+    textsPerInterval = 12;
+    int confirmedCount = 0;
+    for (int swing = 0; swing < 60; swing++) {
+      sendTexts(() -> drawWords("w", 3000, 5) + drawMood(0.3), 60);
+      List<TextFiring> firings =
+          new ArrayList<>(sendTexts(() -> drawWords("w", 3000, 5) + drawMood(0.43), 9));
+      firings.addAll(sendTexts(() -> drawWords("w", 3000, 5) + drawMood(0.3), 5));
+      confirmedCount += firings.stream().anyMatch(TextFiring::confirmed) ? 1 : 0;
+    }
+
+    assertThat(confirmedCount).as("of 60 swings").isGreaterThanOrEqualTo(48);
+  }
+
+  @Test
   void rarelyFiresByChanceOnCommonPolaritiesAndKeywords() {
     textsPerInterval = 15;
     Supplier<String> texts =

@@ -56,7 +56,8 @@ public final class CalibrateCommand implements Callable<Integer> {
 
   @Option(
       names = "--limit-leads",
-      description = "Hedges only the recorded leads plus a margin, instead of all configured ones.")
+      description =
+          "Hedges only the recorded leads, ramps and warning shares plus a margin, instead of all configured ones.")
   boolean limitsLeads;
 
   @Mixin ConfigOptions configOptions = new ConfigOptions();

@@ -27,7 +27,7 @@ public final class Calibrator {
   public enum Limit {
     /** The reserve. */
     PEAK,
-    /** The times at which a hedge begins and ends. */
+    /** The warnings that are hedged, and the start, size and end of a hedge. */
     LEADS
   }
 
@@ -103,10 +103,13 @@ public final class Calibrator {
 
   /** Tries the signals alone, the measured limits too, and each cover if those miss a night. */
   private void findCandidates() {
-    addCandidate(
-        new Method("signals", Narrowing.NONE, Optional.empty()), fitLimits(nights, Narrowing.NONE));
-    // A few nights do not show every lead, so the configured leads stay covered by default.
-    Narrowing narrowing = limits.contains(Limit.LEADS) ? Narrowing.ALL_LEADS : Narrowing.SHAPES;
+    // A few nights do not show every lead, ramp or share, so the configured ones stay covered.
+    Narrowing narrowing = limits.contains(Limit.LEADS) ? Narrowing.ALL_LEADS : Narrowing.NONE;
+    if (narrowing != Narrowing.NONE) {
+      addCandidate(
+          new Method("signals", Narrowing.NONE, Optional.empty()),
+          fitLimits(nights, Narrowing.NONE));
+    }
     HeadstartConfig config = fitLimits(nights, narrowing);
     if (addCandidate(new Method("measured", narrowing, Optional.empty()), config).holdsEveryNight()
         || (best.holdsEveryNight() && search.isTooExpensive(nights, config, best.config()))) {

@@ -54,8 +54,9 @@ final class LimitEstimator {
     List<WarnedBurst> warned = bursts.stream().filter(WarnedBurst::hasWarning).toList();
     List<String> events =
         signals.stream().filter(signal -> !RecordedWarning.isTextSignal(signal)).toList();
+    HeadstartConfig timed = applyTimes(config, scaleToCeiling(config, warned), narrowing);
     return applySilence(
-            applyShares(applyTimes(config, scaleToCeiling(config, warned), narrowing), warned),
+            narrowing.includes(Narrowing.ALL_LEADS) ? applyShares(timed, warned) : timed,
             warned,
             narrowing)
         .with("autoscaler.policy", "signal")
@@ -101,7 +102,7 @@ final class LimitEstimator {
         Math.min(
             Math.max(
                 toSeconds(autoscaler.minRamp()),
-                narrowing.includes(Narrowing.SHAPES) ? shortestRiseS : 0),
+                narrowing.includes(Narrowing.ALL_LEADS) ? shortestRiseS : 0),
             estimateLowerLimit(
                 bursts.stream().mapToDouble(warned -> measureRampS(warned.burst(), config)),
                 toSeconds(autoscaler.minRamp()),

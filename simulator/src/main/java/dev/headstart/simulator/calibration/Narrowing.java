@@ -1,10 +1,11 @@
 package dev.headstart.simulator.calibration;
 
-/** Which configured times a fit may narrow to the recorded ones. Each includes the earlier ones. */
+/**
+ * Which configured limits a fit may narrow to the recorded ones. Each includes the earlier ones.
+ */
 enum Narrowing {
   NONE,
-  /** The shapes of ramps. */
-  SHAPES,
+  /** Leads, ramps, and the shares and silences of text warnings. */
   ALL_LEADS;
 
   boolean includes(Narrowing other) {

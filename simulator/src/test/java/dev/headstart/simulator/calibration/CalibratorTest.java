@@ -55,7 +55,8 @@ class CalibratorTest {
   @Test
   @Tag("long")
   void savesOnAnUnseenNightWhereEveryRampIsShallow() {
-    Calibration calibration = calibrateNights(Scenario.REPEATED_BURSTS);
+    Calibration calibration =
+        calibrateNights(Scenario.REPEATED_BURSTS, Set.of(Calibrator.Limit.LEADS));
     Outcome calibrated = runUnseenNight(Scenario.REPEATED_BURSTS, calibration.getConfig());
     Outcome defaults = runUnseenNight(Scenario.REPEATED_BURSTS, HeadstartConfig.DEFAULTS);
     assertThat(calibrated.contractHeld()).isTrue();
@@ -68,20 +69,17 @@ class CalibratorTest {
             "3 held",
             "would save");
     assertThat(calibration.getConfig().autoscaler().maxPeak()).isEmpty();
-    assertThat(runUnseenNight(Scenario.LONG_WARNING, calibration.getConfig()).contractHeld())
-        .as("a longer lead than any recorded one")
-        .isTrue();
   }
 
   @Test
   @Tag("long")
-  @ExpectedToFail(
-      value = "Shallow recorded ramps raise min_ramp above the ramp of a later burst",
-      withExceptions = AssertionError.class)
   void holdsASteeperBurstThanAnyRecordedOne() {
     HeadstartConfig config = calibrateNights(Scenario.REPEATED_BURSTS).getConfig();
 
     assertThat(runUnseenNight(Scenario.STEEPEST_BURST, config).contractHeld()).isTrue();
+    assertThat(runUnseenNight(Scenario.LONG_WARNING, config).contractHeld())
+        .as("a longer lead than any recorded one")
+        .isTrue();
   }
 
   @Test

@@ -74,6 +74,8 @@ class LimitEstimatorTest {
     }
     assertThat(estimateLimits().signals().warningShare()).isBetween(0.2, 0.3);
     assertThat(estimateLimits().signals().maxSilence()).isPresent();
+    assertThat(estimateLimits(Narrowing.NONE).signals())
+        .isEqualTo(AutoscalerConfig.DEFAULTS.signals());
 
     addWarning(RecordedWarning.KEYWORD, 8, 0.12);
     addBurst(70, 600_000);
@@ -119,15 +121,17 @@ class LimitEstimatorTest {
       addBurst(index % 2 == 0 ? 35 : 60, 600_000);
     }
 
-    AutoscalerConfig config = estimateLimits(Narrowing.SHAPES);
+    AutoscalerConfig config = estimateLimits(Narrowing.NONE);
 
     assertThat(config.minLead()).hasSeconds(30);
     assertThat(config.maxRamp()).hasSeconds(20);
     assertThat(config.maxLead().minus(config.getShortestRise())).hasSeconds(80);
     assertThat(config.signalLeads()).isEmpty();
     assertThat(config.signals().maxSilence()).isEmpty();
-    assertThat(config.minRamp()).as("the recorded duration of a ramp").hasSeconds(15);
-    assertThat(estimateLimits(Narrowing.NONE)).isEqualTo(AutoscalerConfig.DEFAULTS);
+    assertThat(config).isEqualTo(AutoscalerConfig.DEFAULTS);
+    assertThat(estimateLimits(Narrowing.ALL_LEADS).minRamp())
+        .as("the recorded duration of a ramp")
+        .hasSeconds(15);
     assertThat(estimateLimits(Narrowing.ALL_LEADS).minLead().toSeconds()).isGreaterThan(40);
   }
 
@@ -194,7 +198,7 @@ class LimitEstimatorTest {
     }
 
     // A warning of 8 s, whose burst begins 80 s after its start.
-    assertThat(estimateLimits(Narrowing.SHAPES).signals().maxSilence().stream())
+    assertThat(estimateLimits(Narrowing.NONE).signals().maxSilence().stream())
         .allSatisfy(maxSilence -> assertThat(maxSilence.toSeconds()).isGreaterThanOrEqualTo(72));
   }
 
