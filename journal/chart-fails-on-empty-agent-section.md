@@ -12,7 +12,7 @@ The template looked up `agent.slots` with `dig`, which fails on a null section.
 
 ## Fix
 
-A null section counts as an empty one. This costs nothing.
+A null section counts as an empty one, and a null `slots`, which gave 0, as an absent one. This costs nothing.
 
 ## Test
 

@@ -17,6 +17,13 @@ After the fixes of reports, admission and signals, with `--seed 1` and in the sa
 | c00031d3 (0.3) | 198, 196, 214 | 3.32, 3.28, 3.32 | 6.27, 6.40, 6.20 |
 | 08014d17 | 198, 202, 233 | 3.59, 3.55, 3.64 | 6.89, 7.13, 6.92 |
 
+After the fixes of positions and pacing, measured in the same way, the difference is within the runs' spread.
+
+| Commit | Burst p99, ms | Brokers' mean cores | Their busiest 5 s |
+|---|---|---|---|
+| c00031d3 (0.3) | 208, 213, 196 | 3.65, 3.53, 3.48 | 7.12, 6.27, 6.36 |
+| 46c2c8e0 | 199, 225, 196 | 3.77, 3.48, 3.58 | 7.11, 6.68, 6.66 |
+
 ## With the hot leader frozen
 
 `bin/benchmark burst --scenario steepest-burst --fault pause --seed 1`, in the same way. Every run held, with nothing late, refused or lost.

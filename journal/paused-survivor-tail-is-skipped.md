@@ -19,7 +19,8 @@ own history has a time in such an interval.
 
 ## Cost
 
-A shard keeps four intervals, and a pause now uses one.
+A shard keeps 1,024 intervals of 24 bytes. With four, as at first, another independent tester (a model) showed that 25 s of slow disks displaced the
+interval of a recovery (`remembersASurvivorsUnscoredMessagesThroughAnEpisodeOfSlowCommits`).
 
 ## Before the leader steps down
 

@@ -115,6 +115,19 @@ class SlowdownPacerTest {
   @CsvSource({"1000, 50, false", "2000, 50, false", "2000, 1100, false", "6000, 50, true"})
   void endsPacingWhileAHealthyClusterGetsPeriodicFlushes(
       long periodMs, long steadyScoringMs, boolean isLarge) {
+    assertPacingEnds(periodMs, steadyScoringMs, isLarge, isLarge ? 800 : 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The latency that a flush causes counts as a slowdown",
+      withExceptions = AssertionError.class)
+  void endsPacingAlthoughEachFlushRaisesTheLatency() {
+    assertPacingEnds(5000, 50, /* isLarge= */ false, 600);
+  }
+
+  private void assertPacingEnds(
+      long periodMs, long steadyScoringMs, boolean isLarge, long flushScoringMs) {
     offerLoad(30, 2);
     offerLoad(20, 0.4);
 
@@ -130,7 +143,7 @@ class SlowdownPacerTest {
         }
       }
       nowMs += 250;
-      long latencyMs = steadyScoringMs + (isLarge && elapsedMs % periodMs < 2000 ? 800 : 0);
+      long latencyMs = steadyScoringMs + (elapsedMs % periodMs < 2000 ? flushScoringMs : 0);
       gate.createReport(
           new PipelineReading(Map.of(0, (double) BATCH_SIZE), 0, 10, latencyMs), 630, nowMs);
     }

@@ -36,6 +36,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Installs the chart as docs/kubernetes.md says, on a real control plane with process pods. */
 @Tag("long")
@@ -171,8 +173,9 @@ class HelmChartTest {
         .contains("--set=agent.slots=17");
   }
 
-  @Test
-  void passesMaxWorkersAsTheSlotsIfTheAgentSectionIsEmpty() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"config.agent", "config.agent.slots"})
+  void passesMaxWorkersAsTheSlotsIfTheAgentSectionIsEmpty(String nullKey) throws Exception {
     String chart = Path.of("../deploy/helm/headstart").toAbsolutePath().toString();
 
     assertThat(
@@ -181,7 +184,7 @@ class HelmChartTest {
                     "helm",
                     "template",
                     chart,
-                    "--set=image=headstart,config.agent=null,config.autoscaler.max_workers=19")
+                    "--set=image=headstart,config.autoscaler.max_workers=19," + nullKey + "=null")
                 .requireOutput())
         .contains("--set=agent.slots=19");
   }

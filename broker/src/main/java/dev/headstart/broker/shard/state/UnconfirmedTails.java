@@ -1,6 +1,5 @@
 package dev.headstart.broker.shard.state;
 
-import dev.headstart.broker.shard.RestartMark;
 import dev.headstart.broker.shard.ShardPosition;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
@@ -13,6 +12,9 @@ import java.util.List;
  * majority, and a score proves that its message was committed. One thread writes; any may read.
  */
 public final class UnconfirmedTails {
+  /** Slow disks add one every few seconds, and must not displace that of a recovery. */
+  private static final int MAX_TAIL_COUNT = 1024;
+
   /** Only a lost history has a time between {@code stopTimeMs} and {@code restartTimeMs}. */
   private record Tail(long firstOffset, long stopTimeMs, long restartTimeMs) {
     boolean isLaterThan(ShardPosition position) {
@@ -42,7 +44,7 @@ public final class UnconfirmedTails {
   void addTail(long firstOffset, long stopTimeMs, long restartTimeMs) {
     List<Tail> all = new ArrayList<>(tails);
     all.add(new Tail(firstOffset, stopTimeMs, restartTimeMs));
-    tails = List.copyOf(all.subList(Math.max(0, all.size() - RestartMark.MAX_COUNT), all.size()));
+    tails = List.copyOf(all.subList(Math.max(0, all.size() - MAX_TAIL_COUNT), all.size()));
   }
 
   void writeTo(BinaryWriter writer) {

@@ -81,6 +81,21 @@ class RestoredPositionTest {
   }
 
   @Test
+  void remembersASurvivorsUnscoredMessagesThroughAnEpisodeOfSlowCommits() throws IOException {
+    restoreBackup(List.of());
+    saveBatches(1);
+    applyEntry(100, List.of(createAppend()));
+    ShardPosition lostPosition = new ShardPosition(30, timeMs + 1000);
+    restoreBackup(log);
+    saveBatches(1);
+    for (int index = 0; index < 100; index++) {
+      applyEntry(2500, List.of());
+    }
+
+    assertThat(checkPosition(lostPosition).resumeOffset()).isEqualTo(10);
+  }
+
+  @Test
   void findsReusedOffsetsThatHaveExpiredExactlyUpToThePosition() throws IOException {
     restoreBackup(List.of());
     List<LogEntry> backup = saveBatches(1);
