@@ -22,3 +22,4 @@ The search and the tables of `docs/cost.md` were not measured again.
 ## Test
 
 `TextSignalsTest.confirmsMostBriefSwingsOfSentimentInSparseTexts` confirms 54 of 60 swings, and 40 without the fix.
+`confirmsEveryBriefSwingOfSentimentInSparseTexts` is expected to fail.

@@ -299,17 +299,28 @@ class TextSignalsTest {
 
   @Test
   void confirmsMostBriefSwingsOfSentimentInSparseTexts() {
+    assertThat(countConfirmedBriefSwings(60)).isGreaterThanOrEqualTo(48);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Some brief swings in sparse texts give no more evidence than chance does",
+      withExceptions = AssertionError.class)
+  void confirmsEveryBriefSwingOfSentimentInSparseTexts() {
+    assertThat(countConfirmedBriefSwings(60)).isEqualTo(60);
+  }
+
+  private int countConfirmedBriefSwings(int swingCount) {
     textsPerInterval = 12;
     int confirmedCount = 0;
-    for (int swing = 0; swing < 60; swing++) {
+    for (int swing = 0; swing < swingCount; swing++) {
       sendTexts(() -> drawWords("w", 3000, 5) + drawMood(0.3), 60);
       List<TextFiring> firings =
           new ArrayList<>(sendTexts(() -> drawWords("w", 3000, 5) + drawMood(0.43), 9));
       firings.addAll(sendTexts(() -> drawWords("w", 3000, 5) + drawMood(0.3), 5));
       confirmedCount += firings.stream().anyMatch(TextFiring::confirmed) ? 1 : 0;
     }
-
-    assertThat(confirmedCount).as("of 60 swings").isGreaterThanOrEqualTo(48);
+    return confirmedCount;
   }
 
   @Test
