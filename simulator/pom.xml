@@ -23,4 +23,16 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- One JVM for every 16 cores: in a single one, the long tests approach the fork timeout. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.0625C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
