@@ -38,7 +38,7 @@ final class MatchAlert {
   private final SignalStatistics statistics;
   private final List<OpenWarning> warnings = new ArrayList<>();
   private EventHistory history = new EventHistory();
-  private long lastUpdateMs = Long.MIN_VALUE;
+  private List<TextFiring> previousFirings = List.of();
   private List<Warning> activeWarnings = List.of();
   private boolean muted;
 
@@ -104,9 +104,14 @@ final class MatchAlert {
           open ->
               open.warning.signal() == firing.signal()
                   && open.warning.startMs() == firing.startMs();
-      // An older firing without a warning has been closed.
-      if (firing.startMs() + TextSignals.SAME_INCIDENT_MS > lastUpdateMs
-          && warnings.stream().noneMatch(matchesFiring)) {
+      // A continued firing without a warning has been closed. A new one can have an old startMs.
+      boolean continued =
+          previousFirings.stream()
+              .anyMatch(
+                  previous ->
+                      previous.signal() == firing.signal()
+                          && previous.startMs() == firing.startMs());
+      if (!continued && warnings.stream().noneMatch(matchesFiring)) {
         Warning warning = new Warning(firing.signal(), null, firing.startMs(), firing.startMs());
         addWarning(new OpenWarning(warning, statistics.hasDismissedHit(), nowMs));
       }
@@ -123,7 +128,7 @@ final class MatchAlert {
         }
       }
     }
-    lastUpdateMs = nowMs;
+    previousFirings = firings;
   }
 
   /**

@@ -43,6 +43,29 @@ class BurstResolutionTest {
         .containsExactly(SignalKind.KEYWORD);
   }
 
+  @Test
+  void opensAWarningForAFiringThatIsReportedLongAfterItsStart() {
+    MatchAlert alert = new MatchAlert(AutoscalerConfig.DEFAULTS, new SignalStatistics());
+    alert.addFirings(List.of(), 69_750);
+
+    alert.addFirings(List.of(new TextFiring(SignalKind.SENTIMENT, 60_000, true)), 70_000);
+    alert.updateActiveWarnings(70_000);
+
+    assertThat(alert.getActiveWarnings()).extracting(Warning::startMs).containsExactly(60_000L);
+  }
+
+  @Test
+  void doesNotReopenTheWarningOfReactionsThatKeepFiring() {
+    MatchAlert alert = new MatchAlert(AutoscalerConfig.DEFAULTS, new SignalStatistics());
+    alert.addFirings(List.of(new TextFiring(SignalKind.KEYWORD, 61_000, false)), 70_000);
+    alert.resolveBurst(60_000, 0.9);
+
+    alert.addFirings(List.of(new TextFiring(SignalKind.KEYWORD, 61_000, true)), 70_250);
+    alert.updateActiveWarnings(70_250);
+
+    assertThat(alert.getActiveWarnings()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"4000, 3000, 0", "20000, 10000, 1", "20000, 20000, 0"})
   void hedgesAnUnconfirmedWarningThroughASilenceShorterThanItsFiring(
