@@ -1,5 +1,9 @@
 package dev.headstart.core.control;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+
 /**
  * Billed core-seconds. The four parts are already priced and add up to {@code coreSeconds}.
  *
@@ -7,7 +11,12 @@ package dev.headstart.core.control;
  *     broker ran
  */
 public record CostStatus(
-    double coreSeconds, double hot, double starting, double warm, double broker, double estimated) {
+    double coreSeconds,
+    double hot,
+    double starting,
+    double warm,
+    double broker,
+    @JsonInclude(NON_DEFAULT) double estimated) {
   public static final CostStatus ZERO = of(0, 0, 0, 0);
 
   public static CostStatus of(double hot, double starting, double warm, double broker) {
