@@ -328,7 +328,8 @@ public final class AdmissionGate {
     }
     double multiplier =
         overloadMs > config.burstAllowance().toMillis() ? OVERLOAD_WAIT_MULTIPLIER : 1;
-    if (capacityAllocation.sparesBatch(countsByMatch)) {
+    if (capacityAllocation.sparesBatch(countsByMatch)
+        || capacityAllocation.isQuietBatch(countsByMatch)) {
       multiplier = SPARED_WAIT_MULTIPLIER;
     }
     long budgetMs = Math.round(multiplier * budget.getMaxBacklogMs());

@@ -53,7 +53,7 @@ final class CeilingLimiter {
     ceiling = config.ceiling().perSecond();
     tokenCount = ceiling * allowanceSeconds;
     refilledMs = nowMs;
-    allocation = new ClusterDemand.Allocation(Set.of(), Set.of(), Set.of(), 0, ceiling);
+    allocation = new ClusterDemand.Allocation(Set.of(), Set.of(), Set.of(), 0, ceiling, 0);
   }
 
   double getCeiling() {

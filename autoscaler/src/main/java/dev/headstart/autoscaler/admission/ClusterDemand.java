@@ -50,13 +50,15 @@ final class ClusterDemand {
    * @param limitedMatches the other tracked matches
    * @param maxUntrackedCount a match that is not tracked is spared up to this many messages a batch
    * @param localRate messages per second that this broker admits of all other matches
+   * @param limitedShare the rate of {@code limitedMatches}, as a share of the limit
    */
   record Allocation(
       Set<String> sparedMatches,
       Set<String> steadyMatches,
       Set<String> limitedMatches,
       double maxUntrackedCount,
-      double localRate) {
+      double localRate,
+      double limitedShare) {
     /** A batch is atomic, so it is spared when most of its messages are. */
     boolean sparesBatch(Map<String, ? extends Number> countsByMatch) {
       return hasMajority(
@@ -64,6 +66,15 @@ final class ClusterDemand {
           (match, count) ->
               sparedMatches.contains(match)
                   || (count <= maxUntrackedCount && !limitedMatches.contains(match)));
+    }
+
+    /**
+     * Returns whether the batch is small and all limited matches are quiet. The match with the
+     * highest rate is always limited, and between another match's flushes that is a quiet one.
+     */
+    boolean isQuietBatch(Map<String, ? extends Number> countsByMatch) {
+      return limitedShare <= 1 - MAX_SPARED_SHARE
+          && hasMajority(countsByMatch, (match, count) -> count <= maxUntrackedCount);
     }
 
     boolean isSteadyBatch(Map<String, ? extends Number> countsByMatch) {
@@ -271,7 +282,8 @@ final class ClusterDemand {
         steady,
         limited,
         mayHideBurst ? 0 : maxUntrackedCount,
-        (limit - sparedRate) * localShare);
+        (limit - sparedRate) * localShare,
+        limit > 0 ? limitedRate / limit : 1);
   }
 
   private List<ReceivedReport> listReceivedReports() {

@@ -55,13 +55,16 @@ final class QueueBudget {
     }
     DoubleSummaryStatistics waits =
         waitsMs.stream().mapToDouble(Double::doubleValue).summaryStatistics();
+    long saveMs = readings.stream().mapToLong(PipelineReading::longestSaveMs).max().orElse(0);
+    double initialMs = INITIAL_OVERHEAD_OF_DEADLINE * deadlineMs;
     if (waits.getCount() == WAIT_SAMPLES
         && waits.getMax() - waits.getMin() <= MAX_STEADY_SPREAD_MS) {
-      long saveMs = readings.stream().mapToLong(PipelineReading::longestSaveMs).max().orElse(0);
-      addSample(
-          overheadsMs, saveMs + Math.max(0, scoringMs - waits.getAverage()), MAX_OVERHEAD_SAMPLES);
-      double[] sorted = overheadsMs.stream().mapToDouble(Double::doubleValue).sorted().toArray();
-      overheadMs = sorted[sorted.length / 2];
+      addOverhead(saveMs + Math.max(0, scoringMs - waits.getAverage()));
+    } else if (overheadMs > initialMs) {
+      // Periodic flushes never give a steady backlog, so a slowdown's samples would never expire.
+      // This estimate is imprecise, and may only move the overhead back to its initial value.
+      double estimateMs = saveMs + Math.max(0, scoringMs - waits.getMax());
+      addOverhead(Math.max(initialMs, Math.min(overheadMs, estimateMs)));
     }
   }
 
@@ -78,6 +81,12 @@ final class QueueBudget {
     long backlogMs = getMaxBacklogMs();
     return Math.max(
         backlogMs / 2, backlogMs - TaskProtocol.MAX_CREDITS * TaskProtocol.TASK_DURATION_MS);
+  }
+
+  private void addOverhead(double sampleMs) {
+    addSample(overheadsMs, sampleMs, MAX_OVERHEAD_SAMPLES);
+    double[] sorted = overheadsMs.stream().mapToDouble(Double::doubleValue).sorted().toArray();
+    overheadMs = sorted[sorted.length / 2];
   }
 
   private static void addSample(Deque<Double> samples, double sample, int maxCount) {

@@ -14,8 +14,10 @@ import java.util.List;
  * scores in the lowest recent latency plus a short queue, or within the deadline. The limit
  * therefore grows until a queue forms, also if the latency without a queue is high.
  *
- * <p>Pacing starts when lateness outlasts any failover, and ends after 10 s without a refusal at a
- * raised latency. Other refusals prove no slowdown: periodic flushes always exceed the limit.
+ * <p>Pacing starts when lateness outlasts any failover, and ends after 10 s without a refusal that
+ * has evidence of a slowdown. A refusal alone is none: periodic flushes always exceed the limit.
+ * Evidence is either saves that are slower than before, or a latency that has been raised for 4 s.
+ * A healthy cluster can have such a latency too, so it counts only for 50 s after a late interval.
  */
 final class SlowdownPacer {
   private static final double THROUGHPUT_WINDOW_MS = 3000;
@@ -29,6 +31,10 @@ final class SlowdownPacer {
 
   private static final double RAISED_LATENCY_OF_DEADLINE = 0.75;
 
+  /** Longer than a flush that fills the queue raises the percentile of the scoring latency. */
+  private static final int RAISED_INTERVALS_BEFORE_EXTENSION = 16;
+
+  private static final int MAX_ON_TIME_INTERVALS = 200;
   private static final int MAX_LATENCY_SAMPLES = 40;
   private static final int LATE_INTERVALS_BEFORE_START = 12;
 
@@ -43,6 +49,7 @@ final class SlowdownPacer {
   private record Admission(long timeMs, double messageCount) {}
 
   private final long deadlineMs;
+  private final SlowSaveDetector saves;
   private final Deque<Admission> unscored = new ArrayDeque<>();
   private final MovingAverage messagesPerMs = new MovingAverage(THROUGHPUT_WINDOW_MS);
   private final Deque<Long> latenciesMs = new ArrayDeque<>();
@@ -54,18 +61,22 @@ final class SlowdownPacer {
   private double maxUnscoredCount;
   private int lateIntervalCount;
   private int lateSaveIntervalCount;
+  private int onTimeIntervalCount;
+  private int raisedIntervalCount;
   private int remainingIntervalCount;
   private int largeBatchIntervalCount;
   private boolean hasRefused;
 
   SlowdownPacer(long deadlineMs) {
     this.deadlineMs = deadlineMs;
+    saves = new SlowSaveDetector(deadlineMs);
   }
 
   /**
    * Ends an interval, given each broker's latest report.
    *
-   * @param minLimitCount the messages that the gate may have unscored, whatever its throughput
+   * @param minLimitCount the messages that the gate may have unscored, whatever its throughput,
+   *     unless saves are slow
    */
   void addReadings(
       List<AdmissionReport> reports,
@@ -79,6 +90,7 @@ final class SlowdownPacer {
     long saveMs = savesMs[(savesMs.length - 1) / 2];
     long scoringMs = readings.stream().mapToLong(PipelineReading::scoringP99Ms).max().orElse(0);
     trackLateness(saveMs, scoringMs);
+    saves.addSave(saveMs, remainingIntervalCount == 0 && onTimeIntervalCount > 0 && scoringMs > 0);
     extendPacing(
         saveMs, scoringMs, reports.stream().anyMatch(report -> report.largeBatchCount() > 0));
     // The percentile outlasts the backlog, and is 0 while a backlog makes no progress.
@@ -89,7 +101,7 @@ final class SlowdownPacer {
     messagesPerMs.addValue(scoredCount / durationMs, (double) durationMs);
     maxUnscoredCount =
         Math.max(
-            latencyMs > deadlineMs ? 0 : minLimitCount,
+            latencyMs > deadlineMs ? 0 : scaleMinLimit(minLimitCount),
             messagesPerMs.getMean() * getTargetLatencyMs());
   }
 
@@ -118,12 +130,23 @@ final class SlowdownPacer {
         Collections.min(latenciesMs) + QUEUE_OF_DEADLINE * deadlineMs);
   }
 
+  /** The minimum follows the fleet's capacity, so slow disks can need seconds to save it. */
+  private double scaleMinLimit(double minLimitCount) {
+    return saves.hasSlowSaves()
+        ? minLimitCount * onTimeIntervalCount / MAX_ON_TIME_INTERVALS
+        : minLimitCount;
+  }
+
   private void trackLateness(long saveMs, long scoringMs) {
     remainingIntervalCount = Math.max(0, remainingIntervalCount - 1);
     // Without any score, there is an outage or no traffic.
     int increment = scoringMs > 0 ? 1 : 0;
     lateIntervalCount = saveMs + scoringMs > deadlineMs ? lateIntervalCount + increment : 0;
     lateSaveIntervalCount = saveMs > deadlineMs ? lateSaveIntervalCount + increment : 0;
+    onTimeIntervalCount =
+        saveMs + scoringMs > deadlineMs
+            ? 0
+            : Math.min(MAX_ON_TIME_INTERVALS, onTimeIntervalCount + 1);
     if (lateIntervalCount >= LATE_INTERVALS_BEFORE_START
         || lateSaveIntervalCount >= LATE_SAVE_INTERVALS_BEFORE_START) {
       remainingIntervalCount = INTERVALS_BEFORE_END;
@@ -144,7 +167,11 @@ final class SlowdownPacer {
                 Collections.min(scoredLatenciesMs) + RAISE_OF_DEADLINE * deadlineMs);
       }
     }
-    if (hasRefused && saveMs + scoringMs > raisedLatencyMs) {
+    raisedIntervalCount = saveMs + scoringMs > raisedLatencyMs ? raisedIntervalCount + 1 : 0;
+    boolean hasRaisedLatency =
+        raisedIntervalCount >= RAISED_INTERVALS_BEFORE_EXTENSION
+            && onTimeIntervalCount < MAX_ON_TIME_INTERVALS;
+    if (hasRefused && (saves.hasSlowSaves() || hasRaisedLatency)) {
       remainingIntervalCount = INTERVALS_BEFORE_END;
     }
     hasRefused = false;

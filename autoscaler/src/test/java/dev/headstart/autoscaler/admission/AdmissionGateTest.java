@@ -19,6 +19,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionGateTest {
   private static final double CEILING = 600_000;
@@ -457,6 +458,18 @@ class AdmissionGateTest {
 
   @Test
   void sparesMatchesThatSendRarelyWhileBigBatchesKeepTheBucketInDebt() {
+    assertRareMatchesAreSpared(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/rare-matches-refused-beyond-their-share.md",
+      withExceptions = AssertionError.class)
+  void sparesRareMatchesBeyondATenthOfTheCeiling() {
+    assertRareMatchesAreSpared((int) (0.015 * CEILING));
+  }
+
+  private static void assertRareMatchesAreSpared(int batchSize) {
     Cluster cluster = new Cluster(3);
     Map<String, Integer> burst = Map.of("burst", (int) (0.5 * CEILING));
     List<Refusal> refusals = new ArrayList<>();
@@ -467,12 +480,47 @@ class AdmissionGateTest {
       }
       cluster.offerLoadForMs(100, List.of());
       // Each of the matches sends every 12 s.
-      Map<String, Integer> quiet = Map.of("quiet " + step % 120, 2);
+      Map<String, Integer> quiet = Map.of("quiet " + step % 120, batchSize);
       cluster.gates.get(step % 3).admit(quiet, cluster.nowMs).ifPresent(refusals::add);
     }
 
     assertThat(refusals).isEmpty();
     assertThat(0.5 * admittedBatchCount).isBetween(0.95 * 60, 60.0 + 6);
+  }
+
+  @Test
+  void sparesAQuietMatchWhileAnothersFlushFillsTheQueue() {
+    assertThat(collectRefusalsDuringFlushes(6)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/quiet-match-refused-during-flushes.md",
+      withExceptions = AssertionError.class)
+  void sparesASteadyMatchAboveATenthOfTheCapacityWhileAnothersFlushFillsTheQueue() {
+    assertThat(collectRefusalsDuringFlushes(50)).isEmpty();
+  }
+
+  /** Returns the refusals of a match that sends every 100 ms to a fleet of 4,000 messages/s. */
+  private static List<Refusal> collectRefusalsDuringFlushes(int steadyBatchSize) {
+    AdmissionGate gate = createGate("b0");
+    List<Refusal> refusals = new ArrayList<>();
+    double backlogCount = 0;
+    for (long nowMs = 50; nowMs < 30_000; nowMs += 50) {
+      backlogCount = Math.max(0, backlogCount - 200);
+      if (nowMs % 250 == 0) {
+        gate.createReport(PipelineReading.ofBacklog(backlogCount), 4, nowMs);
+      }
+      for (int index = 0; nowMs % 5000 == 0 && index < 7; index++) {
+        backlogCount += gate.admit(Map.of("flush", 800), nowMs).isEmpty() ? 800 : 0;
+      }
+      if (nowMs % 100 == 0) {
+        Optional<Refusal> refusal = gate.admit(Map.of("steady", steadyBatchSize), nowMs);
+        refusal.ifPresent(refusals::add);
+        backlogCount += refusal.isEmpty() ? steadyBatchSize : 0;
+      }
+    }
+    return refusals;
   }
 
   @Test

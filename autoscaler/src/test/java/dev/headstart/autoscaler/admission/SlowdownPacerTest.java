@@ -119,9 +119,6 @@ class SlowdownPacerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The latency that a flush causes counts as a slowdown",
-      withExceptions = AssertionError.class)
   void endsPacingAlthoughEachFlushRaisesTheLatency() {
     assertPacingEnds(5000, 50, /* isLarge= */ false, 600);
   }
@@ -149,6 +146,31 @@ class SlowdownPacerTest {
     }
 
     assertThat(lastRefusalMs).isLessThan(12_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.01, 0.02, 0.03})
+  void staysOnTimeWhileSavesAreFarSlowerThanTheFleet(double savedShare) {
+    offerLoad(30, 2);
+    offerLoad(8, 0.2);
+    offerLoad(250, savedShare);
+
+    offerLoad(120, savedShare);
+    assertThat(lateCount).isLessThan(savedCount / 10);
+    assertThat((double) savedCount).isGreaterThan(0.9 * 120_000 * savedShare);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/slow-disks-late-in-waves.md",
+      withExceptions = AssertionError.class)
+  void isAlwaysOnTimeWhileSavesAreFarSlowerThanTheFleet() {
+    offerLoad(30, 2);
+    offerLoad(8, 0.2);
+    offerLoad(250, 0.01);
+
+    offerLoad(120, 0.01);
+    assertThat(lateCount).isLessThan(savedCount / 100);
   }
 
   @Test
