@@ -199,10 +199,10 @@ public final class Autoscaler {
       forecaster.restoreBurst(nowMs);
     }
     holds.restoreHolds(state.idleMs(), state.coverHoldMs(), !state.warnings().isEmpty());
-    statistics.restoreOutcomes(state.signalOutcomes());
     if (state.resetId() != resetId) {
       resetLearnedValues(state.resetId());
     }
+    statistics.restoreOutcomes(state.signalOutcomes());
     wallClockMs = state.wallClockMs();
     LearnedValues learned = state.learned();
     if (learned != null) {
@@ -231,6 +231,7 @@ public final class Autoscaler {
   private void resetLearnedValues(long newResetId) {
     resetId = newResetId;
     ramp.restoreRamp(0);
+    statistics.clearDismissedHits();
     workerRates = new WorkerRateEstimator(headstart.autoscaler().workerRate().perSecond());
     delays = new DelayEstimator(headstart, LearnedValues.fromConfig(headstart));
     history = new TrafficHistory();

@@ -61,6 +61,47 @@ class AlertTest {
   }
 
   @Test
+  void dismissesBriefSignalsAgainAfterAReset() {
+    driver.sendWarningText(0.25, 2);
+    driver.runSeconds(20);
+    driver.runBurst();
+    driver.runSeconds(60);
+
+    driver.settings = new RuntimeSettings(null, List.of(), null, null, 1);
+    driver.sendWarningText(0.25, 2);
+
+    assertThat(driver.runSeconds(20)).isEqualTo(Phase.QUIET);
+    assertThat(driver.getState().signalOutcomes())
+        .extracting(SignalOutcome::hitCount)
+        .containsExactly(1L);
+
+    driver.runBurst();
+    driver.runSeconds(60);
+    driver.failOver();
+    assertThat(driver.getState().signalOutcomes())
+        .extracting(SignalOutcome::dismissedHitCount)
+        .containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, false, ALERT", "15, true, QUIET", "95, false, QUIET"})
+  void successorKeepsAGoalThatPrecedesTheTrafficOfItsMatch(
+      int ageSeconds, boolean disallowed, Phase expectedPhase) {
+    driver.sendEvent("m1", "kickoff");
+    driver.sendEvent("m2", "goal");
+    if (disallowed) {
+      driver.sendEvent("m2", "goal_disallowed");
+    }
+    driver.runSeconds(ageSeconds);
+    driver.failOver();
+    assertThat(driver.runSeconds(5)).isEqualTo(Phase.QUIET);
+
+    driver.secondMatchRate = 100;
+
+    assertThat(driver.runSeconds(2)).isEqualTo(expectedPhase);
+  }
+
+  @Test
   void endsATextAlertAfterTheConfiguredSilence() {
     AutoscalerDriver configured =
         new AutoscalerDriver(

@@ -39,6 +39,7 @@ final class AutoscalerDriver {
   Decision decision;
   double rate = 40_000;
   double combinedRate;
+  double secondMatchRate;
   double warningShare;
   List<String> warningWords = List.of("zork", "blip", "quux", "frob");
   boolean sendDigests = true;
@@ -138,6 +139,9 @@ final class AutoscalerDriver {
           ("w" + random.nextInt(200) + " w" + random.nextInt(200) + " " + word)
               .getBytes(StandardCharsets.UTF_8);
       sampler.offer("m1", text, 0, text.length, rate / 4 / LINES_PER_INTERVAL);
+    }
+    if (secondMatchRate > 0) {
+      sampler.offerUnsampled("m2", secondMatchRate / 4);
     }
     if (combinedRate > 0) {
       sampler.offerUnsampled(TrafficSampler.OVERFLOW_MATCH, combinedRate / 4);

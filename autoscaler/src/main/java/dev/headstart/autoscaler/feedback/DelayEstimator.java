@@ -108,6 +108,7 @@ public final class DelayEstimator {
       if (worker.state() == PoolState.HOT || worker.state() == PoolState.WARM) {
         interruptionMsByWorker.remove(worker.id());
       } else if (worker.stateSinceMs() > firstDecisionMs
+          && !worker.reappeared()
           && !interruptionMsByWorker.containsKey(worker.id())) {
         stillPending.put(worker.id(), worker);
       } else {

@@ -27,6 +27,13 @@ public final class SignalStatistics {
         .anyMatch(outcome -> 100 * outcome.dismissedHitCount() > outcome.hitCount());
   }
 
+  public void clearDismissedHits() {
+    outcomes.replaceAll(
+        (signal, outcome) ->
+            new SignalOutcome(
+                signal, outcome.hitCount(), 0, outcome.falseAlarmCount(), outcome.totalLeadMs()));
+  }
+
   public void recordFalseAlarm(SignalKind signal) {
     addOutcome(new SignalOutcome(signal, 0, 0, 1, 0));
   }

@@ -168,7 +168,8 @@ public final class Forecaster {
   }
 
   /**
-   * Records an event that another controller handled {@code ageMs} ago. It opens no warning.
+   * Records an event that another controller handled {@code ageMs} ago. It opens only a warning
+   * that was not saved because its match had no traffic yet.
    *
    * @param saved that controller's warnings, which show the matches to which it routed the event
    */
@@ -177,7 +178,8 @@ public final class Forecaster {
     router.recordEvent(event, matches.keySet());
     if (ageMs <= MatchEvent.MAX_CANCELLATION_DELAY_MS) {
       String compactMatch = Warning.compactIdentifier(event.match());
-      Set<MatchForecaster> targets = new HashSet<>(Set.of(getMatch(event.match(), nowMs)));
+      MatchForecaster named = getMatch(event.match(), nowMs);
+      Set<MatchForecaster> targets = new HashSet<>(Set.of(named));
       saved.forEach(
           (match, warnings) -> {
             if (warnings.stream()
@@ -186,6 +188,11 @@ public final class Forecaster {
               targets.add(getMatch(match, nowMs));
             }
           });
+      if (!saved.containsKey(event.match()) && named.getAlert().isWithinLifetime(ageMs)) {
+        named.getAlert().setMuted(!named.hasHadTraffic());
+        named.getAlert().addEvent(event, nowMs - ageMs);
+        targets.remove(named);
+      }
       targets.forEach(target -> target.getAlert().restoreEvent(event, nowMs - ageMs));
     }
   }

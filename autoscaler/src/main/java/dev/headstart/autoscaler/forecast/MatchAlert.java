@@ -87,6 +87,10 @@ final class MatchAlert {
     }
   }
 
+  boolean isWithinLifetime(long warningAgeMs) {
+    return warningAgeMs <= lifetimeMs;
+  }
+
   void clearEvents() {
     history = new EventHistory();
     warnings.removeIf(OpenWarning::isEvent);

@@ -11,9 +11,20 @@ import java.util.List;
  * @param tier name of the warm tier that the worker is in, enters or resumes from; an empty or
  *     unknown name means the first tier
  * @param machineId the failure domain: workers with the same value can be lost together
+ * @param reappeared whether it may have entered {@code state} before {@code stateSinceMs}, while it
+ *     was omitted
  */
 public record PoolWorker(
-    String id, PoolState state, long stateSinceMs, String tier, String machineId) {
+    String id,
+    PoolState state,
+    long stateSinceMs,
+    String tier,
+    String machineId,
+    boolean reappeared) {
+  public PoolWorker(String id, PoolState state, long stateSinceMs, String tier, String machineId) {
+    this(id, state, stateSinceMs, tier, machineId, false);
+  }
+
   /** Creates a worker of the first tier that has a machine to itself. */
   public PoolWorker(String id, PoolState state, long stateSinceMs) {
     this(id, state, stateSinceMs, "", id);

@@ -85,10 +85,13 @@ final class SettingsParser {
               + machines
               + "; run calibrate with the cluster's --config");
     }
-    // Calibration never disables an operator's own event name.
+    // Calibration removes only standard names, and only from warning_events.
     SignalsConfig own = configured.signals();
     SignalsConfig signals = calibrated.signals();
-    requireNames("warning_events", own.warningEvents(), signals.warningEvents());
+    List<String> ownWarnings = new ArrayList<>(own.warningEvents());
+    ownWarnings.removeAll(
+        Stream.of(MatchEventType.values()).map(MatchEventType::getWireName).toList());
+    requireNames("warning_events", ownWarnings, signals.warningEvents());
     requireNames("cancel_events", own.cancelEvents().keySet(), signals.cancelEvents().keySet());
     requireNames("ignored_events", own.ignoredEvents(), signals.ignoredEvents());
     return CalibrationFormat.encodeCalibration(calibrated, config);
@@ -98,8 +101,6 @@ final class SettingsParser {
       String setting, Collection<String> configuredNames, Collection<String> calibratedNames) {
     List<String> droppedNames = new ArrayList<>(configuredNames);
     droppedNames.removeAll(calibratedNames);
-    droppedNames.removeAll(
-        Stream.of(MatchEventType.values()).map(MatchEventType::getWireName).toList());
     if (!droppedNames.isEmpty()) {
       throw new ApiException(
           400,

@@ -94,7 +94,7 @@ class ControlServiceTest {
             .with("node.data_directory", directory.toString())
             .with("admission.ceiling", "10k/s")
             .with("autoscaler.signals.warning_events", "[goal, wicket, try]")
-            .with("autoscaler.signals.ignored_events", "[lineout]")
+            .with("autoscaler.signals.ignored_events", "[lineout, second_half]")
             .with("admission.refuse_over_capacity", "false")
             .with("limits.max_identifier_size", "280B")
             .with("storage.min_free_disk", "0B");
@@ -320,7 +320,7 @@ class ControlServiceTest {
         "PUT",
         "/v1/settings/calibration",
         "{\"autoscaler\": \"signals: {warning_events: [try]}\"}",
-        "ignored_events lacks [lineout]");
+        "ignored_events lacks [lineout, second_half]");
     assertRejected(
         "PUT", "/v1/settings/pin", "{\"workers\": 1.5, \"duration\": \"1h\"}", "whole number");
     assertRejected(
@@ -630,7 +630,8 @@ class ControlServiceTest {
   private void applyCalibration(String setting) throws Exception {
     String section =
         setting
-            + "\nsignals: {warning_events: [goal, wicket, try, corner], ignored_events: [lineout]}";
+            + "\nsignals: {warning_events: [goal, wicket, try, corner], "
+            + "ignored_events: [lineout, second_half]}";
     String body = Json.MAPPER.writeValueAsString(Map.of("autoscaler", section));
     parseResponse(sendRequest("PUT", "/v1/settings/calibration", body));
   }

@@ -24,7 +24,8 @@ public final class PauseDetector {
   private long settledAtMs = Long.MIN_VALUE;
 
   public PauseDetector(StorageConfig config, LongSupplier monotonicMs, LongSupplier wallClockMs) {
-    maxGapMs = Math.max(MIN_PAUSE_MS, config.minStateRetention().toMillis() / 2);
+    // The record of an append outlasts a retry that has passed its check by only an eighth.
+    maxGapMs = Math.max(MIN_PAUSE_MS, config.minStateRetention().toMillis() / 8);
     this.monotonicMs = monotonicMs;
     this.wallClockMs = wallClockMs;
     previousMonotonicMs = monotonicMs.getAsLong();

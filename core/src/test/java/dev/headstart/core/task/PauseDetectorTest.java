@@ -16,7 +16,7 @@ class PauseDetectorTest {
   @Test
   void longPauseTaintsEarlierTimesAndTheNextSeconds() {
     long beforeMs = pauses.markTime();
-    monotonicMs += RETENTION_MS / 4;
+    monotonicMs += RETENTION_MS / 8;
     assertThat(pauses.hasPausedSince(beforeMs)).isFalse();
 
     monotonicMs += RETENTION_MS;
@@ -24,6 +24,12 @@ class PauseDetectorTest {
     monotonicMs += 3000;
     assertThat(pauses.hasPausedSince(pauses.markTime())).isFalse();
     assertThat(pauses.hasPausedSince(beforeMs)).isTrue();
+  }
+
+  @Test
+  void pauseBeyondTheMarginOfARetryCounts() {
+    monotonicMs += RETENTION_MS / 8 + 1;
+    assertThat(pauses.hasPausedSince(pauses.markTime())).isTrue();
   }
 
   @Test

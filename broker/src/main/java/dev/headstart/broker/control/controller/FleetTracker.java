@@ -111,11 +111,22 @@ final class FleetTracker {
     PoolWorker previous = previousWorkers.get(workerId);
     if (previous == null || previous.state() != state) {
       return new PoolWorker(
-          workerId, state, nowMs, state == PoolState.HOT ? "" : intent.tier(), machineId);
+          workerId,
+          state,
+          nowMs,
+          state == PoolState.HOT ? "" : intent.tier(),
+          machineId,
+          previousUnusableSinceMs.containsKey(workerId));
     }
     return previous.machineId().equals(machineId)
         ? previous
-        : new PoolWorker(workerId, state, previous.stateSinceMs(), previous.tier(), machineId);
+        : new PoolWorker(
+            workerId,
+            state,
+            previous.stateSinceMs(),
+            previous.tier(),
+            machineId,
+            previous.reappeared());
   }
 
   /** The planner sees a committed action as begun, whether or not the agent has received it. */
