@@ -14,6 +14,12 @@ Transitions that began before the election were ignored, but a worker whose agen
 
 `FleetTracker` marks a worker that was in the fleet before its agent reported it, and `DelayEstimator` takes no sample from that transition.
 
+Transitions are also ignored until the first decision, not only until the election.
+
+## Attempts that failed
+
+The mark alone passed its test, but not the tester's case: there, the agent had reported, and the log was applied just before the election.
+
 ## Test
 
 `LearnedDelayTest`.

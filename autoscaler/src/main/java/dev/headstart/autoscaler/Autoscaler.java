@@ -37,6 +37,8 @@ public final class Autoscaler {
   private static final long ALERT_SAVE_INTERVAL_MS = 2000;
   private static final long QUIET_SAVE_INTERVAL_MS = 30_000;
 
+  private static final long NO_DECISION = Long.MAX_VALUE;
+
   private final HeadstartConfig headstart;
   private final List<WarmTier> tiers;
   private final AutoscalerState initialState;
@@ -83,7 +85,7 @@ public final class Autoscaler {
     if (!started) {
       adoptState(initialState, List.of(), nowMs);
     }
-    if (nowMs - lastDecisionMs > MAX_DECISION_GAP_MS) {
+    if (firstDecisionMs == NO_DECISION || nowMs - lastDecisionMs > MAX_DECISION_GAP_MS) {
       firstDecisionMs = nowMs;
     }
     boolean reset = observation.settings().resetId() != resetId;
@@ -178,7 +180,7 @@ public final class Autoscaler {
    */
   public void adoptState(AutoscalerState state, List<PastEvent> handledEvents, long nowMs) {
     started = true;
-    firstDecisionMs = nowMs;
+    firstDecisionMs = NO_DECISION;
     lastDecisionMs = nowMs;
     lastSaveMs = nowMs;
     forecaster.clearEvents();
