@@ -4,16 +4,21 @@ import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "credentials",
@@ -24,6 +29,8 @@ import picocli.CommandLine.Option;
     })
 public final class CredentialsCommand implements Callable<Integer> {
   private static final List<String> LOOPBACK_HOSTS = List.of("localhost", "127.0.0.1");
+
+  @Spec @Nullable CommandSpec spec;
 
   @Mixin ConfigOptions configOptions = new ConfigOptions();
 
@@ -77,6 +84,15 @@ public final class CredentialsCommand implements Callable<Integer> {
           authority/                    keep offline; it signs certificates for new brokers
         """,
         outputDirectory);
+    PrintWriter errors = Objects.requireNonNull(spec).commandLine().getErr();
+    generator
+        .findEarlierAuthorityExpiry()
+        .ifPresent(
+            expiry ->
+                errors.println(
+                    "The authority is valid only until "
+                        + expiry
+                        + ", after which clients may reject this certificate. Replace the authority (docs/security.md)."));
     return ExitCode.OK;
   }
 }

@@ -13,10 +13,12 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -48,14 +50,19 @@ public final class CredentialsGenerator {
     if (Files.notExists(file)) {
       return List.of();
     }
-    X509Certificate certificate =
-        (X509Certificate)
-            CertificateFactory.getInstance("X.509")
-                .generateCertificate(new ByteArrayInputStream(UserFiles.readBytes(file)));
-    return Stream.ofNullable(certificate.getSubjectAlternativeNames())
+    return Stream.ofNullable(readCertificate(file).getSubjectAlternativeNames())
         .flatMap(Collection::stream)
         .map(name -> String.valueOf(name.get(1)))
         .toList();
+  }
+
+  /** Returns the authority's expiry, if it precedes that of the broker certificate. */
+  Optional<Instant> findEarlierAuthorityExpiry() throws GeneralSecurityException {
+    Path authorityFile = getCredentials("authority").getAuthorityCertificate();
+    Instant brokerExpiry =
+        readCertificate(getCredentials("broker").getBrokerCertificate()).getNotAfter().toInstant();
+    return Optional.of(readCertificate(authorityFile).getNotAfter().toInstant())
+        .filter(brokerExpiry::isAfter);
   }
 
   /**
@@ -97,6 +104,12 @@ public final class CredentialsGenerator {
         brokerFile,
         token + matches.stream().map(match -> match + "\n").collect(Collectors.joining()));
     return brokerFile;
+  }
+
+  private static X509Certificate readCertificate(Path file) throws GeneralSecurityException {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(UserFiles.readBytes(file)));
   }
 
   private static String generateToken() {
