@@ -93,14 +93,18 @@ public final class BrokersCommand {
   @Command(name = "remove", description = "Drains a broker, running or lost, and removes it.")
   void removeBroker(@Parameters(paramLabel = "ID") int id, @Mixin AdminClient admin)
       throws IOException, InterruptedException {
-    if (!hasEnoughOtherBrokers(admin.getLayout(), id)) {
-      throw new InvalidInputException(
-          "removing broker "
-              + id
-              + " would leave running brokers on fewer than 3 machines; use 'headstart brokers replace'");
+    ClusterLayout initialLayout = admin.getLayout();
+    // A repeated command finds no broker to drain, and the DELETE tells it from an unknown id.
+    if (initialLayout.findBroker(id).isPresent()) {
+      if (!hasEnoughOtherBrokers(initialLayout, id)) {
+        throw new InvalidInputException(
+            "removing broker "
+                + id
+                + " would leave running brokers on fewer than 3 machines; first start the unreachable ones, or add one on another machine");
+      }
+      admin.sendCommand("POST", "brokers/" + id + "/drain", null);
+      admin.waitUntilDone(layout -> layout.getGroupsOn(id).stream().map(GroupView::name).toList());
     }
-    admin.sendCommand("POST", "brokers/" + id + "/drain", null);
-    admin.waitUntilDone(layout -> layout.getGroupsOn(id).stream().map(GroupView::name).toList());
     admin.sendCommand("DELETE", "brokers/" + id, null);
     System.out.println(
         "Broker " + id + " is removed. Stop it, and delete it from cluster.brokers.");
@@ -112,7 +116,10 @@ public final class BrokersCommand {
       @Mixin NewBroker broker,
       @Mixin AdminClient admin)
       throws IOException, InterruptedException {
-    if (oldId == broker.id || admin.getLayout().findBroker(oldId).isEmpty()) {
+    ClusterLayout layout = admin.getLayout();
+    // A repeated command finds only the new broker.
+    if (oldId == broker.id
+        || (layout.findBroker(oldId).isEmpty() && layout.findBroker(broker.id).isEmpty())) {
       throw new InvalidInputException(
           "OLD_ID must be a broker of the cluster other than --id, found " + oldId);
     }

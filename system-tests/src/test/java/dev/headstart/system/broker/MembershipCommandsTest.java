@@ -29,14 +29,14 @@ class MembershipCommandsTest {
           BrokerFault.MOVE_SHARD, rig.replayWithFault(BrokerFault.MOVE_SHARD));
 
       assertThat(runCommand(0, "brokers remove 3")).contains("Broker 3 is removed");
+      assertThat(runCommand(0, "brokers remove 3")).contains("Broker 3 is removed");
+      assertThat(runCommand(2, "brokers remove 9")).contains("no broker 9");
       assertThat(runCommand(2, "brokers remove 0")).contains("fewer than 3 machines");
       assertThat(runCommand(0, "brokers drain 0")).contains("leads nothing");
-      assertThat(
-              runCommand(
-                  0,
-                  "brokers replace 0 --id 3 --host 127.0.0.1 --port "
-                      + cluster.getUrl(3).getPort()))
-          .contains("Broker 0 is removed");
+      String newBroker = " --id 3 --host 127.0.0.1 --port " + cluster.getUrl(3).getPort();
+      assertThat(runCommand(2, "brokers replace 9" + newBroker)).contains("OLD_ID");
+      assertThat(runCommand(0, "brokers replace 0" + newBroker)).contains("Broker 0 is removed");
+      assertThat(runCommand(0, "brokers replace 0" + newBroker)).contains("Broker 0 is removed");
       cluster.getBroker(0).kill();
       awaitCaughtUp(rig, 3);
       assertThat(runCommand(0, "shards move 0 --to 3")).contains("Broker 3 leads shard-0");
