@@ -23,6 +23,8 @@
         <include>docs/**</include>
         <include>examples/**</include>
         <include>journal/**</include>
+        <include>scorer/training/**</include>
+        <include>system-tests/scenarios/**</include>
       </includes>
       <excludes>
         <exclude>**/__pycache__/**</exclude>
