@@ -317,10 +317,15 @@ final class ObservationGaps {
     return second == recoveryS + 1 ? gap : gap.moveEnd(second * 1000L - deadlineMs);
   }
 
-  /** In a long gap, a producer whose buffer is full drops its newest messages too. */
+  /**
+   * In a long gap, a producer whose buffer is full drops its newest messages too. The wait behind a
+   * rate drop can last into the second of the recovery, where its backlog hides it.
+   */
   private Gap extendToRecovery(Gap gap) {
     long recoveryMs = Math.floorDiv(gap.endMs + deadlineMs + 999, 1000) * 1000;
-    return gap.endMs - gap.startMs < deadlineMs ? gap : gap.moveEnd(recoveryMs);
+    return gap.endMs - gap.startMs >= deadlineMs || gap.cause.equals(RATE_DROP)
+        ? gap.moveEnd(recoveryMs)
+        : gap;
   }
 
   private static boolean isLiveAround(NavigableMap<Integer, Long> receipts, Gap gap) {

@@ -23,6 +23,9 @@ final class RangeCost {
   /** An agent terminates a running worker that has had no broker for this long. */
   private static final int ASSIGNMENT_TIMEOUT_S = 120;
 
+  /** A new cluster's first sample comes sooner after its first controller. */
+  private static final int MAX_STARTUP_S = 30;
+
   /** The figures at the end of one second. */
   private record Reading(
       CostStatus total,
@@ -57,6 +60,12 @@ final class RangeCost {
             sample.tiers(),
             sample.coldStarts(),
             sample.load().capacity()));
+  }
+
+  /** Returns whether the cluster had run for longer than its startup. It needs a sample. */
+  boolean hasCostBeforeFirstSample() {
+    Reading first = readingsBySecond.firstEntry().getValue();
+    return first.total.coreSeconds() > pricePools(first, MAX_STARTUP_S).coreSeconds();
   }
 
   /** Returns whether a sample shows the pools before the range. */

@@ -277,8 +277,9 @@ public final class RangeReport {
         .sorted(Comparator.comparingLong(Report.Decision::timeMs))
         .forEach(report::addDecision);
     report.setParameter("unrecorded_s", durationS - gaps.countAvailableSeconds(durationS));
-    // The time before a new cluster is no outage.
-    boolean isNewCluster = table.firstSecond == 0 && firstPosition == 0;
+    // The time before a new cluster is no outage. Releases before 0.3 ran without a history.
+    boolean isNewCluster =
+        table.firstSecond == 0 && firstPosition == 0 && !cost.hasCostBeforeFirstSample();
     addGaps(
         isNewCluster ? gaps.findFirstAvailableSecond(-MARGIN_S) : -MARGIN_S,
         Math.max(durationS, finalEndS));

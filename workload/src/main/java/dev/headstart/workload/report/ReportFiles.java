@@ -35,6 +35,10 @@ public final class ReportFiles {
               + "; its HTML page is written beside it");
     }
     OutputFiles.prepareOutput(jsonFile, OutputFiles.Kind.REPORT, inputs);
+    // The page is built by reading the JSON file back.
+    if (Files.exists(jsonFile) && !Files.isRegularFile(jsonFile)) {
+      throw new InvalidInputException("the report must be a regular file, found " + jsonFile);
+    }
     OutputFiles.prepareOutput(resolvePageFile(jsonFile), OutputFiles.Kind.REPORT_PAGE, inputs);
   }
 

@@ -322,6 +322,27 @@ class RangeReportTest implements HistorySource {
   }
 
   @Test
+  void cannotJudgeTheTimeOfAReleaseWithoutHistory() throws IOException {
+    for (int second = 30; second < DURATION_S; second++) {
+      addSample(second, CostStatus.of(0, 0, 0, 24 * (3600 + second)), 0);
+    }
+
+    assertThat(buildReport().listFailedWindows())
+        .extracting(ContractWindow::kind, ContractWindow::startS, ContractWindow::endS)
+        .containsExactly(tuple(ContractWindow.OUTAGE, 0, 30));
+  }
+
+  @Test
+  void refusesAPipeAsTheReportFile(@TempDir Path directory) throws Exception {
+    Path pipe = directory.resolve("report.json");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+    assertThatThrownBy(() -> ReportFiles.prepareOutput(pipe, List.of()))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("regular file");
+  }
+
+  @Test
   void statementOfASparedMatchOmitsTheFailedOverloadOfAnother() throws IOException {
     addSeconds(second -> true, second -> 1000);
     addRefusal(30, Refusal.Reason.CAPACITY, 20_000, 0);
@@ -506,7 +527,7 @@ class RangeReportTest implements HistorySource {
   }
 
   @ParameterizedTest
-  @CsvSource({"300, 2, true", "300, 8, false", "0, 8, true"})
+  @CsvSource({"300, 2, true", "700, 3, false", "300, 8, false", "0, 8, true"})
   void cannotJudgeAMatchWhoseRateDropsBeyondTheDeadlineWhenABrokerFails(
       int producerRate, int waitS, boolean expectedHeld) throws IOException {
     addWaitingProducer(producerRate, waitS);
