@@ -1,6 +1,7 @@
 package dev.headstart.broker.control;
 
 import dev.headstart.autoscaler.RuntimeSettings;
+import dev.headstart.broker.control.controller.CalibrationFormat;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.http.AccessRole;
 import dev.headstart.broker.http.ApiRequest;
@@ -172,7 +173,7 @@ final class SettingsRoutes {
                             formatTime(fixture.endMs()),
                             fixture.expectedPeak() > 0 ? fixture.expectedPeak() : null))
                 .toList(),
-            settings.calibration()));
+            CalibrationFormat.omitMachineValues(settings.calibration())));
   }
 
   private static String formatTime(long timeMs) {

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one response, complete or streamed. Confined to the connection's event loop. */
@@ -29,6 +30,10 @@ final class ResponseWriter {
   private static final int SLICE_BYTES = 64 << 10;
 
   private static final long WRITE_RETRY_INTERVAL_MS = 200;
+
+  /** The routes that an EventSource can read. A 503 can precede the routing of a request. */
+  private static final Pattern EVENT_STREAM_TARGET =
+      Pattern.compile("/v1/(scores|matches/[^/?]+/series)");
 
   private final Channel channel;
   private final HttpRequest request;
@@ -69,6 +74,7 @@ final class ResponseWriter {
   void writeResponse(ApiResponse response) {
     if (response.getStatus() == 503
         && request.method().equals(HttpMethod.GET)
+        && EVENT_STREAM_TARGET.matcher(request.uri()).lookingAt()
         && ApiRequest.isAccepted(request.headers(), "Accept", ApiResponse.EVENT_STREAM)) {
       writeResponse(response.toEndedEventStream());
       return;

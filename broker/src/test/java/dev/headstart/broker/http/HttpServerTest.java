@@ -129,6 +129,8 @@ class HttpServerTest {
   void reportsFailedReadinessChecks() throws Exception {
     assertThat(server.sendGet("/healthz").statusCode()).isEqualTo(200);
     assertThat(server.sendGet("/readyz").body()).contains("503", "replicas");
+    assertThat(server.sendGet("/readyz", "Accept", "text/event-stream").statusCode())
+        .isEqualTo(503);
     ready.set(true);
     assertThat(server.sendGet("/readyz").statusCode()).isEqualTo(200);
   }

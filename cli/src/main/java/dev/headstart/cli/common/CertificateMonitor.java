@@ -1,12 +1,11 @@
 package dev.headstart.cli.common;
 
+import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.security.Credentials;
-import java.io.IOException;
-import java.io.InputStream;
+import dev.headstart.core.security.KeyPairFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
+import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,20 +38,24 @@ final class CertificateMonitor {
         .filter(Files::exists)
         .flatMap(
             file ->
-                findProblem(file, now)
-                    .map(problem -> "The certificate " + file + " " + problem)
-                    .stream())
+                findProblems(file, now).map(problem -> "The certificate " + file + " " + problem))
         .toList();
   }
 
-  private static Optional<String> findProblem(Path file, Instant now) {
-    X509Certificate certificate;
-    try (InputStream input = Files.newInputStream(file)) {
-      certificate =
-          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-    } catch (IOException | CertificateException e) {
-      return Optional.of("cannot be read: " + e);
+  private static Stream<String> findProblems(Path file, Instant now) {
+    try {
+      return Stream.of(KeyPairFiles.readCertificates(file))
+          .flatMap(
+              certificate ->
+                  findProblem(certificate, now).stream()
+                      .map(
+                          problem -> "(" + certificate.getSubjectX500Principal() + ") " + problem));
+    } catch (InvalidInputException | GeneralSecurityException e) {
+      return Stream.of("cannot be read: " + e);
     }
+  }
+
+  private static Optional<String> findProblem(X509Certificate certificate, Instant now) {
     Instant start = certificate.getNotBefore().toInstant();
     Instant end = certificate.getNotAfter().toInstant();
     if (now.isBefore(start)) {

@@ -7,6 +7,7 @@ import dev.headstart.cli.credentials.CredentialsGenerator;
 import dev.headstart.core.security.Credentials;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -71,6 +72,20 @@ class NodeLoggingTest {
     assertThat(listProblems(broker, 6 * 365))
         .hasSize(3)
         .allMatch(line -> line.contains("has expired"));
+  }
+
+  @Test
+  void checksEveryCertificateOfAChain(@TempDir Path directory) throws Exception {
+    CredentialsGenerator generator = new CredentialsGenerator(directory);
+    generator.generateCredentials(List.of("localhost"));
+    Credentials broker = generator.getCredentials("broker");
+    Files.writeString(
+        broker.getHttpsCertificate(),
+        Files.readString(broker.getAgentCertificate())
+            + Files.readString(broker.getBrokerCertificate()));
+
+    assertThat(listProblems(broker, 2 * 365 - 10))
+        .anyMatch(line -> line.contains("https.pem") && line.contains("expires at"));
   }
 
   private static List<String> listProblems(Credentials credentials, int daysFromNow) {

@@ -4,6 +4,7 @@ import static dev.headstart.core.config.ConfigChecks.require;
 
 import dev.headstart.core.InvalidInputException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -35,13 +36,22 @@ public record ClusterConfig(
         "brokers",
         "must have distinct ids");
     require(
-        brokers.stream().map(b -> b.host() + ":" + b.port()).distinct().count() == brokers.size(),
+        listAddresses(brokers).size() == Set.copyOf(listAddresses(brokers)).size(),
         "brokers",
-        "must have distinct addresses");
+        "must have distinct addresses; each also listens on its port + 20 and port + 40");
     require(
         shards >= 1 && shards <= MAX_SHARDS,
         "shards",
         "must be between 1 and " + MAX_SHARDS + ", found " + shards);
+  }
+
+  private static List<String> listAddresses(List<BrokerAddress> brokers) {
+    return brokers.stream()
+        .flatMap(
+            broker ->
+                IntStream.of(broker.port(), broker.getInternalPort(), broker.getRaftPort())
+                    .mapToObj(port -> broker.host() + ":" + port))
+        .toList();
   }
 
   /** Returns brokers 0 to {@code count - 1} on consecutive loopback ports. */

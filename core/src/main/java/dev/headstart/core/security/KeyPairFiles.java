@@ -63,7 +63,9 @@ public record KeyPairFiles(PrivateKey key, X509Certificate[] chain) {
     }
   }
 
-  static X509Certificate[] readCertificates(Path certificateFile) throws GeneralSecurityException {
+  /** Returns every certificate of a PEM file, and at least one. */
+  public static X509Certificate[] readCertificates(Path certificateFile)
+      throws GeneralSecurityException {
     X509Certificate[] chain =
         CertificateFactory.getInstance("X.509")
             .generateCertificates(

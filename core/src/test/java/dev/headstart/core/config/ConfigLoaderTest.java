@@ -135,6 +135,7 @@ class ConfigLoaderTest {
     "admission.ceiling, 600.000/s, is ambiguous",
     "autoscaler.max_warm_workers, 1.000, is ambiguous",
     "storage.retention, 1M, minutes or months",
+    "storage.retention, 1.5M, minutes or months",
     "storage.retention, '', has no value",
     "node.data_directory, ~/data, not expanded",
     "node.data_directory, $HOME/data, not expanded"
@@ -142,6 +143,17 @@ class ConfigLoaderTest {
   void rejectsValueThatWouldBeMisread(String key, String value, String expectedMessage) {
     assertThatThrownBy(() -> HeadstartConfig.DEFAULTS.with(key, value))
         .hasMessageContainingAll(key, expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7400, 7420, 7440})
+  void rejectsBrokersThatShareAPortOfOneHost(int port) {
+    String brokers =
+        "[{id: 0, host: a, port: 7400}, {id: 1, host: b, port: 7420}, {id: 2, host: a, port: %d}]";
+
+    assertThatThrownBy(
+            () -> HeadstartConfig.DEFAULTS.with("cluster.brokers", brokers.formatted(port)))
+        .hasMessageContaining("distinct addresses");
   }
 
   @ParameterizedTest

@@ -70,7 +70,9 @@ class SettingsCommandsTest {
         Files.writeString(directory.resolve("foreign.yaml"), "autoscaler: {worker_rate: 7/s}");
 
     assertThat(runSettings(2, "calibration", foreign.toString())).contains("--config");
-    assertThat(runSettings(0, "calibration", file.toString())).contains("min_workers: 2");
+    assertThat(runSettings(0, "calibration", file.toString()))
+        .contains("min_workers: 2")
+        .doesNotContain("max_workers", "worker_rate", "cold_start");
     cluster.waitForStatus("two workers are hot", status -> status.workers().hot() == 2);
     assertThat(runSettings(0, "reset", "calibration")).contains("calibration none");
     cluster.waitForStatus("one worker is hot", status -> status.workers().hot() == 1);

@@ -14,6 +14,7 @@ import dev.headstart.client.Role;
 import dev.headstart.client.ScoreConsumer;
 import dev.headstart.client.Subscription;
 import dev.headstart.core.Json;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.io.FileTrees;
 import dev.headstart.core.security.Credentials;
@@ -187,6 +188,18 @@ class HelmChartTest {
                     "--set=image=headstart,config.autoscaler.max_workers=19," + nullKey + "=null")
                 .requireOutput())
         .contains("--set=agent.slots=19");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"config.autoscaler", "config.autoscaler.max_workers"})
+  void passesTheDefaultSlotsIfTheAutoscalerSectionIsEmpty(String nullKey) throws Exception {
+    String chart = Path.of("../deploy/helm/headstart").toAbsolutePath().toString();
+
+    assertThat(
+            controlPlane
+                .runClient("helm", "template", chart, "--set=image=headstart," + nullKey + "=null")
+                .requireOutput())
+        .contains("--set=agent.slots=" + HeadstartConfig.DEFAULTS.autoscaler().maxWorkers());
   }
 
   @Test

@@ -31,6 +31,14 @@ public final class CalibrationFormat {
             configured.resume().toMillis());
   }
 
+  /** Returns a stored text without the machine values, which the configuration file overrides. */
+  public static @Nullable String omitMachineValues(@Nullable String text) {
+    return text != null && text.startsWith(VERSION_2_HEADER)
+        ? text.replaceAll(
+            "(?md)^(worker_rate|max_workers|max_warm_workers|cold_start|resume): .*\n", "")
+        : text;
+  }
+
   /** Returns the defaults with the machine values of {@code configured}. */
   public static AutoscalerConfig createBase(AutoscalerConfig configured) {
     return ConfigLoader.parseYaml(formatMachineValues(configured), AutoscalerConfig.DEFAULTS);
