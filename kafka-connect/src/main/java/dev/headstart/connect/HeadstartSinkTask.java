@@ -54,6 +54,12 @@ public final class HeadstartSinkTask extends SinkTask {
   /** Shared equally beyond {@link #MAX_HEAP_BYTES}, so that refused partitions stop no other. */
   private static final long RESERVE_HEAP_BYTES = 12 << 20;
 
+  /**
+   * The reserve ends once this many partitions hold records, because Kafka's consumer also keeps a
+   * fetch of about 1 MiB for each paused one.
+   */
+  private static final int MAX_RESERVE_PARTITION_COUNT = 128;
+
   private record Assignment(
       PartitionBuffer buffer,
       CommitWatermark watermark,
@@ -184,8 +190,12 @@ public final class HeadstartSinkTask extends SinkTask {
               : Long.MAX_VALUE);
     }
     long heapBytes = sumHeapBytes();
+    boolean hasReserve =
+        assignments.values().stream().filter(assignment -> !assignment.buffer().isEmpty()).count()
+            < MAX_RESERVE_PARTITION_COUNT;
     assignments.forEach(
-        (partition, assignment) -> controlConsumer(partition, assignment.buffer(), heapBytes));
+        (partition, assignment) ->
+            controlConsumer(partition, assignment.buffer(), heapBytes, hasReserve));
     if (System.nanoTime() - lastCommitNs >= COMMIT_INTERVAL_NS) {
       lastCommitNs = System.nanoTime();
       context.requestCommit();
@@ -341,11 +351,12 @@ public final class HeadstartSinkTask extends SinkTask {
 
   /** Half of the heap limit is shared equally, so that a burst leaves other partitions room. */
   private void controlConsumer(
-      TopicPartition partition, PartitionBuffer buffer, long taskHeapBytes) {
+      TopicPartition partition, PartitionBuffer buffer, long taskHeapBytes, boolean hasReserve) {
     boolean exceedsShare =
         taskHeapBytes >= MAX_HEAP_BYTES / 2
             && buffer.getHeapBytes() >= MAX_HEAP_BYTES / 2 / assignments.size();
-    boolean lacksMemory = exceedsShare || (taskHeapBytes >= MAX_HEAP_BYTES && !buffer.isEmpty());
+    boolean mayUseReserve = hasReserve && buffer.isEmpty();
+    boolean lacksMemory = exceedsShare || (taskHeapBytes >= MAX_HEAP_BYTES && !mayUseReserve);
     buffer.pollSeekOffset().ifPresent(offset -> context.offset(partition, offset));
     if (buffer.needsPause() || (lacksMemory && !buffer.needsRecordsForRebuild())) {
       if (pausedPartitions.add(partition)) {

@@ -51,12 +51,17 @@ record ScoreReader(
     try {
       connection.retryCall(client -> followShard(client, shard, position, repair));
     } catch (RequestRejectedException e) {
-      if (e.getStatus() != 409) {
+      if (e.getStatus() == 410) {
+        throw new ConnectException(
+            "%s; stop the connector, reset the offset of {\"shard\": %d}, and set %s=earliest"
+                .formatted(e.getMessage(), shard, HeadstartSourceConnector.START_POSITION),
+            e);
+      } else if (e.getStatus() != 409) {
         throw e;
       }
       throw new ConnectException(
-          "%s; stop the connector, and set the offset of {\"shard\": %d} to {\"%s\": OFFSET}"
-              .formatted(e.getDetail(), shard, NEXT_OFFSET),
+          "%s; stop the connector, and set the offset of {\"shard\": %d} to {\"%s\": OFFSET, \"%s\": TIME}, given that position as SHARD:OFFSET@TIME"
+              .formatted(e.getDetail(), shard, NEXT_OFFSET, RECEIVED_MS),
           e);
     }
   }

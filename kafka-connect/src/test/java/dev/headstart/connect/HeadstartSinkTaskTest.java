@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The task has no dead-letter topic, unless a test adds one. */
 @Timeout(60)
@@ -321,6 +322,40 @@ class HeadstartSinkTaskTest {
     waitForCommit(QUIET);
 
     assertThat(harness.savedLines).isEqualTo(createMessages(0, 1000));
+  }
+
+  /** Kafka's consumer keeps a fetch for each paused partition that it has read. */
+  @Test
+  void readsALimitedNumberOfPartitionsDuringAnOutage() throws InterruptedException {
+    harness.interceptor = (path, body) -> UNAVAILABLE;
+    appendBacklogs(200);
+    harness.startTask();
+
+    harness.pollUntil(() -> harness.pausedPartitions.size() == 200);
+
+    assertThat(harness.positions.values().stream().filter(position -> position > 0).count())
+        .isLessThanOrEqualTo(128);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the task cannot tell a quiet partition from a backlog without fetching it",
+      withExceptions = AssertionError.class)
+  void keepsReadingAQuietPartitionBesideOver128Backlogs() throws InterruptedException {
+    harness.interceptor = (path, body) -> UNAVAILABLE;
+    appendBacklogs(200);
+    harness.appendRecords(QUIET, List.of());
+    harness.startTask();
+
+    harness.pollUntil(() -> harness.pausedPartitions.size() >= 200);
+
+    assertThat(harness.pausedPartitions).doesNotContain(QUIET);
+  }
+
+  private void appendBacklogs(int partitionCount) {
+    List<String> backlog = Collections.nCopies(20_000, createMessages(0, 1).get(0));
+    IntStream.range(0, partitionCount)
+        .forEach(index -> harness.appendRecords(new TopicPartition("burst", index), backlog));
   }
 
   @Test

@@ -49,6 +49,7 @@ class HeadstartSourceTaskTest {
   private boolean definesTransactions = true;
   private volatile long endOffset;
   private volatile boolean hasReusedOffsets;
+  private volatile boolean hasExpiredOffsets;
   private volatile long lastOffsetOfStream = Long.MAX_VALUE;
 
   @BeforeEach
@@ -121,7 +122,20 @@ class HeadstartSourceTaskTest {
     startTask();
 
     assertThatThrownBy(() -> pollUntil(() -> hasStoredOffset(8)))
-        .hasMessageContainingAll("reused after 0:3@1002~0-900", "{\"shard\": 0}");
+        .hasMessageContainingAll(
+            "reused after 0:3@1002~0-900", "{\"shard\": 0}", "\"received_ms\": TIME");
+  }
+
+  @Test
+  void namesARemedyForExpiredScoresThatSkipsNoRetainedOne() {
+    settings.put("headstart.from", "latest");
+    storedOffsets.put(SHARD, Map.of("next_offset", 6L));
+    hasExpiredOffsets = true;
+
+    startTask();
+
+    assertThatThrownBy(() -> pollUntil(() -> false))
+        .hasMessageContainingAll("expired 0:6", "{\"shard\": 0}", "headstart.from=earliest");
   }
 
   @Test
@@ -243,6 +257,10 @@ class HeadstartSourceTaskTest {
   /** The record at each offset was received at 1000 plus that offset. */
   private void streamScores(HttpExchange exchange) throws IOException {
     String from = getParameter(exchange, "from");
+    if (hasExpiredOffsets && from.contains(":")) {
+      sendReply(exchange, 410, "{\"detail\":\"expired " + from + "\"}");
+      return;
+    }
     if (hasReusedOffsets && from.contains("@")) {
       sendReply(exchange, 409, "{\"detail\":\"reused after " + from + "\"}");
       return;
