@@ -110,7 +110,11 @@ public final class OutputRoutes {
       }
     }
     if (expiredShard >= 0) {
-      throw createExpiryError(expiredShard, resumeFrom);
+      throw createExpiryError(
+          "a recovery or a restore has removed records of shard %s, and retention may have removed new ones that reused their offsets"
+              .formatted(expiredShard),
+          expiredShard,
+          resumeFrom);
     }
     if (changedShard >= 0) {
       long resumeOffset = resumeFrom.getOffset(changedShard);
@@ -128,12 +132,47 @@ public final class OutputRoutes {
     }
   }
 
-  private static ApiException createExpiryError(int shard, OffsetList resumeFrom) {
+  /** Throws 410 if retention has removed a listed offset. */
+  private void requireRetainedOffsets(ScoresQuery query, List<PositionCheck> checks) {
+    OffsetList listed = query.listedOffsets();
+    OffsetList resumeFrom = new OffsetList(shards.getShardCount());
+    int expiredShard = -1;
+    for (int index = 0; index < checks.size(); index++) {
+      int shard = query.shards().get(index);
+      PositionCheck check = checks.get(index);
+      if (listed.hasShard(shard) && listed.getOffset(shard) < check.available().earliest()) {
+        expiredShard = expiredShard < 0 ? shard : expiredShard;
+        resumeFrom.setOffset(shard, check.available().earliest());
+        // With the listed time, an ordinary restart among the expired records looks like a
+        // recovery.
+        resumeFrom.raiseTime(shard, check.timeMs());
+        resumeFrom.setRestarts(shard, check.restarts());
+      } else {
+        resumeFrom.setOffset(shard, listed.getOffset(shard));
+        listed
+            .findPosition(shard)
+            .ifPresent(
+                position -> {
+                  resumeFrom.raiseTime(shard, position.timeMs());
+                  resumeFrom.setRestarts(shard, position.restarts());
+                });
+      }
+    }
+    if (expiredShard >= 0) {
+      throw createExpiryError(
+          "retention has removed offset %s of shard %s"
+              .formatted(listed.getOffset(expiredShard), expiredShard),
+          expiredShard,
+          resumeFrom);
+    }
+  }
+
+  private static ApiException createExpiryError(String cause, int shard, OffsetList resumeFrom) {
     long earliestOffset = resumeFrom.getOffset(shard);
     String position = resumeFrom.formatEntries(/* includesTimes= */ true);
     String detail =
-        "a recovery or a restore has removed records of shard %s, and retention may have removed new ones that reused their offsets; the earliest is %s; to read all that remain, resume from %s"
-            .formatted(shard, earliestOffset, position);
+        "%s; the earliest is %s; to read all that remain, resume from %s"
+            .formatted(cause, earliestOffset, position);
     return new ApiException(
         detail,
         ApiResponse.ofProblem(
@@ -145,6 +184,7 @@ public final class OutputRoutes {
   private ApiResponse openStream(
       ScoresQuery query, StreamFormat format, List<PositionCheck> checks, long arrivalNs) {
     requireUnchangedPrefix(query, checks);
+    requireRetainedOffsets(query, checks);
     OffsetList start = new OffsetList(shards.getShardCount());
     OffsetList end = new OffsetList(shards.getShardCount());
     for (int index = 0; index < checks.size(); index++) {

@@ -2,12 +2,10 @@ package dev.headstart.broker.output;
 
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
-import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.core.config.Units;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -34,7 +32,7 @@ record ScoresQuery(
   /** The meaning of {@code from}. */
   @FunctionalInterface
   interface StartSelector {
-    /** Returns the first offset to send, or throws 400 or 410. */
+    /** Returns the first offset to send, or throws 400. */
     long selectOffset(int shard, OffsetRange available);
   }
 
@@ -88,19 +86,16 @@ record ScoresQuery(
 
   private static long requireAvailable(int shard, OffsetList offsets, OffsetRange available) {
     long offset = offsets.getOffset(shard);
-    String subject = "offset " + offset + " of shard " + shard;
-    if (offset < available.earliest()) {
-      String detail =
-          "retention has removed " + subject + "; the earliest is " + available.earliest();
-      throw new ApiException(
-          detail,
-          ApiResponse.ofProblem(
-              410, detail, Map.of("shard", shard, "earliest_offset", available.earliest())));
-    }
     // An entry with a time has been checked, so its messages exist and await a new score.
     if (offset > available.end() && offsets.findPosition(shard).isEmpty()) {
       throw new ApiException(
-          400, subject + " is beyond the shard's next offset, " + available.end());
+          400,
+          "offset "
+              + offset
+              + " of shard "
+              + shard
+              + " is beyond the shard's next offset, "
+              + available.end());
     }
     return offset;
   }

@@ -147,6 +147,19 @@ class OutputRoutesTest {
   }
 
   @Test
+  void namesAPositionWithACurrentTimeForAnExpiredOffset() throws Exception {
+    shards.timeMs = 8;
+
+    HttpResponse<String> response =
+        server.sendGet("/v1/scores?follow=false&from=0:3@7~1-5,1:1@7~1-5");
+
+    assertThat(response.statusCode()).isEqualTo(410);
+    assertThat(response.body())
+        .contains("\"earliest_offset\":2", "\"resume_from\":\"0:3@7~1-5,1:2@8\"")
+        .doesNotContain("recovery");
+  }
+
+  @Test
   void reportsExpiryIfNoRetainedRecordPrecedesTheReusedOffsets() throws Exception {
     shards.timeMs = 8;
     shards.firstReusedOffset = shards.earliestOffset;
