@@ -90,9 +90,12 @@ public final class TrafficRecorder {
   /** Records whole seconds until {@code duration} has passed or {@link #requestStop} is called. */
   public Summary recordTrace(Path file, Duration duration, Runnable startListener)
       throws IOException, InterruptedException {
+    // The offsets precede the first second, so that it is complete.
+    Map<Integer, Long> startOffsets = client.fetchEndOffsets();
     long statusTimeMs = history.readStatus().timeMs();
     long startNs = System.nanoTime();
-    long startSecond = statusTimeMs / 1000;
+    long startSecond = (statusTimeMs + 999) / 1000;
+    Thread.sleep(startSecond * 1000 - statusTimeMs);
     long endSecond =
         startSecond + (Math.min(duration.toMillis(), TraceReader.MAX_TIME_MS) + 999) / 1000;
     long openSecond = startSecond;
@@ -100,7 +103,6 @@ public final class TrafficRecorder {
     TaskGroup tasks = new TaskGroup();
     Throwable failure = null;
     try (TraceWriter writer = TraceWriter.create(file)) {
-      Map<Integer, Long> startOffsets = client.fetchEndOffsets();
       OutputProgress progress = new OutputProgress(startSecond, startOffsets);
       startOffsets.forEach(
           (shard, offset) ->

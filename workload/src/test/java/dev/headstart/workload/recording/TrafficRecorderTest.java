@@ -29,23 +29,31 @@ class TrafficRecorderTest {
 
   @Test
   void waitsForTheScoreOfAMessageInTheBacklog(@TempDir Path directory) throws Exception {
+    assertThat(recordOneSecond(START_MS, directory))
+        .isEqualTo(new TrafficRecorder.Summary(1000, 1, 0, 1, null));
+  }
+
+  @Test
+  void startsAtTheNextWholeSecond(@TempDir Path directory) throws Exception {
+    assertThat(recordOneSecond(START_MS - 300, directory))
+        .isEqualTo(new TrafficRecorder.Summary(1000, 1, 0, 1, null));
+  }
+
+  private TrafficRecorder.Summary recordOneSecond(long nowMs, Path directory) throws Exception {
     ExecutorService executor = Executors.newCachedThreadPool();
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(executor);
     server.createContext(
-        "/v1/status", exchange -> sendJson(exchange, "{\"time_ms\": " + START_MS + "}"));
+        "/v1/status", exchange -> sendJson(exchange, "{\"time_ms\": " + nowMs + "}"));
     server.createContext("/v1/history", this::sendHistory);
     server.createContext("/v1/scores", this::streamScores);
     server.start();
     List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
     try (HeadstartClient client =
         HeadstartClient.connect(ClientConfig.of(urls).withBrokers(urls, false))) {
-      TrafficRecorder.Summary summary =
-          new TrafficRecorder(client, 20)
-              .recordTrace(directory.resolve("night.jsonl"), Duration.ofSeconds(1), () -> {});
-
-      assertThat(summary).isEqualTo(new TrafficRecorder.Summary(1000, 1, 0, 1, null));
+      return new TrafficRecorder(client, 20)
+          .recordTrace(directory.resolve("night.jsonl"), Duration.ofSeconds(1), () -> {});
     } finally {
       server.stop(0);
       executor.shutdownNow();
