@@ -127,6 +127,7 @@ class Brokers:
         start_time is the Unix time of a batch's first attempt. With the batch's age, a broker
         refuses a retry that it cannot deduplicate.
         """
+        untrusted_urls: set[str] = set()
         while True:
             age_ms = 0 if start_time is None else int(1000 * (time.time() - start_time))
             query = f"?age_ms={age_ms}" if age_ms >= MIN_REPORTED_AGE_MS else ""
@@ -142,7 +143,10 @@ class Brokers:
                     return response
                 self.record_failure(f"HTTP {response.status}")
             except ssl.SSLCertVerificationError as error:
-                raise RequestError(f"{self._urls[0]}: {error}") from error
+                untrusted_urls.add(self._urls[0])
+                if untrusted_urls.issuperset(self._urls):
+                    raise RequestError(f"{self._urls[0]}: {error}") from error
+                self.record_failure(error)
             except NETWORK_ERRORS as error:
                 self.record_failure(error)
 

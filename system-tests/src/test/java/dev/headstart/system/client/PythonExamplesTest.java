@@ -214,6 +214,39 @@ class PythonExamplesTest {
     }
   }
 
+  @Test
+  void aCertificateErrorIsFatalOnlyIfEveryBrokerHasOne() throws Exception {
+    String program =
+        """
+        import http.server, ssl, sys, threading
+        sys.path.insert(0, "../examples/python")
+        import brokers
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.send_response_only(200)
+                self.end_headers()
+                self.wfile.write(b"{}")
+
+        def reject_certificate(*_: object) -> None:
+            raise ssl.SSLCertVerificationError(1, "expired")
+
+        http.client.HTTPSConnection.connect = reject_certificate
+        server = http.server.HTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        for url in (f"http://127.0.0.1:{server.server_port}", "https://127.0.0.1:2"):
+            client = brokers.Brokers(["https://127.0.0.1:1", url], None, "produce", False)
+            try:
+                print(client.request_json("GET", "/")[0])
+            except brokers.RequestError as error:
+                print(error)
+        """;
+    try (CommandProcess python = startPython("certificate", List.of("-c", program))) {
+      python.waitForExit();
+      assertThat(python.readOutput()).isEqualTo("200\nhttps://127.0.0.1:2: expired\n");
+    }
+  }
+
   /** Answers the next connection and closes it. Returns its decoded request line. */
   private static String answerRequest(ServerSocket server, UnaryOperator<String> responder)
       throws IOException {
