@@ -144,6 +144,22 @@ class RestoredPositionTest {
     assertThat(findResumeOffsetBeforeStepDown(15)).isEqualTo(10);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The log does not name the survivor if a broker that fetched it is elected first",
+      withExceptions = AssertionError.class)
+  void resumesBeforeALeadingSurvivorsUnscoredMessagesIfAnotherBrokerIsElected() throws IOException {
+    restoreBackup(List.of());
+    saveBatches(1);
+    applyEntry(100, List.of(createAppend()));
+    ShardPosition lostPosition = new ShardPosition(30, timeMs + 1000);
+    leaderId = 2;
+    restoreBackup(log);
+    saveBatches(3);
+
+    assertThat(checkPosition(lostPosition).resumeOffset()).isEqualTo(10);
+  }
+
   private long findResumeOffsetBeforeStepDown(long lostOffset) throws IOException {
     restoreBackup(List.of());
     saveBatches(1);
