@@ -12,7 +12,7 @@ import java.util.List;
  *     unknown name means the first tier
  * @param machineId the failure domain: workers with the same value can be lost together
  * @param reappeared whether it may have entered {@code state} before {@code stateSinceMs}, while it
- *     was omitted
+ *     was omitted or its report was outdated
  */
 public record PoolWorker(
     String id,

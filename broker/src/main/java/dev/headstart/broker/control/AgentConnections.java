@@ -23,7 +23,14 @@ final class AgentConnections {
   /** Closing a silent connection makes its agent dial again, without waiting for TCP. */
   private static final long IDLE_TIMEOUT_MS = 20_000;
 
-  private record Session(Connection connection, AgentReport report, long receivedMs) {
+  /** A stale controller's commands are rejected once, but a current one repeats its command. */
+  private static final long REJECTION_TIMEOUT_MS = 3000;
+
+  /** The first and the latest of an agent's rejections since its fence last changed. */
+  private record Rejections(long firstMs, long latestMs) {}
+
+  private record Session(
+      Connection connection, AgentReport report, long receivedMs, @Nullable Rejections rejections) {
     boolean isLive(long nowMs) {
       return connection.isOpen() && nowMs - receivedMs < OWNERSHIP_TIMEOUT_MS;
     }
@@ -52,8 +59,26 @@ final class AgentConnections {
       }
       return false;
     }
-    sessions.put(report.agentId(), new Session(connection, report, nowMs));
+    sessions.put(
+        report.agentId(),
+        new Session(connection, report, nowMs, updateRejections(current, report, nowMs)));
     return true;
+  }
+
+  private static @Nullable Rejections updateRejections(
+      @Nullable Session previous, AgentReport report, long nowMs) {
+    if (previous == null
+        || previous.report().incarnation() != report.incarnation()
+        || hasLaterFence(report, previous.report())) {
+      return null;
+    }
+    Rejections rejections = previous.rejections();
+    if (rejections != null && nowMs - rejections.latestMs() > REJECTION_TIMEOUT_MS) {
+      rejections = null;
+    }
+    return report.rejectedCommands() > previous.report().rejectedCommands()
+        ? new Rejections(rejections == null ? nowMs : rejections.firstMs(), nowMs)
+        : rejections;
   }
 
   /** Of two agents with one id, every broker must choose the one that a controller used last. */
@@ -88,6 +113,21 @@ final class AgentConnections {
     return Optional.ofNullable(lastConflict)
         .filter(conflict -> nowMs - conflict.timeMs() < OWNERSHIP_TIMEOUT_MS)
         .map(Conflict::agentId);
+  }
+
+  /** Returns the id of a reporting agent that keeps rejecting commands, and accepts none. */
+  Optional<String> findRejectingId(long nowMs) {
+    return sessions.values().stream()
+        .filter(session -> session.isLive(nowMs))
+        .filter(
+            session -> {
+              Rejections rejections = session.rejections();
+              return rejections != null
+                  && rejections.latestMs() - rejections.firstMs() >= REJECTION_TIMEOUT_MS;
+            })
+        .map(session -> session.report().agentId())
+        .sorted()
+        .findFirst();
   }
 
   /** Returns the report of the agent with the highest fenced epoch. */

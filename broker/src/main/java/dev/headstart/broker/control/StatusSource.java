@@ -160,6 +160,14 @@ final class StatusSource {
                 check.addReason(
                     Readiness.Code.AGENT_UNUSABLE,
                     "Two agents have the id " + agentId + "; only one of them is used."));
+    agents
+        .findRejectingId(nowMs)
+        .ifPresent(
+            agentId ->
+                check.addReason(
+                    Readiness.Code.AGENT_UNUSABLE,
+                    "Agent %s rejects every command, as when it cannot write agent.state. Its workers run beyond the planned fleet."
+                        .formatted(agentId)));
     if (shardService.isDiskFull()) {
       check.addReason(
           Readiness.Code.DISK_FULL,

@@ -10,6 +10,7 @@ import dev.headstart.core.net.MessageType;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,7 +54,37 @@ class AgentConnectionsTest {
     assertThat(agents.registerReport(first, createReport(1, 2, 5), 200)).isEqualTo(!expectedOwner);
   }
 
+  @Test
+  void namesAnAgentThatKeepsRejectingCommandsUntilItAcceptsOne() {
+    AgentConnections agents = new AgentConnections();
+    Connection connection = new OpenConnection();
+    for (int second = 0; second <= 4; second++) {
+      assertThat(agents.findRejectingId(1000L * second)).isEmpty();
+      agents.registerReport(connection, createReport(1, 2, 5, 2L * second), 1000L * second);
+    }
+    assertThat(agents.findRejectingId(4500)).contains("a");
+    assertThat(agents.findRejectingId(8000)).as("after the agent has fallen silent").isEmpty();
+
+    agents.registerReport(connection, createReport(1, 2, 6, 8), 5000);
+    assertThat(agents.findRejectingId(5000)).isEmpty();
+  }
+
+  @Test
+  void namesNoAgentForOccasionalStaleCommands() {
+    AgentConnections agents = new AgentConnections();
+    Connection connection = new OpenConnection();
+    for (int second = 0; second < 30; second++) {
+      agents.registerReport(connection, createReport(1, 2, 5, second / 10), 1000L * second);
+      assertThat(agents.findRejectingId(1000L * second)).isEmpty();
+    }
+  }
+
   private static AgentReport createReport(long incarnation, long epoch, long index) {
+    return createReport(incarnation, epoch, index, 0);
+  }
+
+  private static AgentReport createReport(
+      long incarnation, long epoch, long index, long rejectedCount) {
     return new AgentReport(
         "a",
         null,
@@ -62,7 +93,7 @@ class AgentConnectionsTest {
         4,
         epoch,
         new LogPosition(1, index),
-        0,
+        rejectedCount,
         LaunchFailures.NONE,
         List.of());
   }

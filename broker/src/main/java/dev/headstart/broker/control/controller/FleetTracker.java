@@ -110,13 +110,16 @@ final class FleetTracker {
     PoolState state = getPoolState(intent.target(), reported);
     PoolWorker previous = previousWorkers.get(workerId);
     if (previous == null || previous.state() != state) {
+      // An agent that lags applies a suspension and its cancellation late, which is no resume.
+      boolean cancelsSuspension =
+          previous != null && previous.state() == PoolState.HOT && state == PoolState.RESUMING;
       return new PoolWorker(
           workerId,
           state,
           nowMs,
           state == PoolState.HOT ? "" : intent.tier(),
           machineId,
-          previousUnusableSinceMs.containsKey(workerId));
+          cancelsSuspension || previousUnusableSinceMs.containsKey(workerId));
     }
     return previous.machineId().equals(machineId)
         ? previous

@@ -40,6 +40,7 @@ final class ControllerHarness implements ControllerOutput {
   final Set<String> reportingAgents = new TreeSet<>(List.of("a", "b", "c"));
   final Set<String> exitedWorkers = new HashSet<>();
   final Set<String> unavailableWorkers = new HashSet<>();
+  final Set<String> resumingWorkers = new HashSet<>();
   final Set<String> rejectingAgents = new HashSet<>();
   final Map<String, Integer> slotCounts = new TreeMap<>();
   final Map<String, Integer> incarnations = new TreeMap<>();
@@ -143,6 +144,9 @@ final class ControllerHarness implements ControllerOutput {
       return WorkerState.STARTING;
     }
     startedWorkers.add(intent.workerId());
+    if (resumingWorkers.contains(intent.workerId())) {
+      return WorkerState.RESUMING;
+    }
     return intent.target() == WorkerTarget.HOT ? WorkerState.HOT : WorkerState.WARM;
   }
 

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ControllerTest {
   private static final ControlEntry GOAL =
@@ -283,6 +284,36 @@ class ControllerTest {
     harness.commitEntry(new ControlEntry.SetCeiling(1, 15_000.0));
     harness.advanceTime(20_000);
     assertThat(harness.update.workers().hot() + harness.update.workers().warm()).isGreaterThan(15);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an agent that rejects commands keeps the workers that the controller has replaced",
+      withExceptions = AssertionError.class)
+  void staysWithinMaxWorkersWhenAnAgentAppliesNoCommand() {
+    ControllerHarness limited =
+        new ControllerHarness(ControllerHarness.CONFIG.with("autoscaler.max_workers", "11"));
+    limited.electController();
+    limited.advanceTime(60_000);
+    limited.rejectingAgents.add("a");
+    limited.commitEntry(new ControlEntry.SetPin(1, new RuntimeSettings.Pin(11, Long.MAX_VALUE)));
+    limited.advanceTime(300_000);
+
+    assertThat(limited.update.workers().hot() + limited.update.workers().warm())
+        .isLessThanOrEqualTo(11);
+  }
+
+  @Test
+  void learnsNoResumeDelayFromASuspensionThatAnAgentCancelsLate() {
+    buildReserve();
+    harness.state.fleet().workers().values().stream()
+        .filter(worker -> worker.intent().target() == WorkerTarget.HOT)
+        .forEach(worker -> harness.resumingWorkers.add(worker.intent().workerId()));
+    harness.advanceTime(250);
+    harness.resumingWorkers.clear();
+    harness.advanceTime(1000);
+
+    assertThat(harness.update.fleet().learned()).containsEntry("resume_ms.warm", 10_000.0);
   }
 
   @Test
