@@ -14,7 +14,7 @@ refused 50 s later.
 
 ## Fix
 
-A refusal extends pacing only if the median save is 0.2 s slower than before the slowdown, or if the latency has been raised for 4 s. The second counts
+A refusal at a raised latency extends pacing only if the median save is 0.2 s slower than before the slowdown, or if the latency has been raised for 4 s. The second counts
 only for 50 s after a late interval. While the backlog varies, an estimate of the overhead can lower it again, but never below its initial value.
 
 ## Attempts that failed

@@ -16,8 +16,8 @@ import java.util.List;
  *
  * <p>Pacing starts when lateness outlasts any failover, and ends after 10 s without a refusal that
  * has evidence of a slowdown. A refusal alone is none: periodic flushes always exceed the limit.
- * Evidence is either saves that are slower than before, or a latency that has been raised for 4 s.
- * A healthy cluster can have such a latency too, so it counts only for 50 s after a late interval.
+ * Evidence is a raised latency, either while saves are slower than before or for 4 s. A healthy
+ * cluster can show the latter too, so it counts only for 50 s after a late interval.
  */
 final class SlowdownPacer {
   private static final double THROUGHPUT_WINDOW_MS = 3000;
@@ -168,10 +168,10 @@ final class SlowdownPacer {
       }
     }
     raisedIntervalCount = saveMs + scoringMs > raisedLatencyMs ? raisedIntervalCount + 1 : 0;
-    boolean hasRaisedLatency =
+    boolean hasLongRaise =
         raisedIntervalCount >= RAISED_INTERVALS_BEFORE_EXTENSION
             && onTimeIntervalCount < MAX_ON_TIME_INTERVALS;
-    if (hasRefused && (saves.hasSlowSaves() || hasRaisedLatency)) {
+    if (hasRefused && raisedIntervalCount > 0 && (saves.hasSlowSaves() || hasLongRaise)) {
       remainingIntervalCount = INTERVALS_BEFORE_END;
     }
     hasRefused = false;

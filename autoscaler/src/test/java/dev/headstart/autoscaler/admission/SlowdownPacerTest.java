@@ -20,6 +20,7 @@ class SlowdownPacerTest {
   private final AdmissionGate gate = new AdmissionGate("b1", AdmissionConfig.DEFAULTS, 1000, 0);
   private final Deque<Long> admissionTimesMs = new ArrayDeque<>();
   private long scoringMs = 50;
+  private long recoveredSaveMs = 10;
   private long nowMs;
   private int savedCount;
   private int lateCount;
@@ -123,6 +124,21 @@ class SlowdownPacerTest {
     assertPacingEnds(5000, 50, /* isLarge= */ false, 600);
   }
 
+  @Test
+  void endsPacingAlthoughSavesStaySlowerThanBefore() {
+    recoveredSaveMs = 400;
+    assertPacingEnds(2000, 450, /* isLarge= */ false, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/pacing-never-ends-with-slightly-slower-saves.md",
+      withExceptions = AssertionError.class)
+  void endsPacingAlthoughSavesStaySlowerAndEachFlushRaisesTheLatency() {
+    recoveredSaveMs = 400;
+    assertPacingEnds(5000, 450, /* isLarge= */ false, 600);
+  }
+
   private void assertPacingEnds(
       long periodMs, long steadyScoringMs, boolean isLarge, long flushScoringMs) {
     offerLoad(30, 2);
@@ -142,7 +158,9 @@ class SlowdownPacerTest {
       nowMs += 250;
       long latencyMs = steadyScoringMs + (elapsedMs % periodMs < 2000 ? flushScoringMs : 0);
       gate.createReport(
-          new PipelineReading(Map.of(0, (double) BATCH_SIZE), 0, 10, latencyMs), 630, nowMs);
+          new PipelineReading(Map.of(0, (double) BATCH_SIZE), 0, recoveredSaveMs, latencyMs),
+          630,
+          nowMs);
     }
 
     assertThat(lastRefusalMs).isLessThan(12_000);
