@@ -1,6 +1,20 @@
-# `/v1/history` has two samples in one second after a controller's failover
+# `/v1/history` had two samples in one second after a controller's failover
 
-Found by an independent tester (a model). Still open, without a test.
+Found by an independent tester (a model).
 
-A deposed controller records samples until it learns of its successor. Eight of ten pauses gave a second sample in one second. If both have the same
-millisecond, the later one replaces a sample that was already served. `HistoryRoutes.collectSamples` should keep the first sample of each second.
+## How it showed
+
+Eight of ten pauses of the controller gave a second sample in one second. If both had the same millisecond, the later one replaced a sample that was
+already served.
+
+## Cause
+
+A deposed controller records samples until it learns of its successor, and the route kept the last one of each millisecond.
+
+## Fix
+
+It keeps the first stored sample of each second.
+
+## Test
+
+`HistoryRoutesTest.servesOnlyTheFirstStoredSampleOfASecond`.

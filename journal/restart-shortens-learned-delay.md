@@ -22,4 +22,4 @@ The mark alone passed its test, but not the tester's case: there, the agent had 
 
 ## Test
 
-`LearnedDelayTest`.
+`LearnedDelayTest` and `LearnedStateTest.successorLearnsNothingFromResumesThatItsFirstDecisionFinds`.

@@ -87,6 +87,14 @@ final class AutoscalerDriver {
     autoscaler.adoptState(state, handledEvents, nowMs);
   }
 
+  /** Dates every worker's state from the next decision, as a restarted broker does. */
+  void resetStateTimes() {
+    workers.replaceAll(
+        (id, worker) ->
+            new PoolWorker(
+                id, worker.state(), nowMs + TrafficDigest.INTERVAL_MS, worker.tier(), id));
+  }
+
   AutoscalerState getState() {
     return autoscaler.getState(nowMs);
   }

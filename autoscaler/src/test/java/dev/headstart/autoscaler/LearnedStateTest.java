@@ -26,6 +26,21 @@ class LearnedStateTest {
   }
 
   @Test
+  void successorLearnsNothingFromResumesThatItsFirstDecisionFinds() {
+    AutoscalerDriver driver = new AutoscalerDriver(HeadstartConfig.DEFAULTS);
+    driver.sendEvent(MatchEventType.GOAL);
+    driver.runSeconds(8);
+    assertThat(driver.countWorkers(PoolState.RESUMING)).isPositive();
+    driver.failOver();
+    driver.resetStateTimes();
+    driver.resumeMsByTier = tier -> 1750;
+
+    driver.runSeconds(2);
+
+    assertThat(driver.decision.learned().resumeMs()).isEqualTo(10_000);
+  }
+
+  @Test
   void successorKeepsAPeakAboveMaxPeak() {
     AutoscalerDriver driver =
         new AutoscalerDriver(HeadstartConfig.DEFAULTS.with("autoscaler.max_peak", "200k/s"));

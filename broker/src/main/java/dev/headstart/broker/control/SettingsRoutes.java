@@ -72,7 +72,9 @@ final class SettingsRoutes {
         request ->
             setPin(
                 SettingsParser.parsePin(
-                    request, config.autoscaler().maxWorkers(), shards.getHistory().getTimeMs())),
+                    request,
+                    config.autoscaler().maxWorkers(),
+                    shards.getHistory().getConfirmedTimeMs())),
         request -> setPin(null));
     addSetting(
         router,

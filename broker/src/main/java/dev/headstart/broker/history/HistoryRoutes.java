@@ -137,36 +137,43 @@ public final class HistoryRoutes implements HistorySource {
   }
 
   private CompletableFuture<ApiResponse> getRecentSamples(ApiRequest request) {
-    long afterMs = Math.max(request.getWholeNumber("after_ms", 0), store.getTimeMs() - RECENT_MS);
-    NavigableMap<Long, HistoryNote.Sample> samplesByTime = new TreeMap<>();
+    long afterMs =
+        Math.max(request.getWholeNumber("after_ms", 0), store.getConfirmedTimeMs() - RECENT_MS);
+    NavigableMap<Long, HistoryNote.Sample> samplesBySecond = new TreeMap<>();
     // A note can start long before its sample, but is saved after it. So an empty range finds the
     // first record, and no note from there on is omitted.
     return store
-        .readNotes(afterMs, 0, 0)
-        .thenCompose(start -> collectSamples(start.next(), samplesByTime))
+        .readNotes(afterMs - afterMs % 1000, 0, 0)
+        .thenCompose(start -> collectSamples(start.next(), samplesBySecond))
         .thenApply(
             unused ->
                 ApiResponse.ofJson(
-                    Map.of("samples", samplesByTime.tailMap(afterMs, false).values())));
+                    Map.of(
+                        "samples",
+                        samplesBySecond.values().stream()
+                            .filter(sample -> sample.timeMs() > afterMs)
+                            .toList())));
   }
 
   private CompletableFuture<Void> collectSamples(
-      long after, Map<Long, HistoryNote.Sample> samplesByTime) {
+      long after, Map<Long, HistoryNote.Sample> samplesBySecond) {
     return store
         .readNotes(0, Long.MAX_VALUE, after)
         .thenCompose(
             page -> {
+              // A deposed controller may store a second sample.
               page.notes().stream()
                   .flatMap(note -> Stream.ofNullable(note.sample()))
-                  .forEach(sample -> samplesByTime.put(sample.timeMs(), sample));
+                  .forEach(sample -> samplesBySecond.putIfAbsent(sample.timeMs() / 1000, sample));
               return page.complete()
                   ? completedFuture(null)
-                  : collectSamples(page.next(), samplesByTime);
+                  : collectSamples(page.next(), samplesBySecond);
             });
   }
 
   private CompletableFuture<ApiResponse> getReport(ApiRequest request) {
-    long toMs = Math.min(request.getWholeNumber("to_ms", Long.MAX_VALUE), store.getTimeMs());
+    long toMs =
+        Math.min(request.getWholeNumber("to_ms", Long.MAX_VALUE), store.getConfirmedTimeMs());
     long fromMs = request.getWholeNumber("from_ms", toMs - Duration.ofHours(3).toMillis());
     Optional<String> match = request.getQueryParameter("match");
     return CompletableFuture.supplyAsync(

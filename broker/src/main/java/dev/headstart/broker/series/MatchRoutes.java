@@ -110,7 +110,7 @@ public final class MatchRoutes {
   }
 
   private ApiResponse getSeries(ApiRequest request) {
-    SeriesRequest parsed = SeriesRequest.parse(request, series.getTimeMs());
+    SeriesRequest parsed = SeriesRequest.parse(request, series.getConfirmedTimeMs());
     budget.requireCapacity(parsed);
     if (!followerPermits.tryAcquire()) {
       throw ApiException.ofUnavailable(

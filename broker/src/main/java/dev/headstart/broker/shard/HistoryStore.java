@@ -17,6 +17,11 @@ public interface HistoryStore {
   /** Returns the cluster's Unix time. */
   long getTimeMs();
 
+  /** Is like {@link SeriesService#getConfirmedTimeMs}. A store with one clock confirms its own. */
+  default long getConfirmedTimeMs() {
+    return getTimeMs();
+  }
+
   CompletableFuture<Void> addNotes(List<HistoryNote> notes);
 
   /** See {@link HistorySource#readNotes}. */

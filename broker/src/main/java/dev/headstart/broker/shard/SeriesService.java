@@ -6,8 +6,12 @@ import java.util.concurrent.CompletableFuture;
  * The series of all shards, from any broker. Its calls behave like those of {@link ShardService}.
  */
 public interface SeriesService {
-  /** Returns the cluster's Unix time, from which {@code received_ms} is taken. */
-  long getTimeMs();
+  /**
+   * Returns the cluster's Unix time, from which {@code received_ms} is taken.
+   *
+   * @throws ShardUnavailableException until other brokers have confirmed it
+   */
+  long getConfirmedTimeMs();
 
   /**
    * Returns the next final rows. The page ends at {@code fromSecond} only if that second did not

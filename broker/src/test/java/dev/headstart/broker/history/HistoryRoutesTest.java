@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.broker.http.RawConnection;
 import dev.headstart.broker.http.TestServer;
 import dev.headstart.broker.shard.HistoryStore;
+import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.core.Json;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.LatencyPage;
@@ -19,16 +21,35 @@ class HistoryRoutesTest implements HistoryStore {
 
   private final CompletableFuture<LatencyPage> page = new CompletableFuture<>();
   private final AtomicInteger readCount = new AtomicInteger();
+  private volatile List<HistoryNote> storedNotes = List.of();
+  private volatile boolean isTimeConfirmed = true;
+
+  @Test
+  void servesOnlyTheFirstStoredSampleOfASecond() throws Exception {
+    storedNotes =
+        List.of(
+            createNote(1010, "quiet"),
+            createNote(1010, "alert"),
+            createNote(1020, "alert"),
+            createNote(2010, "burst"));
+    try (TestServer server = startServer()) {
+      assertThat(listPhases(server, 0)).containsExactly("quiet", "burst");
+      assertThat(listPhases(server, 1010)).containsExactly("burst");
+    }
+  }
+
+  @Test
+  void refusesSamplesAndReportsUntilTheTimeIsConfirmed() throws Exception {
+    isTimeConfirmed = false;
+    try (TestServer server = startServer()) {
+      assertThat(server.sendGet("/v1/history").statusCode()).isEqualTo(503);
+      assertThat(server.sendGet("/v1/report").statusCode()).isEqualTo(503);
+    }
+  }
 
   @Test
   void refusesReadsBeyondTheLimitUntilOthersEnd() throws Exception {
-    try (TestServer server = new TestServer(HeadstartConfig.DEFAULTS)) {
-      HistoryRoutes.registerRoutes(
-          server.router,
-          this,
-          () -> {
-            throw new UnsupportedOperationException();
-          });
+    try (TestServer server = startServer()) {
       assertThat(server.sendGet(LATENCIES + "?from_second=x").statusCode()).isEqualTo(400);
       for (int index = 1; index < HistoryRoutes.MAX_CONCURRENT_READS; index++) {
         try (RawConnection abandoned = server.openConnection()) {
@@ -50,6 +71,37 @@ class HistoryRoutesTest implements HistoryStore {
     }
   }
 
+  private TestServer startServer() {
+    TestServer server = new TestServer(HeadstartConfig.DEFAULTS);
+    HistoryRoutes.registerRoutes(
+        server.router,
+        this,
+        () -> {
+          throw new UnsupportedOperationException();
+        });
+    return server;
+  }
+
+  private static List<String> listPhases(TestServer server, long afterMs) throws Exception {
+    return Json.MAPPER
+        .readTree(server.sendGet("/v1/history?after_ms=" + afterMs).body())
+        .findValuesAsText("phase");
+  }
+
+  private static HistoryNote createNote(long timeMs, String phase) throws Exception {
+    return Json.MAPPER.readValue(
+        "{\"sample\": {\"time_ms\": %d, \"phase\": \"%s\"}}".formatted(timeMs, phase),
+        HistoryNote.class);
+  }
+
+  @Override
+  public long getConfirmedTimeMs() {
+    if (!isTimeConfirmed) {
+      throw new ShardUnavailableException("no confirmed time");
+    }
+    return getTimeMs();
+  }
+
   @Override
   public long getTimeMs() {
     return 0;
@@ -62,7 +114,7 @@ class HistoryRoutesTest implements HistoryStore {
 
   @Override
   public CompletableFuture<NotePage> readNotes(long fromMs, long toMs, long after) {
-    return CompletableFuture.completedFuture(new NotePage(List.of(), 0, true));
+    return CompletableFuture.completedFuture(new NotePage(storedNotes, 0, true));
   }
 
   @Override

@@ -50,13 +50,17 @@ class MatchRoutesTest {
   private static final class FixedSeries implements SeriesService {
     volatile long earliestSecond;
     volatile boolean fails;
+    volatile boolean isTimeConfirmed = true;
     volatile List<String> players = List.of("b", "a");
 
     /** This many reads find no new final second. */
     final AtomicInteger stalledReadCount = new AtomicInteger();
 
     @Override
-    public long getTimeMs() {
+    public long getConfirmedTimeMs() {
+      if (!isTimeConfirmed) {
+        throw new ShardUnavailableException("no confirmed time");
+      }
       return 129_500;
     }
 
@@ -99,6 +103,15 @@ class MatchRoutesTest {
   @AfterEach
   void stopServer() {
     server.close();
+  }
+
+  @Test
+  void refusesASeriesUntilTheTimeIsConfirmed() throws Exception {
+    series.isTimeConfirmed = false;
+    assertThat(server.sendGet(SERIES).statusCode()).isEqualTo(503);
+
+    series.isTimeConfirmed = true;
+    assertThat(server.sendGet(SERIES).statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
 import dev.headstart.broker.shard.SeriesService;
+import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.replica.SeriesReader;
 import dev.headstart.broker.shard.state.NoteCodec;
 import dev.headstart.broker.shard.state.ShardCommand;
@@ -42,6 +43,14 @@ final class SeriesRouter implements SeriesService, HistoryStore {
 
   @Override
   public long getTimeMs() {
+    return clock.getTimeMs();
+  }
+
+  @Override
+  public long getConfirmedTimeMs() {
+    if (!clock.isConfirmed()) {
+      throw new ShardUnavailableException("other brokers have not confirmed this broker's time");
+    }
     return clock.getTimeMs();
   }
 

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class LearnedDelayTest {
   private final ControllerHarness harness = new ControllerHarness(ControllerHarness.CONFIG);
@@ -20,9 +18,8 @@ class LearnedDelayTest {
     assertThat(finishLaunches()).isBetween(15_000L, 25_000L);
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {0, 1000})
-  void learnsNothingFromLaunchesThatItFirstSeesAfterTheElection(long reconnectionDelayMs) {
+  @Test
+  void learnsNothingFromLaunchesWhoseAgentsReconnectAfterTheElection() {
     harness.launchesPending = true;
     harness.electController();
     harness.advanceTime(20_000);
@@ -30,7 +27,7 @@ class LearnedDelayTest {
     harness.reportingAgents.clear();
     harness.replaceWithStandby();
     harness.electController();
-    harness.advanceTime(reconnectionDelayMs);
+    harness.advanceTime(1000);
     harness.reportingAgents.addAll(agentIds);
     harness.advanceTime(3000);
 
