@@ -17,7 +17,7 @@ A firing is now tracked at 5, and reported once it reaches 6.5 or is confirmed. 
 
 Three steady matches raise the hedge once in 21 minutes on each of four seeds, against 0 or 1 before, and 5 to 8 with a threshold of 5. One of those four was a confirmed false alert.
 On eight drifting nights, 4 of 76 bursts miss instead of 3, at 67.6% of `static` instead of 66.5%. The nights with brief swings cost 1 to 1.5 points less.
-The search and the tables of `docs/cost.md` were not measured again.
+The change also [let some firings open no alert](late-reported-firing-opens-no-alert.md).
 
 ## Test
 

@@ -16,6 +16,11 @@ firing that was over 5 s old, and had no warning, for one that it had closed. Th
 
 `MatchAlert` opens a warning for each firing that the previous interval did not have, whatever its age.
 
+## Cost
+
+Simulated, with this fix: ten reference nights cost 45.2% of `static` with and without it. On new seeds, the search failed 3 of 1,086 bursts (14001 to 14100),
+and 30 nights with only text warnings (331 to 360) all held, at 62%.
+
 ## Test
 
 `BurstResolutionTest.opensAWarningForAFiringThatIsReportedLongAfterItsStart`.
