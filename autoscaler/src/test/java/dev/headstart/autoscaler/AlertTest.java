@@ -102,6 +102,31 @@ class AlertTest {
   }
 
   @Test
+  void successorWithTheFeedbackPolicyIgnoresARecentGoal() {
+    AutoscalerDriver feedback =
+        new AutoscalerDriver(HeadstartConfig.DEFAULTS.with("autoscaler.policy", "feedback"));
+    feedback.sendEvent(MatchEventType.GOAL);
+    feedback.runSeconds(15);
+
+    feedback.failOver();
+
+    assertThat(feedback.runSeconds(5)).isEqualTo(Phase.QUIET);
+  }
+
+  @Test
+  void successorKeepsAnAlertAfterEventsOfMoreMatchesThanItTracks() {
+    for (int index = 0; index < 140; index++) {
+      driver.sendEvent("other" + index, "half_time");
+    }
+    driver.sendEvent(MatchEventType.GOAL);
+    assertThat(driver.runSeconds(5)).isEqualTo(Phase.ALERT);
+
+    driver.failOver();
+
+    assertThat(driver.runSeconds(5)).isEqualTo(Phase.ALERT);
+  }
+
+  @Test
   void endsATextAlertAfterTheConfiguredSilence() {
     AutoscalerDriver configured =
         new AutoscalerDriver(

@@ -188,7 +188,11 @@ public final class Forecaster {
               targets.add(getMatch(match, nowMs));
             }
           });
-      if (!saved.containsKey(event.match()) && named.getAlert().isWithinLifetime(ageMs)) {
+      // Muting the overflow entry would also mute the saved warnings of other matches.
+      if (named.usesSignals()
+          && named != matches.get(TrafficSampler.OVERFLOW_MATCH)
+          && !saved.containsKey(event.match())
+          && named.getAlert().isWithinLifetime(ageMs)) {
         named.getAlert().setMuted(!named.hasHadTraffic());
         named.getAlert().addEvent(event, nowMs - ageMs);
         targets.remove(named);

@@ -104,7 +104,7 @@ final class MatchForecaster {
     return !alert.getActiveWarnings().isEmpty() || config.standingHedge() > 0;
   }
 
-  private boolean usesSignals() {
+  boolean usesSignals() {
     return config.policy() == AutoscalerConfig.Policy.SIGNAL;
   }
 }
