@@ -14,6 +14,10 @@ Both first drained the broker, which was no longer a member.
 
 They skip the drain of a broker that the layout lacks. The removal itself succeeds again for a former member, and fails for an unknown id.
 
+## Attempts that failed
+
+At first, `replace` added the new broker before it checked the old id, so a mistyped id failed but ended the new broker's drain. It now checks first.
+
 ## Test
 
 `MembershipCommandsTest`.

@@ -123,6 +123,10 @@ public final class BrokersCommand {
       throw new InvalidInputException(
           "OLD_ID must be a broker of the cluster other than --id, found " + oldId);
     }
+    if (layout.findBroker(oldId).isEmpty()) {
+      // Fails for an unknown id, before addBroker can end a drain.
+      admin.sendCommand("DELETE", "brokers/" + oldId, null);
+    }
     addBroker(broker, admin);
     removeBroker(oldId, admin);
   }

@@ -37,6 +37,9 @@ class MembershipCommandsTest {
       assertThat(runCommand(2, "brokers replace 9" + newBroker)).contains("OLD_ID");
       assertThat(runCommand(0, "brokers replace 0" + newBroker)).contains("Broker 0 is removed");
       assertThat(runCommand(0, "brokers replace 0" + newBroker)).contains("Broker 0 is removed");
+      assertThat(runCommand(2, "brokers replace 9" + newBroker))
+          .contains("no broker 9")
+          .doesNotContain("is a member");
       cluster.getBroker(0).kill();
       awaitCaughtUp(rig, 3);
       assertThat(runCommand(0, "shards move 0 --to 3")).contains("Broker 3 leads shard-0");
