@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertTest {
   private final AutoscalerDriver driver = new AutoscalerDriver(HeadstartConfig.DEFAULTS);
@@ -115,15 +116,48 @@ class AlertTest {
 
   @Test
   void successorKeepsAnAlertAfterEventsOfMoreMatchesThanItTracks() {
-    for (int index = 0; index < 140; index++) {
-      driver.sendEvent("other" + index, "half_time");
-    }
+    sendEventsOfOtherMatches();
     driver.sendEvent(MatchEventType.GOAL);
     assertThat(driver.runSeconds(5)).isEqualTo(Phase.ALERT);
 
     driver.failOver();
 
     assertThat(driver.runSeconds(5)).isEqualTo(Phase.ALERT);
+  }
+
+  @Test
+  void successorCancelsAGoalAfterEventsOfMoreMatchesThanItTracks() {
+    sendEventsOfOtherMatches();
+    driver.sendEvent(MatchEventType.GOAL);
+    driver.runSeconds(5);
+    driver.failOver();
+    assertThat(driver.runSeconds(5)).isEqualTo(Phase.ALERT);
+
+    driver.sendEvent(MatchEventType.GOAL_DISALLOWED);
+
+    assertThat(driver.runSeconds(2)).isEqualTo(Phase.QUIET);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void successorKeepsAGoalThatPrecedesTrafficAfterEventsOfMoreMatchesThanItTracks() {
+    driver.sendEvent("m1", "kickoff");
+    sendEventsOfOtherMatches();
+    driver.runSeconds(130);
+    driver.sendEvent("m2", "goal");
+    driver.runSeconds(5);
+    driver.failOver();
+    driver.runSeconds(5);
+
+    driver.secondMatchRate = 100;
+
+    assertThat(driver.runSeconds(2)).isEqualTo(Phase.ALERT);
+  }
+
+  private void sendEventsOfOtherMatches() {
+    for (int index = 0; index < 140; index++) {
+      driver.sendEvent("other" + index, "half_time");
+    }
   }
 
   @Test

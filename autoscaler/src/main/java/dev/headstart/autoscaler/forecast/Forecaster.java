@@ -177,6 +177,8 @@ public final class Forecaster {
       MatchEvent event, long ageMs, Map<String, List<Warning>> saved, long nowMs) {
     router.recordEvent(event, matches.keySet());
     if (ageMs <= MatchEvent.MAX_CANCELLATION_DELAY_MS) {
+      // The events' matches must not take the entries that the saved warnings need.
+      saved.keySet().forEach(match -> getMatch(match, nowMs));
       String compactMatch = Warning.compactIdentifier(event.match());
       MatchForecaster named = getMatch(event.match(), nowMs);
       Set<MatchForecaster> targets = new HashSet<>(Set.of(named));
