@@ -24,6 +24,13 @@ After the fixes of positions and pacing, measured in the same way, the differenc
 | c00031d3 (0.3) | 208, 213, 196 | 3.65, 3.53, 3.48 | 7.12, 6.27, 6.36 |
 | 46c2c8e0 | 199, 225, 196 | 3.77, 3.48, 3.58 | 7.11, 6.68, 6.66 |
 
+After the last changes to pacing, the brokers use about 8% more CPU than in 0.3. The run with 337 ms, like that with 252 ms, waited longer for the host's cores.
+
+| Commit | Burst p99, ms | Brokers' mean cores | Their busiest 5 s |
+|---|---|---|---|
+| c00031d3 (0.3) | 252, 221, 215 | 3.99, 3.78, 3.70 | 7.28, 7.21, 7.17 |
+| 371f2f87 | 215, 206, 337 | 4.03, 4.08, 4.32 | 8.03, 8.02, 7.78 |
+
 ## With the hot leader frozen
 
 `bin/benchmark burst --scenario steepest-burst --fault pause --seed 1`, in the same way. Every run held, with nothing late, refused or lost.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpServerTest {
   private static final String IN_FLIGHT = "headstart.http.in.flight.bytes";
@@ -96,6 +97,18 @@ class HttpServerTest {
   void checkBudgetAndStopServer() throws InterruptedException {
     server.waitForGauge(IN_FLIGHT, 0);
     server.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The router takes the whole request target for a path",
+      withExceptions = AssertionError.class)
+  void acceptsAnAbsoluteRequestTarget() throws Exception {
+    ready.set(true);
+    try (RawConnection connection = server.openConnection()) {
+      connection.sendText("GET http://localhost/readyz HTTP/1.1\r\nHost: localhost\r\n\r\n");
+      assertThat(connection.readJsonResponse()).startsWith("HTTP/1.1 200");
+    }
   }
 
   @Test

@@ -26,7 +26,7 @@ public final class Units {
   private Units() {}
 
   public static Duration parseDuration(String text) {
-    if (text.matches("[\\d ._,]+M *")) {
+    if (text.matches("[\\d ._,]+M *([\\d ._,]+[dDhH].*)?")) {
       throw new InvalidInputException(
           "'" + text + "' could mean minutes or months; write min or d");
     }

@@ -136,6 +136,7 @@ class ConfigLoaderTest {
     "autoscaler.max_warm_workers, 1.000, is ambiguous",
     "storage.retention, 1M, minutes or months",
     "storage.retention, 1.5M, minutes or months",
+    "storage.retention, 1M 2d, minutes or months",
     "storage.retention, '', has no value",
     "node.data_directory, ~/data, not expanded",
     "node.data_directory, $HOME/data, not expanded"
