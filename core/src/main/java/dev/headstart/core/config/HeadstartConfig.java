@@ -3,6 +3,7 @@ package dev.headstart.core.config;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** The whole configuration file: one component for each section. */
 public record HeadstartConfig(
@@ -13,6 +14,7 @@ public record HeadstartConfig(
     AutoscalerConfig autoscaler,
     WarmPoolConfig warmPool,
     AdmissionConfig admission,
+    Map<String, TenantConfig> tenants,
     PricesConfig prices,
     SimulationConfig simulation,
     AgentConfig agent,
@@ -23,6 +25,7 @@ public record HeadstartConfig(
   public static final HeadstartConfig DEFAULTS = SectionDefaults.collect(HeadstartConfig.class);
 
   public HeadstartConfig {
+    tenants = Tenants.of(tenants).getSection();
     for (BrokerAddress broker : cluster.brokers()) {
       ConfigChecks.requireValidHost(broker.host(), security.isEnabled(), "cluster.brokers");
     }
@@ -57,6 +60,7 @@ public record HeadstartConfig(
         section,
         warmPool,
         admission,
+        tenants,
         prices,
         simulation,
         agent,

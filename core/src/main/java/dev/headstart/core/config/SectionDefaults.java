@@ -1,8 +1,11 @@
 package dev.headstart.core.config;
 
 import java.lang.reflect.Constructor;
+import java.util.Map;
 
-/** Builds a record of sections from the {@code DEFAULTS} constant of each section. */
+/**
+ * Builds a record of sections from the {@code DEFAULTS} constant of each section. A map is empty.
+ */
 final class SectionDefaults {
   private SectionDefaults() {}
 
@@ -12,7 +15,8 @@ final class SectionDefaults {
     try {
       Object[] values = new Object[sections.length];
       for (int i = 0; i < sections.length; i++) {
-        values[i] = sections[i].getField("DEFAULTS").get(null);
+        values[i] =
+            sections[i] == Map.class ? Map.of() : sections[i].getField("DEFAULTS").get(null);
       }
       return type.cast(constructor.newInstance(values));
     } catch (ReflectiveOperationException e) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class ConfigurationPageTest {
   /** A default that is not in backticks describes a key that is unset. */
   private static final Pattern ROW =
-      Pattern.compile("(?m)^\\| `(\\w+\\.[\\w.]+)` \\| (?:`([^`]+)` \\|)?");
+      Pattern.compile("(?m)^\\| `(tenants|\\w+\\.[\\w.]+)` \\| (?:`([^`]+)` \\|)?");
 
   @Test
   void listsEveryKey() throws IOException {
