@@ -36,7 +36,7 @@ final class FeatureExtractor {
         tokenIds,
         NgramHasher.hashNgrams(normalizedText.substring(0, ngramTextLength)),
         lexiconFeatures,
-        ScriptCoverage.classifyText(normalizedText));
+        normalizedText);
   }
 
   /** Replaces each letter by one that forms no term, which leaves emoji and emoticons. */

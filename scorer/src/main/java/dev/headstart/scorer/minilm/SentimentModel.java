@@ -24,6 +24,12 @@ final class SentimentModel {
   /** A message's language is evidence, not proof: it may be the locale of the author's device. */
   private static final float LANGUAGE_HINT_LOGIT = 3;
 
+  /** In a shorter text, the detector takes many names for an unsupported language. */
+  private static final int MIN_DETECTION_WORD_COUNT = 3;
+
+  /** The detector alone replaces only a score that series would count as neutral. */
+  private static final double MAX_NEUTRAL_SCORE = 0.1;
+
   /** Equals COUNT_OFFSET in scorer/training/ngrams.py. */
   private static final int NGRAM_COUNT_OFFSET = 20;
 
@@ -58,6 +64,9 @@ final class SentimentModel {
       sums[column] /= norm;
     }
     int hintedGroup = findGroup(language);
+    if (hintedGroup < 0 && features.hasExtendedArabicLetter()) {
+      hintedGroup = UNSUPPORTED;
+    }
     double[] weights = new double[GROUP_COUNT];
     double totalWeight = 0;
     for (int group = 0; group < GROUP_COUNT; group++) {
@@ -68,7 +77,9 @@ final class SentimentModel {
       }
       totalWeight += weights[group];
     }
-    if (isUnreadable(features, hintedGroup, weights[UNSUPPORTED] / totalWeight)) {
+    boolean isDetectedUnsupported =
+        weights[UNSUPPORTED] / totalWeight > 0.5 && !features.hasSymbolSentiment();
+    if (isUnreadable(features, hintedGroup, isDetectedUnsupported)) {
       return Scorer.UNREADABLE;
     }
 
@@ -80,21 +91,21 @@ final class SentimentModel {
     for (int group = 0; group < GROUP_COUNT; group++) {
       score += weights[group] * Lstm.computeDotProduct(inputs, heads[group]);
     }
-    return (float) Math.max(-1, Math.min(1, score / totalWeight));
+    score /= totalWeight;
+    return isDetectedUnsupported
+            && Math.abs(score) <= MAX_NEUTRAL_SCORE
+            && features.countDistinctWords() >= MIN_DETECTION_WORD_COUNT
+        ? Scorer.UNREADABLE
+        : (float) Math.max(-1, Math.min(1, score));
   }
 
-  /**
-   * The detector alone does not decide, because it takes many names and slang for other languages.
-   */
+  /** Returns whether the script decides, or the script or {@code lang} confirms the detector. */
   private static boolean isUnreadable(
-      TextFeatures features, int hintedGroup, double unsupportedProbability) {
-    if (features.hasSymbolSentiment()) {
-      return false;
-    }
-    return switch (features.scripts()) {
-      case NONE -> true;
-      case SOME -> unsupportedProbability > 0.5;
-      case ALL -> hintedGroup == UNSUPPORTED && unsupportedProbability > 0.5;
+      TextFeatures features, int hintedGroup, boolean isDetectedUnsupported) {
+    return switch (ScriptCoverage.classifyText(features.normalizedText())) {
+      case NONE -> !features.hasSymbolSentiment();
+      case SOME -> isDetectedUnsupported;
+      case ALL -> isDetectedUnsupported && hintedGroup == UNSUPPORTED;
     };
   }
 

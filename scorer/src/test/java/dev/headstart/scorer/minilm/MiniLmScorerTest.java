@@ -114,6 +114,11 @@ class MiniLmScorerTest {
     "VAR 판정이 정말 이상하다고 생각합니다, ''",
     "क्या शानदार गोल है, hi",
     "Drużyna gra dzisiaj fatalnie, pl",
+    "Drużyna gra dzisiaj fatalnie, ''",
+    "Bu takım bugün çok kötü oynuyor, ''",
+    "Pertandingan hari ini sangat membosankan, und",
+    "امروز تیم ما خیلی بد بازی می‌کند, ''",
+    "Fatalnie, pl",
     "Ottelu oli aivan surkea, FI_fi"
   })
   void reportsUnreadableTexts(String text, String language) {
@@ -130,7 +135,12 @@ class MiniLmScorerTest {
     "2-1, ru",
     "المباراة تبدأ الساعة الثالثة, ''",
     "xkqj vbzw pfft gh, ''",
-    "xkqj vbzw pfft gh, und"
+    "xkqj vbzw pfft gh, und",
+    "Lewandowski, ''",
+    "Wojciech Szczęsny, ''",
+    "Szczęsny Szczęsny Szczęsny, ''",
+    "Błaszczykowski and Szczęsny are brilliant, ''",
+    "Drużyna gra dzisiaj fatalnie 😭, ''"
   })
   void scoresReadableTexts(String text, String language) {
     assertThat(SCORER.score(List.of(text), List.of(language))).doesNotContain(Scorer.UNREADABLE);
