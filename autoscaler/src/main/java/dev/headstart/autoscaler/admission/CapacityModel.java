@@ -28,9 +28,9 @@ final class CapacityModel {
     return outlook.workerRate();
   }
 
-  /** Returns the messages per second of the connected workers. */
+  /** Returns the messages per second of the connected workers and the ready functions. */
   double getCapacity() {
-    return connectedWorkerCount * outlook.workerRate();
+    return connectedWorkerCount * outlook.workerRate() + outlook.functionCapacity();
   }
 
   /** Returns how many messages the connected and the arriving workers score in a period. */

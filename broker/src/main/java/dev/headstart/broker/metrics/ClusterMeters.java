@@ -158,6 +158,8 @@ final class ClusterMeters {
             CostStatus::starting,
             "warm",
             CostStatus::warm,
+            "functions",
+            CostStatus::functions,
             "broker",
             CostStatus::broker)
         .forEach(

@@ -13,6 +13,7 @@ public record HeadstartConfig(
     ReplicationConfig replication,
     AutoscalerConfig autoscaler,
     WarmPoolConfig warmPool,
+    FunctionsConfig functions,
     AdmissionConfig admission,
     Map<String, TenantConfig> tenants,
     PricesConfig prices,
@@ -29,6 +30,10 @@ public record HeadstartConfig(
     for (BrokerAddress broker : cluster.brokers()) {
       ConfigChecks.requireValidHost(broker.host(), security.isEnabled(), "cluster.brokers");
     }
+    ConfigChecks.require(
+        !(cluster.shadow() && functions.isEnabled()),
+        "functions.kind",
+        "must not be set with cluster.shadow, whose workers are simulated");
   }
 
   /**
@@ -59,6 +64,7 @@ public record HeadstartConfig(
         replication,
         section,
         warmPool,
+        functions,
         admission,
         tenants,
         prices,

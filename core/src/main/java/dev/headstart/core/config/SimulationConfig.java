@@ -41,6 +41,7 @@ public record SimulationConfig(
     Optional<Integer> machineCount,
     Optional<Duration> machineFailure,
     Duration failoverStall,
+    SimulatedProviderConfig functions,
     long seed) {
   public static final SimulationConfig DEFAULTS =
       new SimulationConfig(
@@ -57,6 +58,7 @@ public record SimulationConfig(
           Optional.empty(),
           Optional.empty(),
           AutoscalerConfig.DEFAULTS.failoverStall(),
+          SimulatedProviderConfig.DEFAULTS,
           1);
 
   public SimulationConfig {

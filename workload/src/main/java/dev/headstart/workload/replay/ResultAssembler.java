@@ -84,11 +84,6 @@ final class ResultAssembler {
       report.setParameter("stopped_early", failures);
     }
     return new ReplayResult(
-        report.build(
-            Report.Cost.sumParts(cost.hot(), cost.starting(), cost.warm(), cost.broker()),
-            audit.toReportAudit(),
-            truth),
-        audit,
-        failures);
+        report.build(Report.Cost.fromStatus(cost), audit.toReportAudit(), truth), audit, failures);
   }
 }

@@ -54,10 +54,20 @@ final class CostDivision {
     parts.put(
         "reserve",
         Math.max(
-            0, cost.coreSeconds() - cost.broker() - openingCost - load - trueAlerts - falseAlerts));
+            0,
+            cost.coreSeconds()
+                - cost.broker()
+                - cost.functions()
+                - openingCost
+                - load
+                - trueAlerts
+                - falseAlerts));
     parts.put("true_alerts", trueAlerts);
     parts.put("false_alerts", falseAlerts);
     parts.put("opening_fleet", openingCost);
+    if (cost.functions() > 0) {
+      parts.put("functions", cost.functions());
+    }
     parts.put("brokers", cost.broker());
     return parts;
   }

@@ -141,7 +141,7 @@ final class RangeCost {
     }
     report.setOpeningCost(openingCost);
     report.setParameter("estimated_core_seconds", Math.round(estimatedCost));
-    return Report.Cost.sumParts(sum.hot(), sum.starting(), sum.warm(), sum.broker());
+    return Report.Cost.fromStatus(sum);
   }
 
   private CostStatus pricePools(Reading reading, int durationS) {

@@ -1,5 +1,6 @@
 package dev.headstart.workload.report;
 
+import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.ScalingDecision;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
@@ -42,9 +43,24 @@ public record Report(
     List<TimelineRow> timeline) {
 
   /** Billed core-seconds. The parts are already priced and add up to {@code coreSeconds}. */
-  public record Cost(double coreSeconds, double hot, double starting, double warm, double broker) {
+  public record Cost(
+      double coreSeconds,
+      double hot,
+      double starting,
+      double warm,
+      double broker,
+      double functions) {
     public static Cost sumParts(double hot, double starting, double warm, double broker) {
-      return new Cost(hot + starting + warm + broker, hot, starting, warm, broker);
+      return new Cost(hot + starting + warm + broker, hot, starting, warm, broker, 0);
+    }
+
+    public static Cost fromStatus(CostStatus cost) {
+      return sumParts(cost.hot(), cost.starting(), cost.warm(), cost.broker())
+          .addFunctions(cost.functions());
+    }
+
+    public Cost addFunctions(double added) {
+      return new Cost(coreSeconds + added, hot, starting, warm, broker, functions + added);
     }
   }
 

@@ -47,12 +47,15 @@ public final class ReportSummary {
     lines.add(
         String.format(
             Locale.ROOT,
-            "Cost: %,.0f core-seconds (hot %,.0f, starting %,.0f, warm %,.0f, broker %,.0f); %,d cold starts",
+            "Cost: %,.0f core-seconds (hot %,.0f, starting %,.0f, warm %,.0f, broker %,.0f%s); %,d cold starts",
             cost.coreSeconds(),
             cost.hot(),
             cost.starting(),
             cost.warm(),
             cost.broker(),
+            cost.functions() > 0
+                ? String.format(Locale.ROOT, ", functions %,.0f", cost.functions())
+                : "",
             totals.coldStarts()));
     lines.add("Cost by reason: " + formatParts(report.costByReason(), ""));
     Report.Audit audit = report.audit();
