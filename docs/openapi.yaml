@@ -451,6 +451,37 @@ paths:
         "200": {$ref: "#/components/responses/Settings"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/settings/tenants:
+    put:
+      operationId: putTenants
+      summary: Replace the tenants section of the configuration
+      requestBody:
+        description: JSON or YAML. Other sections are ignored.
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tenants]
+              properties:
+                tenants:
+                  type: object
+                  additionalProperties:
+                    type: object
+                    properties:
+                      match_prefix: {type: string}
+                      ceiling: {type: string}
+            example: {tenants: {sky: {match_prefix: sky-, ceiling: 100k/s}}}
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteTenants
+      summary: Restore the configured tenants section
+      responses:
+        "200": {$ref: "#/components/responses/Settings"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/settings/learned:
     delete:
       operationId: deleteLearned
@@ -1084,6 +1115,14 @@ components:
         ceiling: {type: number}
         retention_ms: {type: integer}
         calibration: {type: string}
+        tenants:
+          type: object
+          additionalProperties:
+            type: object
+            required: [match_prefix]
+            properties:
+              match_prefix: {type: string}
+              ceiling: {type: number}
         pin:
           type: object
           required: [workers, until]

@@ -3,6 +3,8 @@ package dev.headstart.autoscaler;
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
+import dev.headstart.core.config.TenantSettings;
+import dev.headstart.core.config.Tenants;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,17 +16,28 @@ import org.jspecify.annotations.Nullable;
  * @param pin a temporary lower bound of the hot pool, or null
  * @param calibration YAML that replaces keys of the {@code autoscaler} section, or null
  * @param resetId changes whenever the learned values are to be discarded
+ * @param tenants null until the cluster has had a {@code tenants} section
  */
 public record RuntimeSettings(
     @Nullable Double ceiling,
     List<Fixture> fixtures,
     @Nullable Pin pin,
     @Nullable String calibration,
-    long resetId) {
+    long resetId,
+    @Nullable TenantSettings tenants) {
   public static final RuntimeSettings NONE = new RuntimeSettings(null, List.of(), null);
 
   public RuntimeSettings(@Nullable Double ceiling, List<Fixture> fixtures, @Nullable Pin pin) {
     this(ceiling, fixtures, pin, null, 0);
+  }
+
+  public RuntimeSettings(
+      @Nullable Double ceiling,
+      List<Fixture> fixtures,
+      @Nullable Pin pin,
+      @Nullable String calibration,
+      long resetId) {
+    this(ceiling, fixtures, pin, calibration, resetId, null);
   }
 
   /** A scheduled match. {@code expectedPeak} is in messages per second, or 0 if it is unknown. */
@@ -32,6 +45,11 @@ public record RuntimeSettings(
 
   /** Keeps at least {@code workerCount} workers hot until {@code untilMs}. */
   public record Pin(int workerCount, long untilMs) {}
+
+  /** Returns the tenants in effect. */
+  public Tenants resolveTenants(Tenants configured) {
+    return tenants != null ? tenants.current() : configured;
+  }
 
   /** Returns the ceiling in effect, in messages per second. */
   public double resolveCeiling(AdmissionConfig admission) {

@@ -23,6 +23,7 @@ import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.ClusterStatus;
@@ -61,6 +62,7 @@ public final class ControlService implements AutoCloseable {
 
   private final EpochFence fence;
   private final CeilingOverride ceilingOverride;
+  private final TenantTracker tenants;
   private final AdmissionGate admission;
   private final ReportRelay relay = new ReportRelay();
   private final SamplingGate gate;
@@ -107,6 +109,8 @@ public final class ControlService implements AutoCloseable {
             config.node().dataDirectory().resolve("ceiling-override"),
             config.admission().ceiling().perSecond(),
             diskTimer::executeTask);
+    tenants =
+        new TenantTracker(config, client, shards.getHistory()::getTimeMs, diskTimer::executeTask);
     double initialCeiling = ceilingOverride.getCeiling();
     admission.setCeiling(initialCeiling);
     history = new HistoryRecorder(brokerId, shards.getHistory());
@@ -142,7 +146,8 @@ public final class ControlService implements AutoCloseable {
     StatusRoutes.registerRoutes(router, service.status, client);
     HistoryRoutes.registerRoutes(router, shards.getHistory(), service::getStatus);
     EventRoute.registerRoute(router, client, context.config(), shards.getHistory()::getTimeMs);
-    new SettingsRoutes(context.config(), client, shards, service.retention).registerRoutes(router);
+    new SettingsRoutes(context.config(), client, shards, service.retention, service.tenants)
+        .registerRoutes(router);
     replication.register(
         GroupId.Kind.CONTROL, (group, directory, snapshot) -> service.openReplica(group, snapshot));
     service.reportTimer.scheduleRepeating(0, service::finishInterval);
@@ -161,6 +166,11 @@ public final class ControlService implements AutoCloseable {
   /** Adds the readiness reasons of another subsystem. {@code source} must not block. */
   public void addReadinessSource(Supplier<List<Readiness.Reason>> source) {
     status.addReasonSource(source);
+  }
+
+  /** Returns the tenants in force: the same instance until they change. Thread-safe. */
+  public TenantSettings getTenants() {
+    return tenants.getSettings();
   }
 
   public IngressGate getIngressGate() {
@@ -293,6 +303,7 @@ public final class ControlService implements AutoCloseable {
       long nowMs = IntervalTimer.getNowMs();
       admission.setCeiling(update.ceiling());
       ceilingOverride.recordCeiling(update.ceiling());
+      tenants.acceptUpdate(update.tenants());
       admission.acceptOutlook(update.outlook(), nowMs);
       status.acceptUpdate(update, nowMs);
       shadowQueue.ifPresent(queue -> queue.setWorkerCount(update.workers().hot()));
@@ -353,6 +364,9 @@ public final class ControlService implements AutoCloseable {
               replicaIds.contains(broker.id()) ? controlReport : admissionOnly);
     }
     requestMissingReports(nowMs);
+    getRunner()
+        .filter(ControllerRunner::isLeader)
+        .ifPresent(leader -> tenants.recordConfiguredSection(leader.getState().settings()));
     history.finishInterval(
         requireNonNull(report.digest()),
         status::getStatus,

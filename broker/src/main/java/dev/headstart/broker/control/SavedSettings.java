@@ -67,6 +67,9 @@ public record SavedSettings(RuntimeSettings settings, long retentionMs, long hig
     if (resetsOthers || settings.calibration() != null) {
       requests.add(new ControlEntry.SetCalibration(createRequestId(), settings.calibration()));
     }
+    if (resetsOthers || settings.tenants() != null) {
+      requests.add(new ControlEntry.SetTenants(createRequestId(), settings.tenants()));
+    }
     return requests;
   }
 }

@@ -12,6 +12,7 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.config.SignalsConfig;
 import dev.headstart.core.config.StorageConfig;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.config.Units;
 import dev.headstart.core.control.FixtureSchedule;
 import dev.headstart.core.message.MatchEventType;
@@ -68,6 +69,10 @@ final class SettingsParser {
                     fixture.getEndMs(),
                     fixture.expectedPeak().map(Rate::perSecond).orElse(0.0)))
         .toList();
+  }
+
+  static Tenants parseTenants(ApiRequest request) {
+    return ConfigLoader.parseTenants(ConfigLoader.decodeText(request.getBody()));
   }
 
   /** Returns the request's section in the {@link CalibrationFormat}. */

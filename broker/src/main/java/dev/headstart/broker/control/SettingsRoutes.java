@@ -10,6 +10,7 @@ import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.SettingsStatus;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,16 +34,19 @@ final class SettingsRoutes {
   private final ControlClient client;
   private final ShardService shards;
   private final RetentionReconciler retention;
+  private final TenantTracker tenants;
 
   SettingsRoutes(
       HeadstartConfig config,
       ControlClient client,
       ShardService shards,
-      RetentionReconciler retention) {
+      RetentionReconciler retention,
+      TenantTracker tenants) {
     this.config = config;
     this.client = client;
     this.shards = shards;
     this.retention = retention;
+    this.tenants = tenants;
   }
 
   void registerRoutes(HttpRouter router) {
@@ -81,6 +85,11 @@ final class SettingsRoutes {
         "calibration",
         request -> setCalibration(SettingsParser.parseCalibration(request, config)),
         request -> setCalibration(null));
+    addSetting(
+        router,
+        "tenants",
+        request -> setTenants(SettingsParser.parseTenants(request)),
+        request -> setTenants(null));
     router.addRoute(
         "DELETE",
         PATH + "/learned",
@@ -135,6 +144,23 @@ final class SettingsRoutes {
         yaml == null ? "Removed the calibration" : "Applied a calibration");
   }
 
+  private CompletableFuture<ControlView> setTenants(@Nullable Tenants override) {
+    return client
+        .appendDerivedRequest(settings -> tenants.createRequest(settings, override))
+        .thenCompose(
+            committed -> {
+              LOG.info(
+                  "{}",
+                  override == null
+                      ? "Restored the configured tenants"
+                      : "Set " + override.getSection().size() + " tenants");
+              return client.readView(0);
+            })
+        .thenCompose(
+            view ->
+                tenants.awaitPublication(view.settings().tenants()).thenApply(published -> view));
+  }
+
   /** Also waits for the shards, so that none deletes by an earlier value after the 200. */
   private CompletableFuture<ControlView> setRetention(Duration override) {
     return commitChange(
@@ -175,7 +201,8 @@ final class SettingsRoutes {
                             formatTime(fixture.endMs()),
                             fixture.expectedPeak() > 0 ? fixture.expectedPeak() : null))
                 .toList(),
-            CalibrationFormat.omitMachineValues(settings.calibration())));
+            CalibrationFormat.omitMachineValues(settings.calibration()),
+            tenants.resolveSettings(settings.tenants()).current()));
   }
 
   private static String formatTime(long timeMs) {

@@ -9,10 +9,13 @@ import dev.headstart.core.config.ConfigLoader;
 import dev.headstart.core.config.ConfigWriter;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
+import dev.headstart.core.config.TenantConfig;
 import dev.headstart.core.control.FixtureSchedule;
 import dev.headstart.core.control.SettingsStatus;
+import dev.headstart.core.io.UserFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +23,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,6 +44,7 @@ public final class SettingsCommand {
     SCHEDULE,
     PIN,
     CALIBRATION,
+    TENANTS,
     LEARNED
   }
 
@@ -120,6 +125,38 @@ public final class SettingsCommand {
         Map.of("autoscaler", ConfigWriter.formatChanges(section, AutoscalerConfig.DEFAULTS)));
   }
 
+  @Command(name = "tenants", description = "Replaces the tenants section with that of a file.")
+  void setTenants(
+      @Mixin ClientOptions client,
+      @Parameters(paramLabel = "FILE", description = "A YAML or JSON file with a tenants section.")
+          Path file)
+      throws IOException {
+    String text = ConfigLoader.decodeText(UserFiles.readBytes(file));
+    Map<String, Map<String, String>> section = new TreeMap<>();
+    try {
+      ConfigLoader.parseTenants(text)
+          .getSection()
+          .forEach((name, tenant) -> section.put(name, describeTenant(tenant)));
+    } catch (InvalidInputException e) {
+      throw new InvalidInputException(file + ": " + e.getMessage(), e);
+    }
+    sendChange(client, "PUT", Setting.TENANTS, Map.of("tenants", section));
+  }
+
+  private static Map<String, String> describeTenant(TenantConfig tenant) {
+    Map<String, String> fields = new HashMap<>();
+    fields.put("match_prefix", tenant.matchPrefix());
+    tenant
+        .ceiling()
+        .ifPresent(
+            rate ->
+                fields.put(
+                    "ceiling",
+                    BigDecimal.valueOf(rate.perSecond()).stripTrailingZeros().toPlainString()
+                        + "/s"));
+    return fields;
+  }
+
   @Command(name = "pin", description = "Keeps a minimum number of workers hot for a set time.")
   void setPin(
       @Mixin ClientOptions client,
@@ -146,7 +183,7 @@ public final class SettingsCommand {
       @Mixin ClientOptions client,
       @Parameters(
               paramLabel = "SETTING",
-              description = "ceiling, retention, schedule, pin, calibration or learned.")
+              description = "ceiling, retention, schedule, pin, calibration, tenants or learned.")
           Setting setting)
       throws IOException {
     sendChange(client, "DELETE", setting, null);
@@ -196,6 +233,24 @@ public final class SettingsCommand {
               + "  "
               + new String(Json.encode(fixture.match()), StandardCharsets.UTF_8));
     }
+    if (!settings.tenants().isEmpty()) {
+      output.println("tenants    " + settings.tenants().getSection().size());
+    }
+    settings
+        .tenants()
+        .getSection()
+        .forEach(
+            (name, tenant) ->
+                output.println(
+                    "  "
+                        + name
+                        + "  "
+                        + (tenant.matchPrefix().isEmpty()
+                            ? "all other matches"
+                            : "prefix "
+                                + new String(
+                                    Json.encode(tenant.matchPrefix()), StandardCharsets.UTF_8))
+                        + tenant.ceiling().map(rate -> ", up to " + rate).orElse("")));
     output.flush();
   }
 }

@@ -106,6 +106,35 @@ public final class ConfigLoader {
     return bindRoot(List.of(composeNodes(yaml)), base);
   }
 
+  /**
+   * Reads the {@code tenants} section of a configuration file, or a text that holds only that
+   * section's entries. An empty text is an error, so that a wrong file removes no tenant.
+   */
+  public static Tenants parseTenants(String text) {
+    if (!(composeNodes(text) instanceof MappingNode root)) {
+      throw new InvalidInputException(
+          "expected a tenants section; to remove all tenants, write tenants: {}");
+    }
+    List<NodeTuple> sections =
+        root.getValue().stream()
+            .filter(
+                entry ->
+                    entry.getKeyNode() instanceof ScalarNode key
+                        && key.getValue().equals("tenants"))
+            .toList();
+    if (sections.isEmpty()) {
+      sections = List.of(new NodeTuple(createScalar("tenants"), root));
+    } else if (!(sections.get(0).getValueNode() instanceof MappingNode)) {
+      throw new InvalidInputException(
+          "tenants must map names to entries; to remove all tenants, write tenants: {}");
+    }
+    return Tenants.of(
+        bindRoot(
+                List.of(new MappingNode(Tag.MAP, sections, FlowStyle.BLOCK)),
+                HeadstartConfig.DEFAULTS)
+            .tenants());
+  }
+
   /** Sets one dotted {@code key}. A {@code value} that starts with [ or { is read as YAML. */
   public static <T extends Record> T applyOverride(T base, String key, String value) {
     return bindRoot(List.of(createOverrideNode(key, value)), base);

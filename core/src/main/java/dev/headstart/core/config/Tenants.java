@@ -3,6 +3,8 @@ package dev.headstart.core.config;
 import static dev.headstart.core.config.ConfigChecks.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.headstart.core.message.Utf8Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A validated {@code tenants} section, and the lookup from a match to its tenant. It is immutable.
@@ -34,11 +37,31 @@ public final class Tenants {
   private final Tenant[] inUtf8Order;
   private final byte[][] utf8Prefixes;
 
-  /** The content of a file that holds only the section. */
-  public record SectionFile(Map<String, TenantConfig> tenants) {
-    public SectionFile {
-      tenants = of(tenants).getSection();
-    }
+  /** The JSON form of an entry. {@code ceiling} is in messages per second. */
+  record JsonEntry(String matchPrefix, @Nullable Double ceiling) {}
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static Tenants fromJson(Map<String, JsonEntry> entries) {
+    Map<String, TenantConfig> section = new HashMap<>();
+    entries.forEach(
+        (name, entry) ->
+            section.put(
+                name,
+                new TenantConfig(
+                    entry.matchPrefix(), Optional.ofNullable(entry.ceiling()).map(Rate::new))));
+    return of(section);
+  }
+
+  @JsonValue
+  Map<String, JsonEntry> toJson() {
+    Map<String, JsonEntry> entries = new TreeMap<>();
+    section.forEach(
+        (name, config) ->
+            entries.put(
+                name,
+                new JsonEntry(
+                    config.matchPrefix(), config.ceiling().map(Rate::perSecond).orElse(null))));
+    return entries;
   }
 
   /** Throws {@link dev.headstart.core.InvalidInputException} if {@code section} is invalid. */
@@ -158,21 +181,30 @@ public final class Tenants {
 
   /** Like {@link #getOwner(String)}, for the UTF-8 bytes of a match. */
   public Tenant getOwner(byte[] bytes, int offset, int length) {
-    for (int low = 0, high = utf8Prefixes.length - 1; low <= high; ) {
+    int index = findPrefix(utf8Prefixes, bytes, offset, length);
+    return index < 0 ? getDefaultTenant() : inUtf8Order[index];
+  }
+
+  /** Returns the index of the one of {@code sortedPrefixes} that starts the name, or -1. */
+  static int findPrefix(byte[][] sortedPrefixes, byte[] bytes, int offset, int length) {
+    for (int low = 0, high = sortedPrefixes.length - 1; low <= high; ) {
       int middle = (low + high) >>> 1;
-      byte[] prefix = utf8Prefixes[middle];
-      int order =
-          Arrays.compareUnsigned(
-              prefix, 0, prefix.length, bytes, offset, offset + Math.min(length, prefix.length));
+      int order = comparePrefix(sortedPrefixes[middle], bytes, offset, length);
       if (order == 0) {
-        return inUtf8Order[middle];
+        return middle;
       } else if (order < 0) {
         low = middle + 1;
       } else {
         high = middle - 1;
       }
     }
-    return getDefaultTenant();
+    return -1;
+  }
+
+  /** Returns 0 if the name starts with {@code prefix}, and otherwise their order. */
+  static int comparePrefix(byte[] prefix, byte[] bytes, int offset, int length) {
+    return Arrays.compareUnsigned(
+        prefix, 0, prefix.length, bytes, offset, offset + Math.min(length, prefix.length));
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.headstart.core.control;
 
+import dev.headstart.core.config.Tenants;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,12 @@ public record SettingsStatus(
     @Nullable Long retentionMs,
     @Nullable Pin pin,
     List<Fixture> fixtures,
-    @Nullable String calibration) {
+    @Nullable String calibration,
+    Tenants tenants) {
+  public SettingsStatus {
+    tenants = Objects.requireNonNullElse(tenants, Tenants.NONE); // A broker before release 0.5.
+  }
+
   /** At least {@code workers} workers are hot until {@code until}. */
   public record Pin(int workers, String until) {}
 

@@ -229,7 +229,8 @@ public final class Controller {
             cost.getTotal(),
             StatusCalculator.describeMatches(decision),
             StatusCalculator.describeEvents(state),
-            StatusCalculator.describeSignals(state)));
+            StatusCalculator.describeSignals(state),
+            state.settings().tenants()));
   }
 
   /** A restart or a pause of this broker leaves a gap, unless another one has billed that time. */

@@ -3,12 +3,14 @@ package dev.headstart.broker.control.controller;
 import dev.headstart.autoscaler.admission.CapacityOutlook;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.FleetStatus;
 import dev.headstart.core.control.LoadStatus;
 import dev.headstart.core.control.MatchStatus;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the controller sends to every broker after each decision: the inputs of admission, and the
@@ -26,4 +28,5 @@ public record ControllerUpdate(
     CostStatus cost,
     List<MatchStatus> matches,
     List<ClusterStatus.Event> events,
-    List<ClusterStatus.SignalRecord> signals) {}
+    List<ClusterStatus.SignalRecord> signals,
+    @Nullable TenantSettings tenants) {}

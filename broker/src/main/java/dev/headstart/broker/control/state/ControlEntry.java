@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.headstart.autoscaler.RuntimeSettings;
 import dev.headstart.broker.shard.SettingVersion;
+import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.control.ScalingDecision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = ControlEntry.SetPin.class, name = "set_pin"),
   @JsonSubTypes.Type(value = ControlEntry.SetRetention.class, name = "set_retention"),
   @JsonSubTypes.Type(value = ControlEntry.SetCalibration.class, name = "set_calibration"),
+  @JsonSubTypes.Type(value = ControlEntry.SetTenants.class, name = "set_tenants"),
+  @JsonSubTypes.Type(value = ControlEntry.RecordTenants.class, name = "record_tenants"),
   @JsonSubTypes.Type(value = ControlEntry.ResetLearned.class, name = "reset_learned"),
   @JsonSubTypes.Type(value = ControlEntry.RaiseTermBase.class, name = "raise_term_base"),
   @JsonSubTypes.Type(value = ControlEntry.VersionedRequest.class, name = "versioned_request")
@@ -74,6 +77,12 @@ public sealed interface ControlEntry {
    * Makes every later {@link SettingVersion} exceed those of a backup, which end at {@code term}.
    */
   record RaiseTermBase(long requestId, long term) implements Request {}
+
+  /** Overrides the configured tenants or restores them, as {@code tenants} says. */
+  record SetTenants(long requestId, @Nullable TenantSettings tenants) implements Request {}
+
+  /** Records a change of the configured tenants. It has no effect while they are overridden. */
+  record RecordTenants(long requestId, TenantSettings tenants) implements Request {}
 
   /** Discards the autoscaler's learned values. */
   record ResetLearned(long requestId) implements Request {}

@@ -3,6 +3,7 @@ package dev.headstart.broker.control.state;
 import dev.headstart.autoscaler.RuntimeSettings;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.SettingVersion;
+import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.ScalingDecision;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of the control group: an immutable, deterministic function of the log.
@@ -49,7 +51,9 @@ public record ControlState(
           ControlEntry.SetRetention.class,
           "retention",
           ControlEntry.SetCalibration.class,
-          "calibration");
+          "calibration",
+          ControlEntry.SetTenants.class,
+          "tenants");
 
   public static final ControlState INITIAL =
       new ControlState(
@@ -135,6 +139,15 @@ public record ControlState(
     return settingVersions.getOrDefault(name, SettingVersion.INITIAL);
   }
 
+  private @Nullable TenantSettings applyTenants(ControlEntry.@Nullable Request request) {
+    TenantSettings tenants = settings.tenants();
+    if (request instanceof ControlEntry.RecordTenants recorded
+        && (tenants == null || !tenants.overridden())) {
+      return recorded.tenants();
+    }
+    return request instanceof ControlEntry.SetTenants change ? change.tenants() : tenants;
+  }
+
   private ControlState applyRequest(
       ControlEntry.Request submitted, SettingVersion requestVersion, LogPosition entryPosition) {
     if (hasRequest(submitted.requestId())) {
@@ -163,7 +176,8 @@ public record ControlState(
             request instanceof ControlEntry.SetCalibration change
                 ? change.yaml()
                 : settings.calibration(),
-            settings.resetId() + (request instanceof ControlEntry.ResetLearned ? 1 : 0));
+            settings.resetId() + (request instanceof ControlEntry.ResetLearned ? 1 : 0),
+            applyTenants(request));
     List<RecordedEvent> addedEvents =
         request instanceof ControlEntry.AddEvent added && !hasDuplicate(added.event())
             ? List.of(added.event())
