@@ -863,7 +863,8 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
-        reason: {enum: [ceiling, capacity, disk]}
+        reason: {enum: [ceiling, quota, capacity, disk]}
+        resource: {enum: [brokers, workers], description: "With the reason capacity, what lacks it."}
         retry_after_ms: {type: integer}
         refused_ms: {type: integer, description: "In a batch's 429, the Unix time at which its messages were first refused."}
         latest_sequence: {type: integer}

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -114,8 +115,19 @@ final class SamplingGate implements IngressGate {
   }
 
   @Override
-  public Optional<Refusal> admitBatch(OfferedBatch batch) {
+  public CompletableFuture<Optional<Refusal>> admitBatch(OfferedBatch batch) {
     requireMembership();
+    long delayMs =
+        admission.getAdmissionDelayMs(
+            batch.getMessageCount(), clusterTimeMs.getAsLong(), IntervalTimer.getNowMs());
+    return delayMs == 0
+        ? CompletableFuture.completedFuture(decideBatch(batch))
+        : CompletableFuture.supplyAsync(
+            () -> decideBatch(batch),
+            CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS));
+  }
+
+  private Optional<Refusal> decideBatch(OfferedBatch batch) {
     Optional<Refusal> refusal =
         admission.admit(batch.getMessageCountsByMatch(), IntervalTimer.getNowMs());
     admission.pollNotice().ifPresent(noticeSender);
@@ -123,10 +135,7 @@ final class SamplingGate implements IngressGate {
   }
 
   @Override
-  public long getAdmissionDelayMs(OfferedBatch batch) {
-    return admission.getAdmissionDelayMs(
-        batch.getMessageCount(), clusterTimeMs.getAsLong(), IntervalTimer.getNowMs());
-  }
+  public void finishBatch(int messageCount, boolean isSaved) {}
 
   @Override
   public boolean isLargeBatch(OfferedBatch batch) {

@@ -27,13 +27,15 @@ public final class ApiException extends RuntimeException {
 
   /** Returns a 429: this attempt saved nothing. */
   public static ApiException ofRefusal(Refusal refusal, String detail) {
+    Refusal.Resource resource = refusal.resource();
+    long delayMs = refusal.retryAfterMs();
+    Map<String, Object> members =
+        resource == null
+            ? Map.of("reason", refusal.reason(), "retry_after_ms", delayMs)
+            : Map.of("reason", refusal.reason(), "resource", resource, "retry_after_ms", delayMs);
     return new ApiException(
         detail,
-        ApiResponse.ofProblem(
-                429,
-                detail,
-                Map.of("reason", refusal.reason(), "retry_after_ms", refusal.retryAfterMs()))
-            .withRetryAfter(Duration.ofMillis(refusal.retryAfterMs())));
+        ApiResponse.ofProblem(429, detail, members).withRetryAfter(Duration.ofMillis(delayMs)));
   }
 
   public ApiResponse getResponse() {

@@ -33,7 +33,7 @@ final class RequestBody {
 
   private static final int GROWTH_FACTOR = 4;
 
-  private static final Refusal BUDGET_REFUSAL = new Refusal(Refusal.Reason.CAPACITY, 250);
+  private static final Refusal BUDGET_REFUSAL = Refusal.ofCapacity(Refusal.Resource.BROKERS, 250);
   private static final byte[] EMPTY = new byte[0];
 
   private final InFlightBudget budget;

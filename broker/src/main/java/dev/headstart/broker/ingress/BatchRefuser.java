@@ -23,7 +23,8 @@ import java.util.function.Supplier;
  * of a broker loses a count. Thread-safe.
  */
 final class BatchRefuser {
-  static final Refusal SECOND_LARGE_BATCH_REFUSAL = new Refusal(Refusal.Reason.CAPACITY, 1000);
+  static final Refusal SECOND_LARGE_BATCH_REFUSAL =
+      Refusal.ofCapacity(Refusal.Resource.BROKERS, 1000);
 
   /** Below the time after which a client tries another broker. */
   private static final long MAX_DISK_REFUSAL_DELAY_MS = 300;
@@ -107,7 +108,11 @@ final class BatchRefuser {
     String detail =
         switch (refusal.reason()) {
           case CEILING -> "the offered rate is above the cluster's ceiling";
-          case CAPACITY -> "the workers could not score this batch within the deadline";
+          case QUOTA -> "the offered rate is above the tenant's ceiling";
+          case CAPACITY ->
+              refusal.resource() == Refusal.Resource.BROKERS
+                  ? "the brokers could not save and output this batch within the deadline"
+                  : "the workers could not score this batch within the deadline";
           case DISK -> "a broker has less free disk space than storage.min_free_disk";
         };
     ApiResponse response = ApiException.ofRefusal(refusal, detail).getResponse();

@@ -9,7 +9,6 @@ import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.state.ProducerActivity;
 import dev.headstart.core.control.Refusal;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -92,27 +91,48 @@ final class BatchWriter {
     if (isFirstAttempt && !isReported) {
       gate.sampleBatch(batch);
     }
-    long delayMs = isLarge ? 0 : gate.getAdmissionDelayMs(batch);
-    return delayMs == 0
-        ? saveUnlessRefused(attempt, batch, isLarge)
-        : CompletableFuture.completedFuture(batch)
-            .thenComposeAsync(
-                delayed -> saveUnlessRefused(attempt, delayed, false),
-                CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS));
+    if (shards.isDiskFull()) {
+      return refuseBatch(attempt, batch, isLarge, DISK_REFUSAL);
+    }
+    return isLarge ? admitLargeBatch(attempt, batch) : admitOrdinaryBatch(attempt, batch);
   }
 
-  private CompletableFuture<Receipt> saveUnlessRefused(
-      BatchAttempt attempt, ParsedBatch batch, boolean isLarge) {
-    Optional<Refusal> refusal = admitBatch(batch, isLarge);
-    if (refusal.isEmpty()) {
-      return !isLarge
-          ? saveAdmittedBatch(attempt, batch, false)
-          : CompletableFuture.completedFuture(batch)
-              .thenCompose(large -> saveAdmittedBatch(attempt, large, true))
-              .whenComplete((result, failure) -> hasAdmittedLargeBatch.set(false));
+  private CompletableFuture<Receipt> admitOrdinaryBatch(BatchAttempt attempt, ParsedBatch batch) {
+    int messageCount = batch.getMessageCount();
+    return gate.admitBatch(batch)
+        .thenCompose(
+            refusal ->
+                refusal.isPresent()
+                    ? refuseBatch(attempt, batch, false, refusal.get())
+                    : CompletableFuture.completedFuture(batch)
+                        .thenCompose(admitted -> saveAdmittedBatch(attempt, admitted, false))
+                        .whenComplete(
+                            (receipt, failure) -> gate.finishBatch(messageCount, failure == null)));
+  }
+
+  /** The gate is asked last, because it charges the tenant for a batch that it admits. */
+  private CompletableFuture<Receipt> admitLargeBatch(BatchAttempt attempt, ParsedBatch batch) {
+    if (appender.isSavingLargeBatch() || !hasAdmittedLargeBatch.compareAndSet(false, true)) {
+      return refuseBatch(attempt, batch, true, BatchRefuser.SECOND_LARGE_BATCH_REFUSAL);
     }
+    return CompletableFuture.completedFuture(batch)
+        .thenApply(gate::admitLargeBatch)
+        .whenComplete(
+            (refusal, failure) -> hasAdmittedLargeBatch.set(failure == null && refusal.isEmpty()))
+        .thenCompose(
+            refusal ->
+                refusal.isPresent()
+                    ? refuseBatch(attempt, batch, true, refusal.get())
+                    : CompletableFuture.completedFuture(batch)
+                        .thenCompose(admitted -> saveAdmittedBatch(attempt, admitted, true))
+                        .whenComplete((receipt, failure) -> hasAdmittedLargeBatch.set(false)));
+  }
+
+  /** Fails with 429, or saves the batch if an earlier attempt may have registered it. */
+  private CompletableFuture<Receipt> refuseBatch(
+      BatchAttempt attempt, ParsedBatch batch, boolean isLarge, Refusal refusal) {
     return refuser
-        .refuseBatch(attempt, batch, refusal.get())
+        .refuseBatch(attempt, batch, refusal)
         .thenCompose(
             unused ->
                 appender.registerAndAppend(
@@ -123,21 +143,6 @@ final class BatchWriter {
     return batch.compressBlocks().stream()
         .map(block -> block.withArrival(findArrivalNs(attempt, block.attemptNs())))
         .toList();
-  }
-
-  private Optional<Refusal> admitBatch(ParsedBatch batch, boolean isLarge) {
-    if (shards.isDiskFull()) {
-      return Optional.of(DISK_REFUSAL);
-    }
-    if (!isLarge) {
-      return gate.admitBatch(batch);
-    }
-    return gate.admitLargeBatch(batch)
-        .or(
-            () ->
-                !appender.isSavingLargeBatch() && hasAdmittedLargeBatch.compareAndSet(false, true)
-                    ? Optional.empty()
-                    : Optional.of(BatchRefuser.SECOND_LARGE_BATCH_REFUSAL));
   }
 
   private CompletableFuture<Receipt> saveAdmittedBatch(

@@ -17,13 +17,14 @@ public interface IngressGate {
   void sampleCount(String match, double messageCount);
 
   /**
-   * Admits the whole batch (empty) or refuses it. Called again for the retry of a refused batch,
-   * but not for the retry of a registered one. Ingress itself refuses for {@code disk}.
+   * Admits the whole batch (empty) or refuses it, usually at once. Called again for the retry of a
+   * refused batch, but not for the retry of a registered one. Ingress itself refuses for {@code
+   * disk}.
    */
-  Optional<Refusal> admitBatch(OfferedBatch batch);
+  CompletableFuture<Optional<Refusal>> admitBatch(OfferedBatch batch);
 
-  /** Returns how long a batch that is not large must wait before {@link #admitBatch}, usually 0. */
-  long getAdmissionDelayMs(OfferedBatch batch);
+  /** Must be called once for each batch that {@link #admitBatch} admits, when its save ends. */
+  void finishBatch(int messageCount, boolean isSaved);
 
   /** Returns whether {@code batch}, if saved at once, would get others refused or late. */
   boolean isLargeBatch(OfferedBatch batch);

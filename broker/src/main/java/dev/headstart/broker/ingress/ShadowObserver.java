@@ -25,17 +25,30 @@ final class ShadowObserver {
         gate.sampleBatch(batch);
       }
       Map<String, Integer> counts = batch.getMessageCountsByMatch();
-      boolean isLarge = gate.isLargeBatch(batch);
-      Optional<Refusal> refusal = isLarge ? gate.admitLargeBatch(batch) : gate.admitBatch(batch);
-      if (refusal.isEmpty() && isLarge && !pacedAppender.observeParts(counts, gate::recordPart)) {
-        refusal = Optional.of(BatchRefuser.SECOND_LARGE_BATCH_REFUSAL);
+      if (gate.isLargeBatch(batch)) {
+        observeLargeBatch(batch, counts);
+      } else {
+        var unused = gate.admitBatch(batch).thenAccept(refusal -> recordDecision(refusal, batch));
       }
-      if (refusal.isPresent() || !isLarge) {
-        gate.recordObservation(counts);
-      }
-      if (refusal.isPresent()) {
-        countRefusal(refusal.get().reason(), counts);
-      }
+    }
+  }
+
+  private void observeLargeBatch(ParsedBatch batch, Map<String, Integer> counts) {
+    Optional<Refusal> refusal = gate.admitLargeBatch(batch);
+    if (refusal.isEmpty() && !pacedAppender.observeParts(counts, gate::recordPart)) {
+      refusal = Optional.of(BatchRefuser.SECOND_LARGE_BATCH_REFUSAL);
+    }
+    if (refusal.isPresent()) {
+      recordDecision(refusal, batch);
+    }
+  }
+
+  private void recordDecision(Optional<Refusal> refusal, ParsedBatch batch) {
+    gate.recordObservation(batch.getMessageCountsByMatch());
+    if (refusal.isPresent()) {
+      countRefusal(refusal.get().reason(), batch.getMessageCountsByMatch());
+    } else {
+      gate.finishBatch(batch.getMessageCount(), /* isSaved= */ true);
     }
   }
 

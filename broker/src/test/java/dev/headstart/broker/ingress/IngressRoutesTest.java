@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -54,6 +55,7 @@ class IngressRoutesTest implements IngressGate {
   private final AtomicInteger observedCount = new AtomicInteger();
   private final AtomicInteger partRoom = new AtomicInteger();
   private final AtomicInteger refundedCount = new AtomicInteger();
+  private final AtomicInteger finishedCount = new AtomicInteger();
   private volatile long admissionDelayMs;
   private volatile Optional<Refusal> refusal = Optional.empty();
 
@@ -63,8 +65,12 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Override
-  public Optional<Refusal> admitBatch(OfferedBatch batch) {
-    return refusal;
+  public CompletableFuture<Optional<Refusal>> admitBatch(OfferedBatch batch) {
+    return admissionDelayMs == 0
+        ? CompletableFuture.completedFuture(refusal)
+        : CompletableFuture.supplyAsync(
+            () -> refusal,
+            CompletableFuture.delayedExecutor(admissionDelayMs, TimeUnit.MILLISECONDS));
   }
 
   @Override
@@ -78,8 +84,8 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Override
-  public long getAdmissionDelayMs(OfferedBatch batch) {
-    return admissionDelayMs;
+  public void finishBatch(int messageCount, boolean isSaved) {
+    finishedCount.addAndGet(messageCount);
   }
 
   @Override
@@ -211,6 +217,16 @@ class IngressRoutesTest implements IngressGate {
         .isEqualTo(200);
     assertThat(System.nanoTime() - startNs).isGreaterThanOrEqualTo(100_000_000);
     assertThat(shards.countSavedMessages()).isEqualTo(20);
+    assertThat(finishedCount).hasValue(20);
+  }
+
+  @Test
+  void refusalNamesTheResourceThatLacksCapacity() throws Exception {
+    refusal = Optional.of(Refusal.ofCapacity(Refusal.Resource.BROKERS, 500));
+
+    assertThat(server.sendPut("/v1/producers/p/batches/1", BODY.getBytes(UTF_8)).body())
+        .contains("\"reason\":\"capacity\"", "\"resource\":\"brokers\"", "the brokers could not");
+    assertThat(finishedCount).hasValue(0);
   }
 
   @Test

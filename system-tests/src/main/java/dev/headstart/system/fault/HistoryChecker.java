@@ -7,7 +7,7 @@ import java.util.Set;
 
 /** Checks a {@link History} against the promises that do not depend on timing. */
 final class HistoryChecker {
-  private static final Set<String> REFUSAL_REASONS = Set.of("ceiling", "capacity", "disk");
+  private static final Set<String> REFUSAL_REASONS = Set.of("ceiling", "quota", "capacity", "disk");
 
   private static final int MAX_STALLED_SECONDS = 5;
 

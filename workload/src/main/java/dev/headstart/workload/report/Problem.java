@@ -22,6 +22,7 @@ enum Problem {
   REFUSED_FOR_DISK(Effect.REFUSAL, "Ingress answered 429 with the reason \"disk\"."),
   REFUSED_FOR_CAPACITY(Effect.REFUSAL, "Ingress answered 429 with the reason \"capacity\"."),
   REFUSED_FOR_CEILING(Effect.REFUSAL, "Ingress answered 429 with the reason \"ceiling\"."),
+  REFUSED_FOR_QUOTA(Effect.REFUSAL, "Ingress answered 429 with the reason \"quota\"."),
   NO_AGENT(Effect.NO_WORKERS, "No worker machine was connected."),
   NO_WORKER(Effect.NO_WORKERS, "No worker was running."),
   SCORERS_FAILING(Effect.NO_WORKERS, "Scorers were failing."),
@@ -60,6 +61,7 @@ enum Problem {
     return switch (reason) {
       case CEILING -> REFUSED_FOR_CEILING;
       case CAPACITY -> REFUSED_FOR_CAPACITY;
+      case QUOTA -> REFUSED_FOR_QUOTA;
       case DISK -> REFUSED_FOR_DISK;
     };
   }

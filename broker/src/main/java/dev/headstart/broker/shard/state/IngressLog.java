@@ -33,7 +33,11 @@ public final class IngressLog {
 
   // A code is the index in its list.
   private static final List<Refusal.Reason> REASONS =
-      List.of(Refusal.Reason.CEILING, Refusal.Reason.CAPACITY, Refusal.Reason.DISK);
+      List.of(
+          Refusal.Reason.CEILING,
+          Refusal.Reason.CAPACITY,
+          Refusal.Reason.DISK,
+          Refusal.Reason.QUOTA);
   private static final List<ProducerWait.Kind> KINDS =
       List.of(
           ProducerWait.Kind.BLOCKED,

@@ -226,8 +226,10 @@ public final class ProducerActivity {
         .countsByMatch()
         .forEach((match, count) -> log.addRefusal(match, refusal.reason(), isFirst ? count : 0));
     recordBlockage(attempt, row, nowMs);
-    // Above the ceiling a producer may have to wait, so only the time since then counts.
-    if (row.waitStartMs == 0 || refusal.reason() == Refusal.Reason.CEILING) {
+    // Above a ceiling a producer may have to wait, so only the time since then counts.
+    if (row.waitStartMs == 0
+        || refusal.reason() == Refusal.Reason.CEILING
+        || refusal.reason() == Refusal.Reason.QUOTA) {
       row.waitStartMs = nowMs;
     }
     return isFirst ? Registration.Outcome.NEW : Registration.Outcome.RETRY;
