@@ -36,6 +36,10 @@ public record DispatchStatistics(
     return (int) workers.stream().filter(WorkerStatistics::responsive).count();
   }
 
+  public boolean hasResponsiveWorker() {
+    return workers.stream().anyMatch(WorkerStatistics::responsive);
+  }
+
   public int getFailingScorerCount() {
     return (int) workers.stream().filter(WorkerStatistics::scorerFailing).count();
   }

@@ -8,6 +8,8 @@ import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.routing.TextHashDispatcher;
+import dev.headstart.broker.shard.scoring.ChunkPayloads;
+import dev.headstart.broker.shard.scoring.ChunkScorer;
 import dev.headstart.broker.shard.scoring.ShardPeers;
 import dev.headstart.broker.shard.segment.SegmentFormat;
 import dev.headstart.broker.shard.state.ShardCommand;
@@ -156,7 +158,10 @@ class ShardFileFaultTest extends ClusterTestBase {
                 context,
                 new TextHashDispatcher(),
                 new ShardPeers(
-                    id, shard -> List.of(id), (peer, fetch) -> new CompletableFuture<>()),
+                    id,
+                    ChunkScorer.start(new TextHashDispatcher(), ChunkPayloads.INLINE, resources),
+                    shard -> List.of(id),
+                    (peer, fetch) -> new CompletableFuture<>()),
                 () -> 0,
                 System::currentTimeMillis,
                 shard -> List.of()));

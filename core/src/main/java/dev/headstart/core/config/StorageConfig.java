@@ -18,7 +18,7 @@ import java.time.Duration;
  * @param cacheSize the memory in which a broker keeps the latest messages and scores of all shards
  * @param entryInterval the shortest mean time between log entries of a shard; a longer one saves
  *     CPU and adds latency
- * @param sharedDispatchRate the rate from which all replicas of a shard with a backlog send tasks
+ * @param sharedDispatchRate the rate from which the followers of a shard with a backlog send tasks
  *     to workers
  * @param operationTimeout how long a broker retries an operation on a shard before it answers 503
  * @param maxProducersPerShard the most producer ids that one shard registers

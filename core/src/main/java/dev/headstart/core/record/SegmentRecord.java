@@ -193,7 +193,8 @@ public final class SegmentRecord {
     return MIN_HEADER_BYTES + (timeMs == NO_TIME ? 0 : Long.BYTES);
   }
 
-  int getChecksum() {
+  /** Returns the CRC-32C of the header and the payload. */
+  public int getChecksum() {
     return ByteBuffer.wrap(bytes).getInt();
   }
 

@@ -4,12 +4,9 @@ import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.rpc.ClusterTimeSource;
 import dev.headstart.broker.shard.LossSource;
-import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.leader.LatencyMeters;
 import dev.headstart.broker.shard.leader.ShardLeader;
-import dev.headstart.broker.shard.scoring.ScoreFetch;
 import dev.headstart.broker.shard.scoring.ShardPeers;
-import dev.headstart.broker.shard.scoring.TimedScores;
 import dev.headstart.broker.shard.segment.SegmentFormat;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.state.ShardState;
@@ -23,10 +20,8 @@ import dev.headstart.replication.replica.ReplicaContext;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
@@ -110,18 +105,6 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
 
   public Optional<ShardLeader> findLeader(int shard) {
     return findReplica(shard).flatMap(ShardReplica::findLeader);
-  }
-
-  /** Serves {@link ScoreFetch#METHOD}. */
-  public CompletableFuture<List<TimedScores>> fetchScores(ScoreFetch fetch) {
-    return findReplica(fetch.shard())
-        .flatMap(replica -> replica.fetchScores(fetch))
-        .map(CompletableFuture::completedFuture)
-        .orElseGet(
-            () ->
-                CompletableFuture.failedFuture(
-                    new ShardUnavailableException(
-                        "this broker is no caught-up follower of shard " + fetch.shard())));
   }
 
   @Override

@@ -15,10 +15,8 @@ import dev.headstart.broker.shard.leader.LatencyMeters;
 import dev.headstart.broker.shard.leader.LatencyTracker;
 import dev.headstart.broker.shard.leader.ShardLeader;
 import dev.headstart.broker.shard.scoring.ParkedRetrier;
-import dev.headstart.broker.shard.scoring.ScoreFetch;
 import dev.headstart.broker.shard.scoring.ShardPeers;
 import dev.headstart.broker.shard.scoring.ShardScorer;
-import dev.headstart.broker.shard.scoring.TimedScores;
 import dev.headstart.broker.shard.state.BatchCodec;
 import dev.headstart.broker.shard.state.FileRepairer;
 import dev.headstart.broker.shard.state.LogEntry;
@@ -83,13 +81,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
         new SeriesReader(state, repairer, dependencies.executors(), this::getCommittedOffsets);
     scorer =
         new ShardScorer(
-            group.getId(),
-            state,
-            dependencies.dispatcher(),
-            dependencies.peers(),
-            dependencies.config().sharedDispatchRate().perSecond(),
-            dependencies.config().maxParkedPerShard(),
-            repairer);
+            group.getId(), state, dependencies.peers(), dependencies.config(), repairer);
   }
 
   @Override
@@ -216,16 +208,6 @@ public final class ShardReplica implements ReplicatedStateMachine {
                     .getProducers()
                     .mayBeRegistered(
                         producer, sequence, ageMs, dependencies.executors().getDiskExecutor()));
-  }
-
-  /**
-   * Empty unless this replica is a caught-up follower, and {@code fetch} is not from a deposed
-   * leader.
-   */
-  Optional<List<TimedScores>> fetchScores(ScoreFetch fetch) {
-    return leader == null && fetch.term() >= group.getTerm() && group.isCaughtUp()
-        ? Optional.of(scorer.handleFetch(fetch))
-        : Optional.empty();
   }
 
   boolean isOpen() {

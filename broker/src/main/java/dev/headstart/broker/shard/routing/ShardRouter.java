@@ -33,7 +33,8 @@ import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.TimeLookup;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ReadRequest;
-import dev.headstart.broker.shard.scoring.ScoreFetch;
+import dev.headstart.broker.shard.scoring.ChunkPayloads;
+import dev.headstart.broker.shard.scoring.ChunkScorer;
 import dev.headstart.broker.shard.scoring.ShardPeers;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.config.HeadstartConfig;
@@ -89,7 +90,10 @@ public final class ShardRouter implements ShardService, AutoCloseable {
                 context,
                 dispatcher,
                 ShardPeers.create(
-                    context.rpc(), replication, config.replication().electionTimeout()),
+                    context.rpc(),
+                    replication,
+                    ChunkScorer.start(dispatcher, ChunkPayloads.INLINE, resources),
+                    config.replication().electionTimeout()),
                 this::getOldestCommitAgeMs,
                 clock,
                 reports));
@@ -106,9 +110,6 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     ShardRouter router = new ShardRouter(context, replication, reports, dispatcher);
     LeaderOperation.ALL.forEach(
         operation -> operation.registerHandler(context.rpc(), router.replicas));
-    context
-        .rpc()
-        .registerHandler(ScoreFetch.METHOD, (sender, fetch) -> router.replicas.fetchScores(fetch));
     replication.register(GroupId.Kind.SHARD, router.replicas);
     return router;
   }

@@ -1,34 +1,33 @@
 package dev.headstart.broker.shard.scoring;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.headstart.broker.dispatch.ScoreListener;
 import dev.headstart.broker.shard.state.ShardCommand.Scores;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
- * Merges the scores of the stripes into offset order. Of each stripe it takes only what continues
- * the scores that it has, so they may arrive more than once and from any replica. Thread-safe.
+ * Merges the holders' scores into offset order. They may arrive in any order and more than once.
+ * Thread-safe.
  */
 final class ScoreMerger {
   private record Arrival(Scores scores, int scoringMs, long timeNs) {}
 
   private final ScoreListener listener;
-  private final long[] missingOffsets = new long[Stripes.COUNT];
-  private final List<Deque<Arrival>> queues = new ArrayList<>();
+  private final NavigableMap<Long, Arrival> waitingByOffset = new TreeMap<>();
+
+  /** In order of arrival; the first one is still waiting. */
+  private final Deque<Arrival> arrivals = new ArrayDeque<>();
+
   private long nextOffset;
-  private long advancedAtNs = System.nanoTime();
 
   ScoreMerger(long firstOffset, ScoreListener listener) {
     this.listener = listener;
     nextOffset = firstOffset;
-    for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
-      missingOffsets[stripe] = Stripes.findNextOffset(stripe, firstOffset);
-      queues.add(new ArrayDeque<>());
-    }
   }
 
   /**
@@ -43,50 +42,54 @@ final class ScoreMerger {
             Arrays.copyOfRange(source.models(), index, index + count));
   }
 
-  /** {@code scores} must lie within one block. */
   synchronized void addScores(TimedScores timed, long nowNs) {
-    Scores scores = timed.scores();
-    int stripe = Stripes.getStripe(scores.firstOffset());
-    long missingOffset = missingOffsets[stripe];
-    if (missingOffset < scores.firstOffset() || missingOffset >= scores.getEndOffset()) {
-      return;
+    Arrival arrival = new Arrival(timed.scores(), timed.scoringMs(), nowNs);
+    arrivals.add(arrival);
+    waitingByOffset.merge(
+        timed.scores().firstOffset(),
+        arrival,
+        (known, added) ->
+            known.scores().getEndOffset() >= added.scores().getEndOffset() ? known : added);
+    while (!waitingByOffset.isEmpty() && waitingByOffset.firstKey() <= nextOffset) {
+      passOn(waitingByOffset.pollFirstEntry().getValue(), nowNs);
     }
-    int knownCount = (int) (missingOffset - scores.firstOffset());
-    Scores rest =
-        sliceScores(scores, knownCount, scores.scores().length - knownCount, missingOffset);
-    queues.get(stripe).add(new Arrival(rest, timed.scoringMs(), nowNs));
-    missingOffsets[stripe] = Stripes.findNextOffset(stripe, scores.getEndOffset());
-    for (Arrival next; (next = queues.get(getBlockingStripe()).poll()) != null; ) {
-      // The wait for an earlier stripe's worker is part of the scoring.
-      int waitMs = (int) TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNs - next.timeNs()));
-      listener.onScores(
-          nextOffset, next.scores().scores(), next.scores().models(), next.scoringMs() + waitMs);
-      nextOffset = next.scores().getEndOffset();
-      advancedAtNs = nowNs;
+    while (!arrivals.isEmpty() && arrivals.element().scores().getEndOffset() <= nextOffset) {
+      arrivals.remove();
     }
   }
 
-  /** Returns the first offset of {@code stripe} without a score. */
-  synchronized long getMissingOffset(int stripe) {
-    return missingOffsets[stripe];
+  /** Returns the first offset without a score. */
+  synchronized long getNextOffset() {
+    return nextOffset;
   }
 
-  /** Returns the stripe of the first offset without a score. */
-  synchronized int getBlockingStripe() {
-    return Stripes.getStripe(nextOffset);
+  /** Returns the first offset from {@code firstOffset} without a score, up to {@code endOffset}. */
+  synchronized long findMissingOffset(long firstOffset, long endOffset) {
+    long offset = Math.max(firstOffset, nextOffset);
+    if (offset < endOffset) {
+      for (Arrival arrival : waitingByOffset.subMap(firstOffset, endOffset).values()) {
+        if (arrival.scores().firstOffset() <= offset) {
+          offset = Math.max(offset, arrival.scores().getEndOffset());
+        }
+      }
+    }
+    return Math.min(offset, endOffset);
   }
 
-  /** Returns the time since the last score was passed on. */
-  synchronized long getStallNs(long nowNs) {
-    return nowNs - advancedAtNs;
-  }
-
-  /** Returns how long scores of other stripes have waited for {@link #getBlockingStripe}. */
+  /** Returns how long later scores have waited for the one at {@link #getNextOffset}. */
   synchronized long getLongestWaitNs(long nowNs) {
-    long waitNs = 0;
-    for (Deque<Arrival> queue : queues) {
-      waitNs = queue.isEmpty() ? waitNs : Math.max(waitNs, nowNs - queue.element().timeNs());
+    return arrivals.isEmpty() ? 0 : nowNs - arrivals.element().timeNs();
+  }
+
+  private void passOn(Arrival arrival, long nowNs) {
+    Scores scores = arrival.scores();
+    int count = (int) (scores.getEndOffset() - nextOffset);
+    if (count > 0) {
+      Scores rest = sliceScores(scores, scores.scores().length - count, count, nextOffset);
+      // The wait for an earlier chunk's worker is part of the scoring.
+      int waitMs = (int) NANOSECONDS.toMillis(Math.max(0, nowNs - arrival.timeNs()));
+      listener.onScores(nextOffset, rest.scores(), rest.models(), arrival.scoringMs() + waitMs);
+      nextOffset = scores.getEndOffset();
     }
-    return waitNs;
   }
 }

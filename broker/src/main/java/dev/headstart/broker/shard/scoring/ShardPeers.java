@@ -1,5 +1,7 @@
 package dev.headstart.broker.shard.scoring;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
@@ -10,21 +12,27 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 
 /**
- * How this broker reaches the other replicas of a shard. No function blocks.
+ * How a shard's leader on this broker has chunks scored. No function blocks.
  *
+ * @param localHolder scores the chunks that this broker gets, from its own leaders and from others
  * @param replicaIds the brokers that hold a shard, in the same order on every broker
- * @param fetchScores calls a broker, and fails after a timeout
+ * @param scoreChunks calls another broker, and fails after a timeout
  */
 public record ShardPeers(
     int selfId,
+    ChunkScorer localHolder,
     IntFunction<List<Integer>> replicaIds,
-    BiFunction<Integer, ScoreFetch, CompletableFuture<List<TimedScores>>> fetchScores) {
-
-  public static ShardPeers create(PeerRpc rpc, Replication replication, Duration electionTimeout) {
+    BiFunction<Integer, ScoreChunks, CompletableFuture<ScoreChunks.Answer>> scoreChunks) {
+  /** Also makes {@code localHolder} serve the other brokers. */
+  public static ShardPeers create(
+      PeerRpc rpc, Replication replication, ChunkScorer localHolder, Duration electionTimeout) {
+    rpc.registerHandler(
+        ScoreChunks.METHOD, (sender, call) -> completedFuture(localHolder.handleRemoteCall(call)));
     return new ShardPeers(
         rpc.getAddress().id(),
+        localHolder,
         shard -> replication.getReplicaIds(GroupId.ofShard(shard)).stream().sorted().toList(),
-        (brokerId, fetch) ->
-            rpc.call(brokerId, ScoreFetch.METHOD, fetch, electionTimeout.multipliedBy(4)));
+        (brokerId, call) ->
+            rpc.call(brokerId, ScoreChunks.METHOD, call, electionTimeout.multipliedBy(3)));
   }
 }

@@ -18,6 +18,8 @@ import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ReadRequest;
+import dev.headstart.broker.shard.scoring.ChunkPayloads;
+import dev.headstart.broker.shard.scoring.ChunkScorer;
 import dev.headstart.broker.shard.scoring.ShardPeers;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.config.BrokerAddress;
@@ -134,7 +136,11 @@ class ReadRouterTest {
             new LocalReplicas(
                 context,
                 new TextHashDispatcher(),
-                new ShardPeers(0, shard -> List.of(0), (id, fetch) -> new CompletableFuture<>()),
+                new ShardPeers(
+                    0,
+                    ChunkScorer.start(new TextHashDispatcher(), ChunkPayloads.INLINE, resources),
+                    shard -> List.of(0),
+                    (id, fetch) -> new CompletableFuture<>()),
                 () -> 0,
                 clock,
                 shard -> lossIds));
