@@ -2,90 +2,251 @@ package dev.headstart.broker.shard;
 
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.codec.PackedInts;
+import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.ZstdBlocks;
 import dev.headstart.core.record.SegmentRecord;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * The key of each message of a chunk, stored beside the compressed messages so that a replica
- * applies scores without decompressing them. A chunk goes without if that would take much space.
+ * applies scores without decompressing them. Only chunks of releases before 0.5 may lack them.
+ * Immutable.
+ *
+ * <p>The encoding is a format byte, the distinct matches, the distinct players, a match index and a
+ * player index for each distinct key, and a key index for each message. Indexes are {@link
+ * PackedInts}. If the names are long, everything after the format byte is compressed.
  */
 public final class ChunkKeys {
-  private static final int MAX_KEYS = 256;
+  /** Releases before 0.5 wrote a list of up to 256 keys, whose length starts with a 0 byte. */
+  private static final int LIST_FORMAT = 0;
 
-  /** The keys may add this fraction of the compressed size. */
-  private static final int MAX_OVERHEAD_DIVISOR = 8;
+  private static final int PLAIN_FORMAT = 1;
+  private static final int COMPRESSED_FORMAT = 2;
+  private static final int MIN_COMPRESSED_NAME_BYTES = 1024;
 
-  private final List<MessageKey> distinctKeys;
+  /** A chunk has at most 16 MiB, and a message at least 4 bytes. */
+  private static final int MAX_MESSAGES = 1 << 22;
 
-  /** One for each message; empty if there is only one key. */
-  private final byte[] keyIndexes;
+  /** The distinct keys, concatenated in order of their first messages. */
+  private final byte[] keyBytes;
 
-  private ChunkKeys(List<MessageKey> distinctKeys, byte[] keyIndexes) {
-    this.distinctKeys = distinctKeys;
+  /** Ends with the end of the last key. */
+  private final int[] keyStarts;
+
+  private final int[] keyIndexes;
+
+  private ChunkKeys(byte[] keyBytes, int[] keyStarts, int[] keyIndexes) {
+    this.keyBytes = keyBytes;
+    this.keyStarts = keyStarts;
     this.keyIndexes = keyIndexes;
   }
 
   /** Returns the keys in a message record, if it has them. */
   public static Optional<ChunkKeys> findKeys(SegmentRecord record) {
-    return record
-        .findPayloadMetadata()
-        .map(BinaryReader::new)
-        .map(
-            reader ->
-                new ChunkKeys(
-                    reader.readList(key -> MessageKey.wrap(key.readBytes())), reader.readBytes()));
+    int messageCount = (int) (record.getEndOffset() - record.getFirstOffset());
+    return record.findPayloadMetadata().map(encoded -> decode(encoded, messageCount));
   }
 
+  /** Lists the keys of uncompressed messages. */
+  public static ChunkKeys scanMessages(byte[] block, int start, int end) {
+    Builder builder = new Builder();
+    for (MessageCursor cursor = new MessageCursor(block, start, end - start); cursor.next(); ) {
+      builder.addMessage(block, cursor);
+    }
+    return builder.build();
+  }
+
+  /** Reverses {@link Builder#encode}, or throws {@link CorruptDataException}. */
+  public static ChunkKeys decode(ByteBuffer encoded, int messageCount) {
+    if (messageCount < 0 || messageCount > MAX_MESSAGES) {
+      throw new CorruptDataException("a chunk declares " + messageCount + " messages");
+    }
+    BinaryReader reader = new BinaryReader(encoded);
+    if (reader.peekByte() == LIST_FORMAT) {
+      return readList(reader, messageCount);
+    }
+    if (reader.readVersion("the keys of a chunk", PLAIN_FORMAT, COMPRESSED_FORMAT)
+        == COMPRESSED_FORMAT) {
+      int length = reader.readVarint(Integer.MAX_VALUE);
+      reader = new BinaryReader(ZstdBlocks.decompress(reader.readRange(length)));
+    }
+    Names matches = Names.readFrom(reader);
+    Names players = Names.readFrom(reader);
+    int keyCount = reader.readVarint(messageCount);
+    int[] matchIndexes = PackedInts.readValues(reader, keyCount, matches.getCount());
+    int[] playerIndexes = PackedInts.readValues(reader, keyCount, players.getCount());
+    int[] keyStarts = new int[keyCount + 1];
+    for (int key = 0; key < keyCount; key++) {
+      keyStarts[key + 1] =
+          Math.addExact(
+              keyStarts[key],
+              matches.getLength(matchIndexes[key]) + players.getLength(playerIndexes[key]));
+    }
+    byte[] keyBytes = new byte[keyStarts[keyCount]];
+    for (int key = 0; key < keyCount; key++) {
+      int playerStart = matches.copyName(matchIndexes[key], keyBytes, keyStarts[key]);
+      players.copyName(playerIndexes[key], keyBytes, playerStart);
+    }
+    return new ChunkKeys(
+        keyBytes, keyStarts, PackedInts.readValues(reader, messageCount, keyCount));
+  }
+
+  private static ChunkKeys readList(BinaryReader reader, int messageCount) {
+    List<byte[]> keys = reader.readList(BinaryReader::readBytes);
+    BinaryWriter keyBytes = new BinaryWriter(256);
+    int[] keyStarts = new int[keys.size() + 1];
+    for (int key = 0; key < keys.size(); key++) {
+      keyBytes.writeRange(keys.get(key), 0, keys.get(key).length);
+      keyStarts[key + 1] = keyBytes.getLengthBytes();
+    }
+    byte[] storedIndexes = reader.readBytes(); // Empty if there is only one key.
+    int[] keyIndexes = new int[Math.max(messageCount, storedIndexes.length)];
+    for (int index = 0; index < storedIndexes.length; index++) {
+      keyIndexes[index] = Byte.toUnsignedInt(storedIndexes[index]);
+    }
+    return new ChunkKeys(keyBytes.toByteArray(), keyStarts, keyIndexes);
+  }
+
+  /** Returns the number of distinct keys. */
+  public int getKeyCount() {
+    return keyStarts.length - 1;
+  }
+
+  /** Returns the index of a message's key among the distinct keys. */
+  public int getKeyIndex(int messageIndex) {
+    return keyIndexes[messageIndex];
+  }
+
+  /** Returns the array that holds every distinct key. Callers must not modify it. */
+  public byte[] getKeyBytes() {
+    return keyBytes;
+  }
+
+  public int getKeyStart(int keyIndex) {
+    return keyStarts[keyIndex];
+  }
+
+  public int getKeyEnd(int keyIndex) {
+    return keyStarts[keyIndex + 1];
+  }
+
+  public MessageKey copyKey(int keyIndex) {
+    return MessageKey.wrap(
+        Arrays.copyOfRange(keyBytes, getKeyStart(keyIndex), getKeyEnd(keyIndex)));
+  }
+
+  /** Returns a copy of a message's key. */
   public MessageKey getKey(int messageIndex) {
-    return distinctKeys.get(
-        keyIndexes.length == 0 ? 0 : Byte.toUnsignedInt(keyIndexes[messageIndex]));
+    return copyKey(keyIndexes[messageIndex]);
   }
 
-  /** Collects the keys of one chunk. Not thread-safe. */
-  static final class Builder {
-    private final Map<MessageKey, Integer> indexByKey = new HashMap<>();
-    private final List<MessageKey> distinctKeys = new ArrayList<>();
-    private byte[] keyIndexes = new byte[256];
+  /** Concatenated fields, each with its length prefix. */
+  @SuppressWarnings("ArrayRecordComponent") // Names are never compared.
+  private record Names(byte[] bytes, int[] starts) {
+    static Names readFrom(BinaryReader reader) {
+      int[] starts = new int[reader.readVarint(reader.getRemainingBytes()) + 1];
+      byte[] bytes = reader.readRange(reader.readVarint(Integer.MAX_VALUE));
+      for (int index = 1; index < starts.length; index++) {
+        starts[index] = MessageKey.findFieldEnd(bytes, starts[index - 1]);
+      }
+      return new Names(bytes, starts);
+    }
+
+    static void writeNames(ByteStringTable names, BinaryWriter writer) {
+      writer.writeVarint(names.getSize());
+      writer.writeVarint(names.getLengthBytes());
+      writer.writeRange(names.getBytes(), 0, names.getLengthBytes());
+    }
+
+    int getCount() {
+      return starts.length - 1;
+    }
+
+    int getLength(int index) {
+      return starts[index + 1] - starts[index];
+    }
+
+    /** Returns the position after the copy. */
+    int copyName(int index, byte[] target, int position) {
+      System.arraycopy(bytes, starts[index], target, position, getLength(index));
+      return position + getLength(index);
+    }
+  }
+
+  /** Collects the keys of one chunk, with no object per message or key. Not thread-safe. */
+  public static final class Builder {
+    private final ByteStringTable keys = new ByteStringTable();
+    private final ByteStringTable matches = new ByteStringTable();
+    private final ByteStringTable players = new ByteStringTable();
+    private int[] keyIndexes = new int[64];
     private int messageCount;
 
-    /** {@code key} may be a view. */
-    void addMessage(MessageKey key) {
-      Integer index = indexByKey.get(key);
-      if (index == null) {
-        index = distinctKeys.size();
-        distinctKeys.add(key.copy());
-        indexByKey.put(distinctKeys.get(index), index);
-      }
+    /** Adds the cursor's current message in {@code block}. */
+    public void addMessage(byte[] block, MessageCursor cursor) {
       if (messageCount == keyIndexes.length) {
-        keyIndexes = Arrays.copyOf(keyIndexes, 2 * messageCount);
+        keyIndexes = Arrays.copyOf(keyIndexes, 4 * messageCount);
       }
-      keyIndexes[messageCount++] = index.byteValue();
+      keyIndexes[messageCount++] = keys.addString(block, cursor.getKeyStart(), cursor.getKeyEnd());
     }
 
-    Set<MessageKey> getDistinctKeys() {
-      return indexByKey.keySet();
+    public int getMessageCount() {
+      return messageCount;
     }
 
-    ShardBlock.Chunk createChunk(byte[] compressedMessages) {
-      if (distinctKeys.size() > MAX_KEYS) {
-        return new ShardBlock.Chunk(messageCount, compressedMessages);
+    /** Starts the next chunk, and keeps the memory. */
+    public void reset() {
+      keys.clear();
+      matches.clear();
+      players.clear();
+      messageCount = 0;
+    }
+
+    public ChunkKeys build() {
+      int[] keyStarts = new int[keys.getSize() + 1];
+      for (int key = 0; key < keys.getSize(); key++) {
+        keyStarts[key + 1] = keys.getEnd(key);
       }
-      BinaryWriter writer = new BinaryWriter(keyIndexes.length);
-      writer.writeList(distinctKeys, (key, target) -> target.writeBytes(key.toByteArray()));
-      writer.writeBytes(Arrays.copyOf(keyIndexes, distinctKeys.size() == 1 ? 0 : messageCount));
-      byte[] encoded = writer.toByteArray();
-      return new ShardBlock.Chunk(
-          messageCount,
-          encoded.length > compressedMessages.length / MAX_OVERHEAD_DIVISOR
-              ? compressedMessages
-              : ZstdBlocks.appendMetadata(compressedMessages, encoded));
+      return new ChunkKeys(
+          Arrays.copyOf(keys.getBytes(), keys.getLengthBytes()),
+          keyStarts,
+          Arrays.copyOf(keyIndexes, messageCount));
+    }
+
+    public byte[] encode() {
+      int keyCount = keys.getSize();
+      int[] matchIndexes = new int[keyCount];
+      int[] playerIndexes = new int[keyCount];
+      byte[] bytes = keys.getBytes();
+      for (int key = 0; key < keyCount; key++) {
+        int playerStart = MessageKey.findFieldEnd(bytes, keys.getStart(key));
+        matchIndexes[key] = matches.addString(bytes, keys.getStart(key), playerStart);
+        playerIndexes[key] = players.addString(bytes, playerStart, keys.getEnd(key));
+      }
+      int nameBytes = matches.getLengthBytes() + players.getLengthBytes();
+      BinaryWriter writer = new BinaryWriter(32 + nameBytes + 3 * keyCount + 2 * messageCount);
+      writer.writeByte(PLAIN_FORMAT);
+      Names.writeNames(matches, writer);
+      Names.writeNames(players, writer);
+      writer.writeVarint(keyCount);
+      PackedInts.writeValues(matchIndexes, keyCount, matches.getSize(), writer);
+      PackedInts.writeValues(playerIndexes, keyCount, players.getSize(), writer);
+      PackedInts.writeValues(keyIndexes, messageCount, keyCount, writer);
+      byte[] plain = writer.toByteArray();
+      return nameBytes < MIN_COMPRESSED_NAME_BYTES ? plain : compressEncoding(plain);
+    }
+
+    private static byte[] compressEncoding(byte[] plain) {
+      byte[] frame = ZstdBlocks.compress(plain, 1, plain.length - 1);
+      BinaryWriter writer = new BinaryWriter(frame.length + 16);
+      writer.writeByte(COMPRESSED_FORMAT);
+      writer.writeVarint(frame.length);
+      writer.writeRange(frame, 0, frame.length);
+      return writer.toByteArray();
     }
   }
 }

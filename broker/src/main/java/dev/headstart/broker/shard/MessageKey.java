@@ -2,6 +2,7 @@ package dev.headstart.broker.shard;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.Utf8Slice;
@@ -39,6 +40,22 @@ public final class MessageKey implements Comparable<MessageKey> {
   /** Makes this instance a view of the key of the cursor's current message in {@code block}. */
   public MessageKey pointAt(byte[] block, MessageCursor cursor) {
     return setRange(block, cursor.getKeyStart(), cursor.getKeyEnd());
+  }
+
+  /** Returns the index after the match or player whose length prefix is at {@code start}. */
+  public static int findFieldEnd(byte[] bytes, int start) {
+    long lengthCode = 0;
+    int position = start;
+    for (int shift = 0; shift < Integer.SIZE && position < bytes.length; shift += 7) {
+      byte next = bytes[position++];
+      lengthCode |= (next & 0x7FL) << shift;
+      if (next >= 0 && lengthCode - 1 <= bytes.length - position) {
+        return position + (int) Math.max(0, lengthCode - 1);
+      } else if (next >= 0) {
+        break;
+      }
+    }
+    throw new CorruptDataException("the name at index " + start + " exceeds its array");
   }
 
   public MessageKey copy() {

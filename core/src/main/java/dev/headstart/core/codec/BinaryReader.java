@@ -56,6 +56,50 @@ public final class BinaryReader {
     return values;
   }
 
+  public long readVarint() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (next & 0x7FL) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new CorruptDataException("unterminated varint before position " + buffer.position());
+  }
+
+  /** Reads a varint, and checks that it is from 0 to {@code maxValue}. */
+  public int readVarint(int maxValue) {
+    long value = readVarint();
+    if (value < 0 || value > maxValue) {
+      throw new CorruptDataException(
+          "expected at most %d before position %d, found %d"
+              .formatted(maxValue, buffer.position(), value));
+    }
+    return (int) value;
+  }
+
+  /** Returns the next byte without consuming it. */
+  public int peekByte() {
+    return Byte.toUnsignedInt(requireBytes(Byte.BYTES).get(buffer.position()));
+  }
+
+  public int getRemainingBytes() {
+    return buffer.remaining();
+  }
+
+  /** Reverses {@link BinaryWriter#writeRange}. */
+  public byte[] readRange(int length) {
+    requireBytes(length);
+    byte[] values = new byte[length];
+    buffer.get(values);
+    return values;
+  }
+
+  public void skipBytes(int length) {
+    requireBytes(length).position(buffer.position() + length);
+  }
+
   public String readString() {
     return new String(readBytes(), UTF_8);
   }

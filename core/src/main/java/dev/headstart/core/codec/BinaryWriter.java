@@ -9,6 +9,8 @@ import java.util.function.BiConsumer;
 
 /** Appends big-endian values to a growing array, for {@link BinaryReader}. Not thread-safe. */
 public final class BinaryWriter {
+  private static final int MAX_VARINT_BYTES = 10;
+
   private byte[] bytes;
   private ByteBuffer buffer;
 
@@ -36,6 +38,25 @@ public final class BinaryWriter {
   public void writeBytes(byte[] values) {
     writeInt(values.length);
     reserveBytes(values.length).put(values);
+  }
+
+  /** Writes a non-negative value in groups of 7 bits, the lowest first. */
+  public void writeVarint(long value) {
+    ByteBuffer target = reserveBytes(MAX_VARINT_BYTES);
+    long remaining = value;
+    for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
+      target.put((byte) (remaining | 0x80));
+    }
+    target.put((byte) remaining);
+  }
+
+  /** Writes a range of {@code values} without its length. */
+  public void writeRange(byte[] values, int start, int end) {
+    reserveBytes(end - start).put(values, start, end - start);
+  }
+
+  public int getLengthBytes() {
+    return buffer.position();
   }
 
   public void writeString(String value) {

@@ -9,7 +9,6 @@ import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ScoreTimes;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.codec.BinaryReader;
-import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.task.LoopGuard;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.NotLeaderException;
@@ -30,15 +29,19 @@ import org.jspecify.annotations.Nullable;
  * Packs the commands and scores of one leadership into few, large log entries, because the cost of
  * replication follows the entry count.
  *
- * <p>An entry is appended as soon as there is work, the {@link EntryPacer} allows it, and fewer
- * than {@link #MAX_ENTRIES_IN_FLIGHT} are uncommitted. So a single batch waits for nothing, and
- * entries grow when the disk is slow. An idle shard gets an empty entry at the start of each
- * second, which advances the clocks and makes a row of the series final. Thread-safe; no method
- * blocks.
+ * <p>An entry is appended as soon as there is work, the {@link EntryPacer} allows it or the entry
+ * is full, and fewer than {@link #MAX_ENTRIES_IN_FLIGHT} are uncommitted. So a single batch waits
+ * for nothing, and entries grow when the disk is slow. An idle shard gets an empty entry at the
+ * start of each second, which advances the clocks and makes a row of the series final. Thread-safe;
+ * no method blocks.
  */
 final class EntryBatcher implements AutoCloseable {
   static final int MAX_ENTRIES_IN_FLIGHT = 4;
   private static final int TARGET_ENTRY_BYTES = 2 << 20;
+
+  /** From this size on, the fixed cost of an entry is too small to be worth a wait. */
+  private static final int FULL_ENTRY_BYTES = TARGET_ENTRY_BYTES / 2;
+
   private static final long MAX_QUEUED_BYTES = 64L << 20;
   private static final long CLOCK_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -72,14 +75,14 @@ final class EntryBatcher implements AutoCloseable {
   EntryBatcher(
       GroupId group,
       Function<LogEntry, CompletableFuture<byte[]>> appendToLog,
-      StorageConfig config,
+      EntryPacer pacer,
       LeaderClock clock,
       LongSupplier scoredCount,
       StageTracker stages,
       Supplier<List<Long>> uncommittedLossIds) {
     this.group = group;
     this.appendToLog = appendToLog;
-    pacer = new EntryPacer(config.entryInterval(), System.nanoTime());
+    this.pacer = pacer;
     this.clock = clock;
     this.scoredCount = scoredCount;
     this.stages = stages;
@@ -100,16 +103,16 @@ final class EntryBatcher implements AutoCloseable {
             new ShardUnavailableException(
                 group + " has " + queuedBytes + " bytes queued for its log"));
       }
-      wakeIfIdle();
       queue.add(submission);
       queuedBytes += submission.lengthBytes();
+      wakeIfDue();
     }
     return submission.result();
   }
 
   synchronized void addScores(long firstOffset, float[] values, String[] models) {
-    wakeIfIdle();
     scores.add(new ShardCommand.Scores(firstOffset, values, models));
+    wakeIfDue();
   }
 
   @Override
@@ -124,11 +127,15 @@ final class EntryBatcher implements AutoCloseable {
     failAll(abandoned, new NotLeaderException(group));
   }
 
-  private void wakeIfIdle() {
-    if (isIdle) {
+  private void wakeIfDue() {
+    if (isIdle || (isEntryFull() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT)) {
       isIdle = false;
       LockSupport.unpark(thread);
     }
+  }
+
+  private boolean isEntryFull() {
+    return queuedBytes >= FULL_ENTRY_BYTES || scores.fillsEntry();
   }
 
   private boolean hasWork() {
@@ -154,7 +161,7 @@ final class EntryBatcher implements AutoCloseable {
     if (!clock.canCreateEntry()) {
       return CLOCK_POLL_INTERVAL_NS;
     }
-    long delayNs = pacer.getDelayNs(nowNs);
+    long delayNs = isEntryFull() ? 0 : pacer.getDelayNs(nowNs);
     isIdle = delayNs == 0 && !hasWork();
     return isIdle ? clock.getIdleDelayNs() : delayNs;
   }

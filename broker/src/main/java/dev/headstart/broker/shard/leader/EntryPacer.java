@@ -7,7 +7,7 @@ import java.time.Duration;
  * average. While commits take longer, the interval follows them, which saves CPU on brokers that
  * lack it. Not thread-safe.
  */
-final class EntryPacer {
+public final class EntryPacer {
   /** A batch takes three commits in a row: registration, messages and scores. */
   private static final int BUCKET_CAPACITY = 3;
 
@@ -18,21 +18,26 @@ final class EntryPacer {
   private long meanCommitLatencyNs;
   private long bucketFullAtNs;
 
-  EntryPacer(Duration entryInterval, long nowNs) {
+  public EntryPacer(Duration entryInterval, long nowNs) {
     minIntervalNs = entryInterval.toNanos();
     bucketFullAtNs = nowNs;
   }
 
   /** Returns the time until the next entry is allowed. */
-  long getDelayNs(long nowNs) {
+  public long getDelayNs(long nowNs) {
     return Math.max(0, bucketFullAtNs - nowNs - (BUCKET_CAPACITY - 1) * getIntervalNs());
   }
 
-  void recordEntry(long nowNs) {
-    bucketFullAtNs = nowNs + Math.max(0, bucketFullAtNs - nowNs) + getIntervalNs();
+  /** An entry that did not wait, because it was full, delays no later one beyond one interval. */
+  public void recordEntry(long nowNs) {
+    bucketFullAtNs =
+        nowNs
+            + Math.min(
+                BUCKET_CAPACITY * getIntervalNs(),
+                Math.max(0, bucketFullAtNs - nowNs) + getIntervalNs());
   }
 
-  void recordCommitLatency(long latencyNs) {
+  public void recordCommitLatency(long latencyNs) {
     meanCommitLatencyNs += (latencyNs - meanCommitLatencyNs) / COMMIT_LATENCY_SAMPLE_COUNT;
   }
 

@@ -22,6 +22,12 @@ final class PendingScores {
     unproposed.add(scores);
   }
 
+  boolean fillsEntry() {
+    return hasUnproposed()
+        && unproposed.getLast().getEndOffset() - unproposed.element().firstOffset()
+            >= MAX_BYTES_PER_ENTRY / Float.BYTES;
+  }
+
   boolean hasUnproposed() {
     return !unproposed.isEmpty();
   }

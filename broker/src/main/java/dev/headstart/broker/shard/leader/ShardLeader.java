@@ -83,7 +83,7 @@ public final class ShardLeader implements AutoCloseable {
         new EntryBatcher(
             group.getId(),
             entry -> group.appendOnCallerThread(entry.encode(), config.operationTimeout()),
-            config,
+            new EntryPacer(config.entryInterval(), System.nanoTime()),
             new LeaderClock(
                 clockMs,
                 lastClockMs,

@@ -16,6 +16,7 @@ import dev.headstart.core.config.StorageConfig;
 import dev.headstart.core.record.ModelNames;
 import dev.headstart.replication.GroupId;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -46,7 +47,7 @@ class EntryBatcherTest {
       new EntryBatcher(
           GroupId.ofShard(0),
           this::appendEntry,
-          StorageConfig.DEFAULTS,
+          createPacer(Duration.ofMillis(10)),
           new LeaderClock(
               () -> 0,
               0,
@@ -77,7 +78,7 @@ class EntryBatcherTest {
               outageMs.set(entry.outageMs());
               return CompletableFuture.failedFuture(new IOException("the disk is full"));
             },
-            StorageConfig.DEFAULTS,
+            createPacer(Duration.ofMillis(10)),
             new LeaderClock(
                 logClockMs::get, 0, 0, 0, () -> 0, 0, System::currentTimeMillis, settings),
             () -> 0,
@@ -118,7 +119,7 @@ class EntryBatcherTest {
               firstEntry.complete(entry);
               return new CompletableFuture<>();
             },
-            StorageConfig.DEFAULTS,
+            createPacer(Duration.ofMillis(10)),
             new LeaderClock(
                 () -> 0, 0, 0, 0, () -> 0, 0, time, LogEntry.Settings.from(StorageConfig.DEFAULTS)),
             () -> 0,
@@ -192,6 +193,38 @@ class EntryBatcherTest {
     assertThat(submitAppend(1)).isCompletedExceptionally();
   }
 
+  @Test
+  void aFullEntryDoesNotWaitForThePacer() throws Exception {
+    EntryPacer exhausted = createPacer(Duration.ofHours(1));
+    IntStream.range(0, 3).forEach(index -> exhausted.recordEntry(System.nanoTime()));
+    try (EntryBatcher paced =
+        new EntryBatcher(
+            GroupId.ofShard(1),
+            this::appendEntry,
+            exhausted,
+            new LeaderClock(
+                () -> 0,
+                0,
+                0,
+                0,
+                () -> 0,
+                0,
+                () -> 0,
+                LogEntry.Settings.from(StorageConfig.DEFAULTS)),
+            () -> 0,
+            new StageTracker(),
+            List::of)) {
+      assertThat(paced.submit(createAppend(100))).isNotDone();
+      assertThat(paced.submit(createAppend(1 << 20))).isNotDone();
+
+      assertThat(takeProposal().entry().commands()).hasSize(2);
+    }
+  }
+
+  private static EntryPacer createPacer(Duration interval) {
+    return new EntryPacer(interval, System.nanoTime());
+  }
+
   private List<Proposal> fillPipeline() throws InterruptedException {
     List<Proposal> inFlight = new ArrayList<>();
     while (inFlight.size() < EntryBatcher.MAX_ENTRIES_IN_FLIGHT) {
@@ -202,9 +235,12 @@ class EntryBatcherTest {
   }
 
   private CompletableFuture<Registration> submitAppend(int lengthBytes) {
-    return batcher.submit(
-        new ShardCommand.Append(
-            new BatchId("a", 1, 1), List.of(new ShardBlock.Chunk(1, new byte[lengthBytes]))));
+    return batcher.submit(createAppend(lengthBytes));
+  }
+
+  private static ShardCommand createAppend(int lengthBytes) {
+    return new ShardCommand.Append(
+        new BatchId("a", 1, 1), List.of(new ShardBlock.Chunk(1, new byte[lengthBytes])));
   }
 
   private Proposal takeProposal() throws InterruptedException {

@@ -27,6 +27,14 @@ class EntryPacerTest {
     assertThat(delaysMs).containsExactly(0L, 0L, 0L, 10L, 10L, 10L);
   }
 
+  @Test
+  void entriesThatSkipThePacerLeaveNoDebt() {
+    for (int index = 0; index < 100; index++) {
+      pacer.recordEntry(0);
+    }
+    assertThat(pacer.getDelayNs(0)).isEqualTo(MILLISECONDS.toNanos(10));
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 10", "20, 20", "500, 30"})
   void intervalFollowsTheCommitLatencyWithinBounds(long latencyMs, double expectedMs) {

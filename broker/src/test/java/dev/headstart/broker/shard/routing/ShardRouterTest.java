@@ -410,7 +410,14 @@ class ShardRouterTest {
               assertThat(limit)
                   .extracting(StateLimit::setting, StateLimit::value)
                   .containsExactly("storage.max_keys_per_shard", 50);
-              assertThat(limit.excessKeys()).isNotEmpty().isSubsetOf(manyKeys.keys());
+              assertThat(limit.excessKeys())
+                  .isNotEmpty()
+                  .isSubsetOf(
+                      manyKeys.keys().stream()
+                          .flatMap(
+                              keys ->
+                                  IntStream.range(0, keys.getKeyCount()).mapToObj(keys::copyKey))
+                          .toList());
             });
     assertThat(cluster.remote.checkLimits(KeySource.ofProducer("p"), List.of(knownKeys)).get())
         .isEmpty();
