@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 public final class ZstdBlocks {
   private static final int LEVEL = 1;
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
+  private static final int PLACEHOLDER_FRAME_MAGIC = 0x184D2A5F;
   private static final int SKIPPABLE_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_CONTENT_BYTES = 16 << 20;
 
@@ -83,6 +84,32 @@ public final class ZstdBlocks {
     }
   }
 
+  /** Returns the length of the frame with which {@code chunk} starts. */
+  public static int measureFrameBytes(byte[] chunk) {
+    return (int) Zstd.findFrameCompressedSize(chunk, 0);
+  }
+
+  /** Replaces the first {@code frameBytes} of {@code chunk} with a skippable frame. */
+  public static byte[] replaceFrame(byte[] chunk, int frameBytes, byte[] placeholder) {
+    return ByteBuffer.allocate(
+            SKIPPABLE_HEADER_BYTES + placeholder.length + chunk.length - frameBytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(PLACEHOLDER_FRAME_MAGIC)
+        .putInt(placeholder.length)
+        .put(placeholder)
+        .put(chunk, frameBytes, chunk.length - frameBytes)
+        .array();
+  }
+
+  /** Returns what {@link #replaceFrame} has put at {@code offset}, followed by any later frames. */
+  public static Optional<ByteBuffer> findPlaceholder(byte[] bytes, int offset) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    return bytes.length - offset >= SKIPPABLE_HEADER_BYTES
+            && Integer.reverseBytes(buffer.getInt(offset)) == PLACEHOLDER_FRAME_MAGIC
+        ? Optional.of(buffer.position(offset + SKIPPABLE_HEADER_BYTES))
+        : Optional.empty();
+  }
+
   public static byte[] decompress(byte[] bytes) {
     return decompress(bytes, 0, bytes.length);
   }
@@ -94,6 +121,9 @@ public final class ZstdBlocks {
 
   /** Like {@link #decompress(byte[], int, int)}, for content of up to {@code maxBytes}. */
   public static byte[] decompress(byte[] bytes, int offset, int length, int maxBytes) {
+    if (findPlaceholder(bytes, offset).isPresent()) {
+      throw new CorruptDataException("expected a data frame, found a reference to one");
+    }
     long contentBytes = length > 0 ? Zstd.getFrameContentSize(bytes, offset, length) : -1;
     if (contentBytes < 0 || contentBytes > maxBytes) {
       throw new CorruptDataException(

@@ -189,6 +189,10 @@ public final class SegmentRecord {
     return timeMs;
   }
 
+  int getPayloadOffset() {
+    return getHeaderBytes(timeMs);
+  }
+
   private static int getHeaderBytes(long timeMs) {
     return MIN_HEADER_BYTES + (timeMs == NO_TIME ? 0 : Long.BYTES);
   }

@@ -71,6 +71,14 @@ public sealed interface ShardCommand {
     };
   }
 
+  /** A command that appends messages. With lanes, its sender replaces the chunks by references. */
+  sealed interface ChunkCarrier extends ShardCommand {
+    List<ShardBlock.Chunk> chunks();
+
+    /** {@code newChunks} has one chunk with the same messages for each of {@link #chunks}. */
+    ChunkCarrier withChunks(List<ShardBlock.Chunk> newChunks);
+  }
+
   /** Makes the attempt's batch its producer's latest, on the producer's home shard. */
   record Register(BatchAttempt attempt) implements ShardCommand {
     private static final int UNVERSIONED_TYPE = 1;
@@ -90,13 +98,18 @@ public sealed interface ShardCommand {
 
   /** Gives the messages of {@code batch} the next offsets, unless the shard already has them. */
   record Append(BatchId batch, List<ShardBlock.Chunk> chunks, Receipt receipt)
-      implements ShardCommand {
+      implements ChunkCarrier {
     private static final int TYPE_WITHOUT_RECEIPT = 2;
     private static final int TYPE = 29;
 
     /** Creates the command as releases before 0.5 wrote it. */
     public Append(BatchId batch, List<ShardBlock.Chunk> chunks) {
       this(batch, chunks, Receipt.NONE);
+    }
+
+    @Override
+    public Append withChunks(List<ShardBlock.Chunk> newChunks) {
+      return new Append(batch, newChunks, receipt);
     }
 
     @Override
@@ -151,9 +164,14 @@ public sealed interface ShardCommand {
    * if that was accepted but the block was not saved.
    */
   record RegisterAndAppend(BatchAttempt attempt, List<ShardBlock.Chunk> chunks)
-      implements ShardCommand {
+      implements ChunkCarrier {
     private static final int UNVERSIONED_TYPE = 8;
     private static final int TYPE = 30;
+
+    @Override
+    public RegisterAndAppend withChunks(List<ShardBlock.Chunk> newChunks) {
+      return new RegisterAndAppend(attempt, newChunks);
+    }
 
     @Override
     public void writeTo(BinaryWriter writer) {
@@ -174,9 +192,14 @@ public sealed interface ShardCommand {
    */
   record AppendPart(
       int firstIndex, int totalCount, BatchId batch, List<ShardBlock.Chunk> chunks, Receipt receipt)
-      implements ShardCommand {
+      implements ChunkCarrier {
     private static final int TYPE_WITHOUT_RECEIPT = 6;
     private static final int TYPE = 31;
+
+    @Override
+    public AppendPart withChunks(List<ShardBlock.Chunk> newChunks) {
+      return new AppendPart(firstIndex, totalCount, batch, newChunks, receipt);
+    }
 
     @Override
     public void writeTo(BinaryWriter writer) {
