@@ -26,7 +26,7 @@ paths:
         - {name: timeline, in: query, description: "The header Headstart-Timeline of this producer's first acknowledgement.", schema: {type: string}}
       requestBody:
         description: >-
-          One message per line. The Content-Type header is ignored. CRLF, byte order marks, blank lines
+          One message per line. Any Content-Type outside application/vnd.headstart.* means JSON Lines. CRLF, byte order marks, blank lines
           and a missing last line end are accepted. null means absent, and unknown fields are ignored.
           These get 400: invalid UTF-8, an unpaired surrogate escape, a repeated field, a known field in
           the wrong letter case, a field name over 256 bytes, an array, and an object that spans lines
@@ -35,6 +35,8 @@ paths:
           application/x-ndjson:
             schema: {$ref: "#/components/schemas/Message"}
             example: {match: m1, player: p9, text: what a goal, id: a1, time_ms: 1234}
+          application/vnd.headstart.chunks.v1:
+            schema: {description: "Compressed binary chunks; see binary-batches.md. The header Headstart-Chunks of each acknowledgement offers this format."}
       responses:
         "200": {$ref: "#/components/responses/Accepted"}
         "202":
@@ -44,6 +46,7 @@ paths:
         "409": {$ref: "#/components/responses/Problem", description: "The sequence is below the latest or had another body. With the reason timeline_changed, timeline is not the current one, which the field timeline gives."}
         "410": {$ref: "#/components/responses/Problem", description: "A shard may have evicted the producer, or cannot tell how an earlier release split the batch, so earlier attempts may or may not be saved."}
         "413": {$ref: "#/components/responses/Problem", description: "This delivery saved nothing; detail names the limit."}
+        "415": {$ref: "#/components/responses/Problem", description: The Content-Type names a binary format that this release does not read.}
         "429": {$ref: "#/components/responses/RetryLater", description: "This delivery saved nothing. To give the batch up, cancel its sequence with an empty body."}
         "503": {$ref: "#/components/responses/RetryLater", description: The outcome is unknown. Resend the same bytes.}
         default: {$ref: "#/components/responses/Problem"}

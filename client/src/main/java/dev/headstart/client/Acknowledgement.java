@@ -7,7 +7,10 @@ import java.util.Optional;
 public record Acknowledgement(int messageCount, boolean isShadow) {
   /** Parses the body of a 2xx response. The result is empty for another server's response. */
   public static Optional<Acknowledgement> parseBody(byte[] body) {
-    JsonNode answer = Response.parseJson(body);
+    return readJson(Response.parseJson(body));
+  }
+
+  static Optional<Acknowledgement> readJson(JsonNode answer) {
     boolean isShadow = !answer.has("accepted");
     JsonNode count = answer.path(isShadow ? "observed" : "accepted");
     return count.isInt()

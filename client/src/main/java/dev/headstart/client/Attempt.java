@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.apache.hc.client5.http.classic.HttpClient;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt implements Closeable {
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
+  private static final Pattern SMALL_LENGTH = Pattern.compile("[0-9]{1,7}");
 
   private final Endpoint endpoint;
   private final HttpUriRequestBase httpRequest;
@@ -141,7 +143,7 @@ final class Attempt implements Closeable {
   private byte[] readBody() throws IOException {
     String declared = findHeader("Content-Length");
     if (declared == null
-        || !declared.matches("[0-9]{1,7}")
+        || !SMALL_LENGTH.matcher(declared).matches()
         || findHeader("Content-Encoding") != null) {
       return body.readNBytes(MAX_RESPONSE_BYTES);
     }

@@ -1,16 +1,11 @@
 package dev.headstart.client;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.StringJoiner;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPOutputStream;
-import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.HttpEntity;
-import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +17,9 @@ import org.jspecify.annotations.Nullable;
  * (journal/cancelled-batches.md).
  *
  * <p>Each batch names the timeline of the first acknowledgement, and so fails with 409 once a
- * recovery or restore may have lost an earlier one.
+ * recovery or restore may have lost an earlier one. {@link FormatNegotiator} chooses its format.
  */
 public final class BatchSender {
-  private static final ContentType JSON_LINES = ContentType.create("application/x-ndjson");
-
   /** What to do about a 429. */
   public enum RefusalPolicy {
     /** Wait for {@code retry_after_ms} and resend. */
@@ -50,12 +43,15 @@ public final class BatchSender {
   private final Affinity affinity;
   private long sequence;
   private @Nullable Long batchStartMs;
-  private @Nullable Long resumedStartMs;
   private @Nullable String timelineId;
   private @Nullable LineSequencer sequencer;
   private long refusedMs;
   private boolean hasUnknownAttempt;
   private boolean outcomeUnknown;
+  private long encodingNs;
+
+  /** The answer to a binary batch whose messages must now go as JSON. */
+  private @Nullable Response chunksRejection;
 
   BatchSender(HttpTransport transport, String producerId, Affinity affinity) {
     this.transport = transport;
@@ -71,17 +67,58 @@ public final class BatchSender {
    * @throws IOException after the retry timeout; see {@link #isOutcomeUnknown}
    */
   public Outcome sendBatch(byte[] jsonLines, int length, RefusalPolicy policy) throws IOException {
-    return sendBatch(jsonLines, length, policy, Duration.ZERO, 0, createFailover());
+    return sendInAnyFormat(
+        failover -> sendLines(jsonLines, length, policy, Duration.ZERO, 0, failover));
+  }
+
+  /** Like {@link #sendBatch(byte[], int, RefusalPolicy)}, without JSON or an object per message. */
+  public Outcome sendBatch(MessageBatch batch, RefusalPolicy policy) throws IOException {
+    BatchPayload content = new BatchPayload.Block(batch.messages);
+    return sendInAnyFormat(failover -> sendContent(content, policy, Duration.ZERO, 0, failover));
+  }
+
+  private interface SequenceSender {
+    Optional<Outcome> sendUnderNextSequence(Failover failover) throws IOException;
+  }
+
+  private Outcome sendInAnyFormat(SequenceSender sender) throws IOException {
+    Failover failover = createFailover();
+    Optional<Outcome> outcome = sender.sendUnderNextSequence(failover);
+    return outcome.isPresent()
+        ? outcome.get()
+        : sender.sendUnderNextSequence(failover).orElseThrow();
+  }
+
+  /** Returns how long the latest batch took to convert and compress, before it was sent. */
+  public Duration getEncodingTime() {
+    return Duration.ofNanos(encodingNs);
   }
 
   /**
    * Retries a 429 for {@code refusalTimeout} before {@code policy} may abandon the batch.
    *
    * @param earlierRefusedMs the {@link #getRefusedMs} of a batch that had all these lines, or 0
+   * @return empty if the binary form was rejected and cancelled; the next batch then goes as JSON
    */
-  Outcome sendBatch(
+  Optional<Outcome> sendLines(
       byte[] jsonLines,
       int length,
+      RefusalPolicy policy,
+      Duration refusalTimeout,
+      long earlierRefusedMs,
+      Failover failover)
+      throws IOException {
+    Optional<Outcome> outcome =
+        sendContent(
+            createContent(jsonLines, length), policy, refusalTimeout, earlierRefusedMs, failover);
+    if (sequencer != null && outcome.isPresent() && outcome.get().refusalReason() == null) {
+      sequencer.addSavedLines(jsonLines, length);
+    }
+    return outcome;
+  }
+
+  private Optional<Outcome> sendContent(
+      BatchPayload content,
       RefusalPolicy policy,
       Duration refusalTimeout,
       long earlierRefusedMs,
@@ -93,10 +130,16 @@ public final class BatchSender {
     }
     sequence = sequencer == null ? sequence + 1 : sequencer.takeSequence();
     refusedMs = earlierRefusedMs;
-    hasUnknownAttempt = resumedStartMs != null;
-    batchStartMs = resumedStartMs == null ? System.currentTimeMillis() : resumedStartMs;
-    Request request = createRequest(jsonLines, length);
+    hasUnknownAttempt = false;
+    Response earlierRejection = chunksRejection;
+    chunksRejection = null;
+    long encodingStartNs = System.nanoTime();
+    HttpEntity chunks = earlierRejection == null ? transport.formats.encodeChunks(content) : null;
+    HttpEntity body = chunks == null ? transport.formats.encodeJson(content) : chunks;
     long startNs = System.nanoTime();
+    encodingNs = startNs - encodingStartNs;
+    batchStartMs = System.currentTimeMillis();
+    Request request = createRequest(body, refusedMs);
     for (boolean isRetry = false; ; isRetry = true) {
       Response response = sendRequest(failover, request);
       Acknowledgement acknowledgement = response.findAcknowledgement().orElse(null);
@@ -105,10 +148,10 @@ public final class BatchSender {
         if (acknowledgement.isShadow() && !transport.allowsShadow) {
           throw response.toException();
         }
-        if (sequencer != null) {
-          sequencer.addSavedLines(jsonLines, length);
+        if (earlierRejection != null) {
+          transport.formats.recordJsonSuccess(earlierRejection);
         }
-        return new Outcome(acknowledgement.messageCount(), null);
+        return Optional.of(new Outcome(acknowledgement.messageCount(), null));
       }
       IOException failure = response.toException();
       if (response.status == 409 || response.status == 410) {
@@ -147,7 +190,14 @@ public final class BatchSender {
       if (cancellation.findAcknowledgement().isPresent()) {
         outcomeUnknown = false;
         if (abandons) {
-          return new Outcome(0, response.getField("reason").asText("unknown"));
+          return Optional.of(new Outcome(0, response.getField("reason").asText("unknown")));
+        }
+        // JSON would exceed a limit on the body's size too.
+        if (chunks != null
+            && FormatNegotiator.isFormatSuspect(response)
+            && (response.status != 413 || response.getField("lines").size() > 0)) {
+          chunksRejection = response;
+          return Optional.empty();
         }
         throw failure;
       }
@@ -174,8 +224,7 @@ public final class BatchSender {
               + " stays unknown");
     }
     sequence = batchSequence;
-    resumedStartMs = batch.startMs();
-    batchStartMs = resumedStartMs;
+    batchStartMs = batch.startMs();
     Response cancellation = cancelSequence(createFailover());
     if (cancellation.findAcknowledgement().isPresent()) {
       return OptionalInt.empty();
@@ -183,9 +232,9 @@ public final class BatchSender {
     if (cancellation.getField("latest_sequence").asLong(-1) != batchSequence) {
       throw cancellation.toException();
     }
-    sequence = batchSequence - 1;
+    Response response = repeatInEitherFormat(jsonLines);
     return OptionalInt.of(
-        sendBatch(jsonLines, jsonLines.length, RefusalPolicy.RETRY).acceptedCount());
+        response.findAcknowledgement().orElseThrow(response::toException).messageCount());
   }
 
   /** Returns the producer's latest sequence, or 0. The sender must be new. */
@@ -221,8 +270,7 @@ public final class BatchSender {
   boolean repeatBatch(long latestSequence, byte[] jsonLines) throws IOException {
     sequence = latestSequence;
     batchStartMs = System.currentTimeMillis();
-    Response response =
-        sendUnrefusedRequest(createFailover(), createRequest(jsonLines, jsonLines.length));
+    Response response = repeatInEitherFormat(jsonLines);
     outcomeUnknown = false;
     if (response.findAcknowledgement().isPresent()) {
       return true;
@@ -233,6 +281,14 @@ public final class BatchSender {
       return false;
     }
     throw response.toException();
+  }
+
+  private Response repeatInEitherFormat(byte[] jsonLines) throws IOException {
+    Failover failover = createFailover();
+    return transport.formats.sendInEitherFormat(
+        createContent(jsonLines, jsonLines.length),
+        sequence,
+        body -> sendUnrefusedRequest(failover, createRequest(body, 0)));
   }
 
   BatchReference getNextBatch() {
@@ -254,7 +310,8 @@ public final class BatchSender {
 
   /** Sends an empty batch. Once it is acknowledged, no other body can use the sequence. */
   private Response cancelSequence(Failover failover) throws IOException {
-    return sendUnrefusedRequest(failover, createRequest(new byte[0], 0));
+    HttpEntity body = transport.formats.encodeJson(createContent(new byte[0], 0));
+    return sendUnrefusedRequest(failover, createRequest(body, 0));
   }
 
   private Response sendUnrefusedRequest(Failover failover, Request request) throws IOException {
@@ -278,24 +335,28 @@ public final class BatchSender {
     return outcomeUnknown;
   }
 
-  private String formatQuery(boolean hasLines) {
+  private String formatQuery(long linesRefusedMs) {
     StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
     if (timelineId != null) {
       query.add("timeline=" + Request.encodeComponent(timelineId));
     }
-    if (hasLines && refusedMs != 0) {
-      query.add("refused_ms=" + refusedMs);
+    if (linesRefusedMs != 0) {
+      query.add("refused_ms=" + linesRefusedMs);
     }
     return query.toString();
   }
 
-  private Request createRequest(byte[] jsonLines, int length) throws IOException {
+  private BatchPayload createContent(byte[] jsonLines, int length) {
     byte[] body = sequencer == null ? jsonLines : sequencer.appendChecksum(jsonLines, length);
+    return new BatchPayload.Lines(body, sequencer == null ? length : body.length);
+  }
+
+  private Request createRequest(HttpEntity body, long linesRefusedMs) {
     return new Request(
         Role.PRODUCE,
         "PUT",
-        targetPrefix + sequence + formatQuery(length > 0),
-        encodeBody(body, sequencer == null ? length : body.length),
+        targetPrefix + sequence + formatQuery(linesRefusedMs),
+        body,
         batchStartMs);
   }
 
@@ -312,21 +373,5 @@ public final class BatchSender {
       timelineId = response.timelineId;
     }
     return response;
-  }
-
-  private HttpEntity encodeBody(byte[] jsonLines, int length) throws IOException {
-    if (!transport.config.compression()) {
-      return new ByteArrayEntity(jsonLines, 0, length, JSON_LINES);
-    }
-    ByteArrayOutputStream compressed = new ByteArrayOutputStream(length / 2);
-    try (OutputStream gzip =
-        new GZIPOutputStream(compressed, 1 << 14) {
-          {
-            def.setLevel(Deflater.BEST_SPEED);
-          }
-        }) {
-      gzip.write(jsonLines, 0, length);
-    }
-    return new ByteArrayEntity(compressed.toByteArray(), JSON_LINES, "gzip");
   }
 }

@@ -27,9 +27,10 @@ import org.jspecify.annotations.Nullable;
  * @param sslContext the trust for https; null for the JVM's default
  * @param attemptTimeout the silence after which a request moves to another broker
  * @param retryTimeout the time after which a request that keeps failing is reported to the caller
- * @param compression gzip for batches and Zstandard for scores. It saves network bytes, and is off
- *     because it costs CPU on both sides; turn it on when the link is the limit. A consumer that
- *     keeps falling behind requests Zstandard by itself. See journal/replay-audit.md.
+ * @param compression gzip for batches that go as JSON, and Zstandard for scores. It saves network
+ *     bytes, and is off because it costs CPU on both sides; turn it on when the link is the limit.
+ *     A consumer that keeps falling behind requests Zstandard by itself. See
+ *     journal/replay-audit.md.
  */
 public record ClientConfig(
     List<URI> urls,

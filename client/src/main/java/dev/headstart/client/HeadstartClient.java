@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.jspecify.annotations.Nullable;
 
@@ -204,12 +205,42 @@ public final class HeadstartClient implements AutoCloseable {
       throws IOException {
     ByteArrayEntity body =
         json == null ? null : new ByteArrayEntity(json, ContentType.APPLICATION_JSON);
-    Response response =
-        new Failover(transport, Affinity.createRandom(), transport.config.retryTimeout())
-            .sendRequest(
-                () -> new Request(role, method, target.prepareTarget(), body),
-                attemptTimeout,
-                () -> {});
+    return requireSuccess(sendRequest(role, method, target, body, attemptTimeout));
+  }
+
+  /**
+   * Sends JSON Lines as the batch {@code sequence}, for a caller that manages sequences itself, and
+   * returns the acknowledgement's JSON. It completes the batch whichever format an earlier attempt
+   * had. It neither retries a 429 nor cancels a rejected batch.
+   *
+   * @param target the batch's encoded path and query
+   * @throws RequestRejectedException if a broker answers with 3xx or 4xx
+   */
+  public byte[] putBatch(
+      TargetSource target, long sequence, byte[] jsonLines, Duration attemptTimeout)
+      throws IOException {
+    return requireSuccess(
+        transport.formats.sendInEitherFormat(
+            new BatchPayload.Lines(jsonLines, jsonLines.length),
+            sequence,
+            body -> sendRequest(Role.PRODUCE, "PUT", target, body, attemptTimeout)));
+  }
+
+  private Response sendRequest(
+      Role role,
+      String method,
+      TargetSource target,
+      @Nullable HttpEntity body,
+      Duration attemptTimeout)
+      throws IOException {
+    return new Failover(transport, Affinity.createRandom(), transport.config.retryTimeout())
+        .sendRequest(
+            () -> new Request(role, method, target.prepareTarget(), body),
+            attemptTimeout,
+            () -> {});
+  }
+
+  private static byte[] requireSuccess(Response response) throws RequestRejectedException {
     if (!response.isSuccess()) {
       throw response.toException();
     }

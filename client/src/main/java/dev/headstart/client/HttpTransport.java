@@ -1,5 +1,6 @@
 package dev.headstart.client;
 
+import dev.headstart.core.message.ChunkBodies;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -30,6 +31,7 @@ final class HttpTransport implements AutoCloseable {
   final ClientConfig config;
   final MissingRangeLog missingRangeLog = new MissingRangeLog();
   final EndpointSet endpoints;
+  final FormatNegotiator formats;
   volatile boolean allowsShadow;
   volatile boolean hasReachedBroker;
 
@@ -48,6 +50,7 @@ final class HttpTransport implements AutoCloseable {
   HttpTransport(ClientConfig config) {
     this.config = config;
     endpoints = new EndpointSet(config.urls());
+    formats = new FormatNegotiator(config.compression());
     var pool =
         PoolingHttpClientConnectionManagerBuilder.create()
             .setConnectionFactory(
@@ -121,6 +124,7 @@ final class HttpTransport implements AutoCloseable {
       if (response.isSuccess() && request.method().equals("PUT")) {
         long nowNs = System.nanoTime();
         endpoint.recordWrite(nowNs);
+        formats.recordOffer(attempt.findHeader(ChunkBodies.OFFER_HEADER));
         smoothedWriteNs.updateAndGet(previousNs -> (previousNs + nowNs - startNs) / 2);
       }
       return response;

@@ -264,22 +264,27 @@ public final class Producer implements Closeable {
    * A busy cluster may refuse a large batch indefinitely, so such a batch is split instead. What is
    * large depends on the cluster's size.
    *
-   * @return false if the batch was given up, to be split
+   * @return false if the batch was given up, to be split or sent as JSON
    */
   private boolean sendBatch(PendingBatch batch, Failover failover) throws IOException {
     byte[] body = batch.encodeBody();
     long startNs = System.nanoTime();
     BatchSender.Outcome outcome =
-        sender.sendBatch(
-            body,
-            body.length,
-            batch.getLineCount() > 1
-                ? BatchSender.RefusalPolicy.ABANDON
-                : BatchSender.RefusalPolicy.RETRY,
-            sizer.isGrown(batch) ? Duration.ZERO : getRefusalTimeout(),
-            batch.hasLineBefore(refusedEndIndex) ? refusedMs : 0,
-            failover);
-    if (outcome.refusalReason() != null) {
+        sender
+            .sendLines(
+                body,
+                body.length,
+                batch.getLineCount() > 1
+                    ? BatchSender.RefusalPolicy.ABANDON
+                    : BatchSender.RefusalPolicy.RETRY,
+                sizer.isGrown(batch) ? Duration.ZERO : getRefusalTimeout(),
+                batch.hasLineBefore(refusedEndIndex) ? refusedMs : 0,
+                failover)
+            .orElse(null);
+    if (outcome == null) {
+      recordRefusal(batch);
+      return false;
+    } else if (outcome.refusalReason() != null) {
       recordRefusal(batch);
       sizer.recordRefusal(batch);
       return false;

@@ -35,6 +35,7 @@ final class Response {
   private final @Nullable String retryAfter;
   private final @Nullable String location;
   private final Origin origin;
+  private @Nullable JsonNode json;
 
   /** The header {@code Headstart-Timeline}. */
   final @Nullable String timelineId;
@@ -69,7 +70,7 @@ final class Response {
       return isBrokerProblem();
     }
     if (request.role() == Role.PRODUCE && request.isWrite()) {
-      return Stream.of("accepted", "observed", "sampled").anyMatch(parseJson(body)::has);
+      return Stream.of("accepted", "observed", "sampled").anyMatch(getJson()::has);
     }
     if (origin != Origin.UNKNOWN) {
       return origin == Origin.BROKER;
@@ -121,11 +122,18 @@ final class Response {
 
   /** Returns a top-level field, which is a missing node if the body is not a JSON object. */
   JsonNode getField(String name) {
-    return parseJson(body).path(name);
+    return getJson().path(name);
+  }
+
+  private JsonNode getJson() {
+    if (json == null) {
+      json = parseJson(body);
+    }
+    return json;
   }
 
   Optional<Acknowledgement> findAcknowledgement() {
-    return isSuccess() ? Acknowledgement.parseBody(body) : Optional.empty();
+    return isSuccess() ? Acknowledgement.readJson(getJson()) : Optional.empty();
   }
 
   static JsonNode parseJson(byte[] body) {

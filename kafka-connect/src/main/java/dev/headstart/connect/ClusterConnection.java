@@ -105,19 +105,17 @@ final class ClusterConnection implements AutoCloseable {
   /** Sends an idempotent request with the produce role, and returns the response's body. */
   byte[] sendRequest(String method, String target, byte @Nullable [] body)
       throws RequestRejectedException, InterruptedException {
-    return sendRequest(method, () -> target, body, Duration.ZERO);
+    return retryCall(
+        connected ->
+            connected.requestJson(Role.PRODUCE, method, target, body, config.attemptTimeout()));
   }
 
   /** An attempt may take {@code minTimeout}, if that exceeds the client's attempt timeout. */
-  byte[] sendRequest(
-      String method,
-      HeadstartClient.TargetSource target,
-      byte @Nullable [] body,
-      Duration minTimeout)
+  byte[] putBatch(
+      long sequence, HeadstartClient.TargetSource target, byte[] jsonLines, Duration minTimeout)
       throws RequestRejectedException, InterruptedException {
     Duration timeout = Collections.max(List.of(minTimeout, config.attemptTimeout()));
-    return retryCall(
-        connected -> connected.requestJson(Role.PRODUCE, method, target, body, timeout));
+    return retryCall(connected -> connected.putBatch(target, sequence, jsonLines, timeout));
   }
 
   @Override

@@ -318,10 +318,10 @@ public final class HeadstartSinkTask extends SinkTask {
   }
 
   /** A 2xx from a shadow cluster or from another server must not advance the committed offset. */
-  private void sendBatch(String method, TargetSource target, byte[] body, Duration minTimeout)
+  private void sendBatch(long sequence, TargetSource target, byte[] body, Duration minTimeout)
       throws RequestRejectedException, InterruptedException {
     Acknowledgement acknowledgement =
-        Acknowledgement.parseBody(connection.sendRequest(method, target, body, minTimeout))
+        Acknowledgement.parseBody(connection.putBatch(sequence, target, body, minTimeout))
             .orElse(null);
     if (acknowledgement == null) {
       throw new ConnectException(

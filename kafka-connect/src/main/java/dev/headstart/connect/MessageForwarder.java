@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * previous batch, so everything before the producer's latest sequence is saved.
  *
  * <p>The latest batch may be partly saved, and only the same body completes it. A task that gets
- * 409 finds that body by trying each of the {@link BatchLengths}. See journal/kafka-connect.md.
+ * 409 finds that body by trying each of the {@link BatchLengths}, which the client sends in both
+ * formats. See journal/kafka-connect.md.
  */
 final class MessageForwarder implements TaskThreads.Loop {
   static final int INITIAL_BATCH_COUNT = 512;
@@ -37,7 +38,7 @@ final class MessageForwarder implements TaskThreads.Loop {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(1);
 
   interface RequestSender {
-    void sendRequest(String method, String target, byte[] body)
+    void sendBatch(long sequence, String target, byte[] body)
         throws RequestRejectedException, InterruptedException;
   }
 
@@ -312,14 +313,14 @@ final class MessageForwarder implements TaskThreads.Loop {
       query.add("refused_ms=" + refusedMs);
     }
     String target = formatTarget(producerId, getSequence(batch)) + query;
-    return lines -> sender.sendRequest("PUT", target, lines);
+    return lines -> sender.sendBatch(getSequence(batch), target, lines);
   }
 
   /** Sends an empty batch, and returns the maximum of {@code sequence} and the latest sequence. */
   static long raiseSequence(RequestSender sender, String producerId, long sequence)
       throws RequestRejectedException, InterruptedException {
     try {
-      sender.sendRequest("PUT", formatTarget(producerId, sequence), new byte[0]);
+      sender.sendBatch(sequence, formatTarget(producerId, sequence), new byte[0]);
       return sequence;
     } catch (RequestRejectedException e) {
       return e.findLatestSequence().orElseThrow(() -> e);

@@ -18,7 +18,7 @@ final class ProducerSender implements RequestSender {
   private static final long MAX_BATCH_TIMEOUT_MS = 20_000;
 
   interface BatchTransport {
-    void sendBatch(String method, TargetSource target, byte[] body, Duration minTimeout)
+    void sendBatch(long sequence, TargetSource target, byte[] body, Duration minTimeout)
         throws RequestRejectedException, InterruptedException;
   }
 
@@ -34,7 +34,7 @@ final class ProducerSender implements RequestSender {
   }
 
   @Override
-  public void sendRequest(String method, String target, byte[] body)
+  public void sendBatch(long sequence, String target, byte[] body)
       throws RequestRejectedException, InterruptedException {
     String prefix =
         target
@@ -52,7 +52,7 @@ final class ProducerSender implements RequestSender {
               : prefix + "&age_ms=" + Math.max(0, lastStartMs.get() - firstStartMs);
         };
     try {
-      transport.sendBatch(method, attempts, body, Duration.ofMillis(batchTimeoutMs));
+      transport.sendBatch(sequence, attempts, body, Duration.ofMillis(batchTimeoutMs));
     } catch (RequestRejectedException e) {
       if (e.getStatus() == 410) {
         throw continuity.recordUnknownOutcome();

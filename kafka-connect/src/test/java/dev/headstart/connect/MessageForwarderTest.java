@@ -288,7 +288,7 @@ class MessageForwarderTest {
   }
 
   /** An InterruptedException is a crash of the task, after any step of its batch. */
-  private void handleBatch(String method, String target, byte[] bytes)
+  private void handleBatch(long unusedSequence, String target, byte[] bytes)
       throws RequestRejectedException, InterruptedException {
     long sequence = Long.parseLong(target.replaceAll(".*/|\\?.*", ""));
     if (target.contains("%3Aend/")) {

@@ -1,7 +1,7 @@
 package dev.headstart.benchmarks.cluster;
 
-import dev.headstart.broker.http.ByteSearch;
 import dev.headstart.client.HeadstartClient;
+import dev.headstart.core.codec.ByteSearch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

@@ -41,4 +41,14 @@ public final class ApiException extends RuntimeException {
   public ApiResponse getResponse() {
     return response;
   }
+
+  /** Returns the 413 for a body that has more than {@code maxBytes} after decompression. */
+  public static ApiException ofOversizedBody(int maxBytes) {
+    String detail =
+        "the body exceeds limits.max_body_size of "
+            + maxBytes
+            + " bytes (after decompression); send smaller batches";
+    return new ApiException(
+        detail, ApiResponse.ofProblem(413, detail, Map.of("limit", "limits.max_body_size")));
+  }
 }

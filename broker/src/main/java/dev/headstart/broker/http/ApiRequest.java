@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class ApiRequest {
   private final HttpHeaders headers;
   private final byte[] body;
   private final @Nullable SocketAddress remoteAddress;
+  private IntConsumer memoryReserver = byteCount -> {};
 
   public ApiRequest(
       Map<String, String> pathParameters,
@@ -110,6 +112,26 @@ public final class ApiRequest {
 
   public Optional<String> getHeader(String name) {
     return Optional.ofNullable(headers.get(name));
+  }
+
+  /** Returns the {@code Content-Type} in lower case and without parameters, or an empty string. */
+  public String getMediaType() {
+    String type = headers.get(HttpHeaderNames.CONTENT_TYPE, "");
+    int end = type.indexOf(';');
+    return (end < 0 ? type : type.substring(0, end)).strip().toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * Counts memory that the handler holds until its answer against {@code
+   * limits.max_in_flight_size}. Call it only before the handler returns, and let its exception
+   * pass, which leads to {@link RouteHandler#refuseBody}.
+   */
+  public void reserveMemory(int byteCount) {
+    memoryReserver.accept(byteCount);
+  }
+
+  void setMemoryReserver(IntConsumer reserver) {
+    memoryReserver = reserver;
   }
 
   /** Returns the body without copying it. */

@@ -20,6 +20,7 @@ record Exchange(
     ApiRequest request =
         new ApiRequest(
             match.pathParameters(), queryParameters, headers, body.takeBytes(), remoteAddress);
+    request.setMemoryReserver(body::reserveExpansion);
     return match.route().handler().handleRequest(request);
   }
 }

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -42,6 +41,7 @@ final class RequestBody {
   private final boolean gzipEncoded;
   private byte[] bytes = EMPTY;
   private int length;
+  private int expandedBytes;
   private final long declaredBytes;
   private final InFlightBudget.Lease lease;
 
@@ -86,6 +86,12 @@ final class RequestBody {
     return body;
   }
 
+  /** Adds what the handler decompresses from the body to the reservation, or refuses the body. */
+  void reserveExpansion(int byteCount) {
+    reserveGrowth(expandedBytes, expandedBytes + byteCount);
+    expandedBytes += byteCount;
+  }
+
   void releaseBudget() {
     bytes = EMPTY;
     lease.releaseAllBytes();
@@ -111,12 +117,7 @@ final class RequestBody {
 
   private void requireAllowedSize(long requiredBytes) {
     if (requiredBytes > maxBytes) {
-      String detail =
-          "the body exceeds limits.max_body_size of "
-              + maxBytes
-              + " bytes (after decompression); send smaller batches";
-      throw new ApiException(
-          detail, ApiResponse.ofProblem(413, detail, Map.of("limit", "limits.max_body_size")));
+      throw ApiException.ofOversizedBody(maxBytes);
     }
   }
 
@@ -127,7 +128,12 @@ final class RequestBody {
     requireAllowedSize(requiredBytes);
     int capacity =
         (int) Math.min(getMaxCapacity(requiredBytes), Math.max(requiredBytes, preferredBytes));
-    long addedBytes = countMeteredBytes(capacity) - countMeteredBytes(bytes.length);
+    reserveGrowth(bytes.length, capacity);
+    bytes = Arrays.copyOf(bytes, capacity);
+  }
+
+  private void reserveGrowth(int previousCapacity, int capacity) {
+    long addedBytes = countMeteredBytes(capacity) - countMeteredBytes(previousCapacity);
     if (addedBytes > 0
         && !lease.tryReserveBytes(
             addedBytes, capacity > SMALL_BODY_BYTES ? getHeadroomBytes() : 0)) {
@@ -135,8 +141,6 @@ final class RequestBody {
       throw new BodyRefusedException(
           refusalHandler.apply(ApiException.ofRefusal(BUDGET_REFUSAL, detail).getResponse()));
     }
-
-    bytes = Arrays.copyOf(bytes, capacity);
   }
 
   /** Spare capacity must not subject a body to the rules for larger ones. */

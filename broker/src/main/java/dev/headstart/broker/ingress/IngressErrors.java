@@ -9,7 +9,7 @@ import dev.headstart.broker.shard.StateUsage;
 import java.util.List;
 import java.util.Map;
 
-/** The HTTP errors for the batches that a shard rejects. */
+/** The HTTP errors for invalid batches, and for those that a shard rejects. */
 final class IngressErrors {
   private IngressErrors() {}
 
@@ -34,6 +34,12 @@ final class IngressErrors {
       throw new ApiException(
           detail, ApiResponse.ofProblem(409, detail, Map.of("latest_sequence", latest)));
     }
+  }
+
+  /** {@code lineNumber} counts lines of JSON, or messages of a binary body, from 1. */
+  static ApiException createMessageError(int status, int lineNumber, String detail) {
+    return new ApiException(
+        detail, ApiResponse.ofProblem(status, detail, Map.of("lines", List.of(lineNumber))));
   }
 
   static ApiException createUnknownOutcomeError(String cause) {

@@ -15,23 +15,20 @@ import dev.headstart.broker.shard.BatchSummary;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.LimitsConfig;
+import dev.headstart.core.message.ChunkBodies;
 import dev.headstart.core.message.KeyRules;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
-import net.jpountz.xxhash.XXHash64;
-import net.jpountz.xxhash.XXHashFactory;
 
 /** {@code PUT /v1/producers/{producer}/batches/{sequence}}. */
 public final class IngressRoutes implements RouteHandler {
-  /** Body hashes are stored with each producer's record, so the function never changes. */
-  private static final XXHash64 BODY_HASH = XXHashFactory.fastestInstance().hash64();
-
   private record Acknowledgement(int accepted) {}
 
   private record ShadowAnswer(boolean saved, int observed, String detail) {}
 
   private final LimitsConfig limits;
   private final boolean isShadow;
+  private final String chunksOffer;
 
   private final ShardService shards;
   private final BatchWriter writer;
@@ -43,6 +40,7 @@ public final class IngressRoutes implements RouteHandler {
       HeadstartConfig config, ShardService shards, IngressGate gate, MeterRegistry meters) {
     limits = config.limits();
     isShadow = config.cluster().shadow();
+    chunksOffer = ChunkBodies.formatOffer(shards.getShardCount(), limits.maxLineSize().bytes());
 
     this.shards = shards;
     RefusalCounter refusals = new RefusalCounter(gate, meters);
@@ -72,18 +70,17 @@ public final class IngressRoutes implements RouteHandler {
   public CompletableFuture<ApiResponse> handleRequest(ApiRequest request) {
     String producer = getProducer(request);
     long sequence = getSequence(request);
-    byte[] body = request.getBody();
-    ParsedBatch batch =
-        ParsedBatch.parseBody(body, limits, shards.getShardCount())
-            .withClient(request.identifyClient());
+    ParsedBatch batch = parseBatch(request).withClient(request.identifyClient());
     estimator.recordBatch(request, batch.getMessageCountsByMatch());
-    BatchId id = new BatchId(producer, sequence, BODY_HASH.hash(body, 0, body.length, 0));
+    BatchId id = new BatchId(producer, sequence, batch.getBodyHash());
     boolean isReported = request.getFlag("reported", false);
     if (isShadow) {
       observer.observeBatch(id, batch, isReported);
       return completedFuture(createShadowResponse(batch.getMessageCount()));
     }
-    ApiResponse acknowledgement = ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()));
+    ApiResponse acknowledgement =
+        ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()))
+            .withHeader(ChunkBodies.OFFER_HEADER, chunksOffer);
     return writer
         .saveBatch(
             new BatchAttempt(
@@ -113,6 +110,20 @@ public final class IngressRoutes implements RouteHandler {
         refusal);
   }
 
+  private ParsedBatch parseBatch(ApiRequest request) {
+    String mediaType = request.getMediaType();
+    if (mediaType.equals(ChunkBodies.MEDIA_TYPE)) {
+      return ParsedBatch.parseChunks(
+          request.getBody(), limits, shards.getShardCount(), request::reserveMemory);
+    } else if (mediaType.startsWith("application/vnd.headstart.")) {
+      throw new ApiException(
+          415,
+          "this broker does not read that Content-Type; send JSON Lines or "
+              + ChunkBodies.MEDIA_TYPE);
+    }
+    return ParsedBatch.parseBody(request.getBody(), limits, shards.getShardCount());
+  }
+
   private static long getRefusedMs(ApiRequest request) {
     return request.getWholeNumber("refused_ms", 0);
   }
@@ -121,10 +132,12 @@ public final class IngressRoutes implements RouteHandler {
     return request.getWholeNumber("age_ms", BatchAttempt.NO_AGE);
   }
 
-  private static ApiResponse createShadowResponse(int observedCount) {
+  private ApiResponse createShadowResponse(int observedCount) {
     return ApiResponse.ofJson(
-        202,
-        new ShadowAnswer(false, observedCount, "this is a shadow cluster, which saves no message"));
+            202,
+            new ShadowAnswer(
+                false, observedCount, "this is a shadow cluster, which saves no message"))
+        .withHeader(ChunkBodies.OFFER_HEADER, chunksOffer);
   }
 
   private static long getSequence(ApiRequest request) {

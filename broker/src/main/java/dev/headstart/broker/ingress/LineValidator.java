@@ -3,14 +3,10 @@ package dev.headstart.broker.ingress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.broker.http.ApiException;
-import dev.headstart.broker.http.ApiResponse;
-import dev.headstart.broker.http.ByteSearch;
+import dev.headstart.core.codec.ByteSearch;
+import dev.headstart.core.codec.Utf8Sequences;
 import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what Jackson does not: the length of each line, and strict UTF-8. */
@@ -29,12 +25,10 @@ final class LineValidator {
 
   private LineValidator() {}
 
-  static ValidPrefix validateLines(byte[] body, long maxLineBytes) {
-    CharsetDecoder decoder = UTF_8.newDecoder();
+  static ValidPrefix validateLines(byte[] body, int firstLineNumber, long maxLineBytes) {
     ByteBuffer line = ByteBuffer.wrap(body);
-    CharBuffer discarded = CharBuffer.allocate(512);
     byte[] cleaned = body;
-    for (int start = 0, lineNumber = 1;
+    for (int start = 0, lineNumber = firstLineNumber;
         start < body.length;
         start = line.limit() + 1, lineNumber++) {
       int asciiEnd = ByteSearch.findNewlineOrNonAscii(body, start, body.length);
@@ -49,10 +43,8 @@ final class LineValidator {
             contentBytes + " bytes exceed limits.max_line_size of " + maxLineBytes + " bytes";
         return new ValidPrefix(cleaned, start, createLineError(413, lineNumber, problem));
       }
-      for (line.position(asciiEnd); line.hasRemaining(); ) {
-        if (decoder.decode(line, discarded.clear(), true).isError()) {
-          return new ValidPrefix(cleaned, start, createEncodingError(body, lineNumber));
-        }
+      if (!Utf8Sequences.isValid(body, asciiEnd, line.limit())) {
+        return new ValidPrefix(cleaned, start, createEncodingError(body, lineNumber));
       }
       if (hasByteOrderMark) {
         cleaned = cleaned == body ? body.clone() : cleaned;
@@ -63,9 +55,8 @@ final class LineValidator {
   }
 
   static ApiException createLineError(int status, int lineNumber, String problem) {
-    String detail = "line " + lineNumber + ": " + problem;
-    return new ApiException(
-        detail, ApiResponse.ofProblem(status, detail, Map.of("lines", List.of(lineNumber))));
+    return IngressErrors.createMessageError(
+        status, lineNumber, "line " + lineNumber + ": " + problem);
   }
 
   private static ApiException createEncodingError(byte[] body, int lineNumber) {

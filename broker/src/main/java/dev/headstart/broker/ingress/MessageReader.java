@@ -8,13 +8,14 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.headstart.broker.http.ApiException;
-import dev.headstart.broker.http.ByteSearch;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
+import dev.headstart.core.codec.ByteSearch;
 import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.KeyRules;
 import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.MessageFields;
 import dev.headstart.core.message.Utf8Slice;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,7 +26,7 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * Parses and validates the JSON Lines of one batch, a message at a time. Not thread-safe.
+ * Parses and validates any JSON Lines, a message at a time. Not thread-safe.
  *
  * <p>Jackson checks the syntax of every token, but decodes only the strings that hold an escape
  * sequence. Any other string is used where it lies in the body (journal/ingress-parsing.md).
@@ -54,9 +55,11 @@ final class MessageReader implements Closeable {
   /** The index after the last message. */
   private int messageEnd;
 
-  MessageReader(byte[] body, LimitsConfig limits, KeyRules keyRules) throws IOException {
+  MessageReader(byte[] body, int firstLineNumber, LimitsConfig limits, KeyRules keyRules)
+      throws IOException {
+    lineNumber = firstLineNumber - 1;
     this.keyRules = keyRules;
-    validPrefix = LineValidator.validateLines(body, limits.maxLineSize().bytes());
+    validPrefix = LineValidator.validateLines(body, firstLineNumber, limits.maxLineSize().bytes());
     this.body = validPrefix.bytes();
     // A factory's parsers share a table of field names, which similar names can overflow.
     parser =

@@ -10,6 +10,6 @@ public interface OfferedBatch {
   /** Returns the number of messages of each match in the batch. */
   Map<String, Integer> getMessageCountsByMatch();
 
-  /** Returns one uncompressed message block per shard that has messages; do not modify them. */
+  /** Returns the messages in uncompressed blocks, grouped by shard; do not modify them. */
   List<byte[]> getMessageBlocks();
 }

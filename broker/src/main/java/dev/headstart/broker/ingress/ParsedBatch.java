@@ -8,132 +8,186 @@ import dev.headstart.core.message.KeyRules;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.ShardHash;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
+import net.jpountz.xxhash.StreamingXXHash64;
+import net.jpountz.xxhash.XXHash64;
+import net.jpountz.xxhash.XXHashFactory;
 
-/** A valid batch, split into one message block per shard. */
+/** A valid batch, split by shard. */
 public final class ParsedBatch implements OfferedBatch {
-  private final byte[] body;
-  private final LimitsConfig limits;
-  private final MessageBlockWriter[] blocksByShard;
-  private final int[][] lineNumbersByShard;
-  private final Map<String, Integer> messageCountsByMatch;
+  /** Body hashes are stored with each producer's record, so their definitions never change. */
+  private static final XXHashFactory HASHES = XXHashFactory.fastestJavaInstance();
+
+  private static final XXHash64 BODY_HASH = HASHES.hash64();
+
+  /** {@code groups} has the shards with messages, in ascending order. */
+  private record Split(List<ShardMessages> groups, Map<String, Integer> countsByMatch) {}
+
+  private final MessageSource source;
+  private final int shardCount;
+  private final KeyRules keyRules;
+  private final Split split;
+  private final long bodyHash;
   private final String client;
+  private final int messageCount;
 
   private ParsedBatch(
-      byte[] body,
-      LimitsConfig limits,
-      MessageBlockWriter[] blocksByShard,
-      int[][] lineNumbersByShard,
-      Map<String, Integer> messageCountsByMatch,
+      MessageSource source,
+      int shardCount,
+      KeyRules keyRules,
+      Split split,
+      long bodyHash,
       String client) {
-    this.body = body;
-    this.limits = limits;
+    this.source = source;
+    this.shardCount = shardCount;
+    this.keyRules = keyRules;
+    this.split = split;
+    this.bodyHash = bodyHash;
     this.client = client;
-    this.blocksByShard = blocksByShard;
-    this.lineNumbersByShard = lineNumbersByShard;
-    this.messageCountsByMatch = messageCountsByMatch;
+    int count = 0;
+    for (ShardMessages group : split.groups()) {
+      count += group.messageCount();
+    }
+    messageCount = count;
   }
 
   /** Parses a JSON Lines body, or throws a 400 or 413 {@code ApiException} that names the line. */
   public static ParsedBatch parseBody(byte[] body, LimitsConfig limits, int shardCount) {
-    return parseBody(body, limits, shardCount, KeyRules.CURRENT);
+    MessageSource source = new JsonLinesBody(body, limits);
+    return new ParsedBatch(
+        source,
+        shardCount,
+        KeyRules.CURRENT,
+        splitMessages(source, shardCount, KeyRules.CURRENT),
+        BODY_HASH.hash(body, 0, body.length, 0),
+        "");
   }
 
-  private static ParsedBatch parseBody(
-      byte[] body, LimitsConfig limits, int shardCount, KeyRules keyRules) {
-    MessageBlockWriter[] blocks = new MessageBlockWriter[shardCount];
-    Arrays.setAll(blocks, shard -> new MessageBlockWriter());
-    int[][] lineNumbers = new int[shardCount][16];
-    MatchCounter matches = new MatchCounter();
-    MessageFields fields = new MessageFields();
-    try (MessageReader reader = new MessageReader(body, limits, keyRules)) {
-      while (reader.readMessage(fields)) {
-        int shard = ShardHash.getShard(fields.match, fields.player, shardCount);
-        blocks[shard].writeLanguage(fields.language);
-        int index = blocks[shard].getCount();
-        if (index == lineNumbers[shard].length) {
-          lineNumbers[shard] = Arrays.copyOf(lineNumbers[shard], 4 * index);
-        }
-        lineNumbers[shard][index] = reader.getLineNumber();
-        blocks[shard].append(fields.match, fields.player, fields.id, fields.text, fields.timeMs);
-        matches.countMessage(fields.match);
+  /**
+   * Parses a binary body, or throws a 400 or 413 {@code ApiException} that names the message or
+   * chunk. Its hash covers the annotation and each shard's messages, so a retry may group, cut and
+   * compress them differently. An empty body has the same hash in both formats.
+   *
+   * @param memoryReserver gets the decompressed size of each chunk, and may throw
+   */
+  public static ParsedBatch parseChunks(
+      byte[] body, LimitsConfig limits, int shardCount, IntConsumer memoryReserver) {
+    ChunksBody source = new ChunksBody(body, limits, shardCount, memoryReserver);
+    Split split =
+        source
+            .groupStorableChunks()
+            .map(groups -> new Split(groups, source.getCountsByMatch()))
+            .orElseGet(() -> splitMessages(source, shardCount, KeyRules.CURRENT));
+    byte[] annotation = source.getAnnotation();
+    long seed = body.length == 0 ? 0 : BODY_HASH.hash(annotation, 0, annotation.length, 0);
+    try (StreamingXXHash64 hash = HASHES.newStreamingHash64(seed)) {
+      for (ShardMessages group : split.groups()) {
+        group.blocks().forEach(block -> hash.update(block, 0, block.length));
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read a body from memory", e);
+      return new ParsedBatch(source, shardCount, KeyRules.CURRENT, split, hash.getValue(), "");
     }
-    return new ParsedBatch(body, limits, blocks, lineNumbers, matches.getCounts(), "");
+  }
+
+  private static Split splitMessages(MessageSource source, int shardCount, KeyRules keyRules) {
+    MessageBlockWriter[] blocks = new MessageBlockWriter[shardCount];
+    int capacity = source.estimateBlockBytes() / shardCount + 64;
+    MatchCounter matches = new MatchCounter();
+    source.readMessages(
+        keyRules,
+        (fields, lineNumber) -> {
+          int shard =
+              shardCount == 1 ? 0 : ShardHash.getShard(fields.match, fields.player, shardCount);
+          if (blocks[shard] == null) {
+            blocks[shard] = new MessageBlockWriter(capacity);
+          }
+          blocks[shard].append(fields);
+          matches.countMessage(fields.match);
+        });
+    List<ShardMessages> groups = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      if (blocks[shard] != null) {
+        groups.add(new ShardMessages.Uncompressed(shard, blocks[shard]));
+      }
+    }
+    return new Split(groups, matches.getCounts());
   }
 
   /** Returns the same messages, as sent by {@code sender}; see {@link KeySource#client}. */
   ParsedBatch withClient(String sender) {
-    return new ParsedBatch(
-        body, limits, blocksByShard, lineNumbersByShard, messageCountsByMatch, sender);
+    return new ParsedBatch(source, shardCount, keyRules, split, bodyHash, sender);
   }
 
-  /** Returns the batch as a broker with {@code keyRules} splits it. */
-  ParsedBatch splitAgain(KeyRules keyRules) {
-    return parseBody(body, limits, blocksByShard.length, keyRules).withClient(client);
+  /** Returns the batch as a broker with {@code otherRules} splits it. */
+  ParsedBatch splitAgain(KeyRules otherRules) {
+    Split otherSplit = splitMessages(source, shardCount, otherRules);
+    return new ParsedBatch(source, shardCount, otherRules, otherSplit, bodyHash, client);
   }
 
   /** Returns whether each line belongs to the same shard in both batches. */
   boolean hasSameSplit(ParsedBatch other) {
-    return Arrays.deepEquals(lineNumbersByShard, other.lineNumbersByShard);
+    return listShardsOfLines().equals(other.listShardsOfLines());
+  }
+
+  private List<Integer> listShardsOfLines() {
+    List<Integer> shards = new ArrayList<>();
+    source.readMessages(
+        keyRules,
+        (fields, lineNumber) ->
+            shards.add(ShardHash.getShard(fields.match, fields.player, shardCount)));
+    return shards;
   }
 
   String getClient() {
     return client;
   }
 
+  long getBodyHash() {
+    return bodyHash;
+  }
+
   @Override
   public int getMessageCount() {
-    return Arrays.stream(blocksByShard).mapToInt(MessageBlockWriter::getCount).sum();
+    return messageCount;
   }
 
   @Override
   public Map<String, Integer> getMessageCountsByMatch() {
-    return messageCountsByMatch;
+    return split.countsByMatch();
   }
 
   @Override
   public List<byte[]> getMessageBlocks() {
-    return Arrays.stream(blocksByShard)
-        .filter(block -> block.getCount() > 0)
-        .map(MessageBlockWriter::toByteArray)
-        .toList();
+    List<byte[]> blocks = new ArrayList<>();
+    split.groups().forEach(group -> blocks.addAll(group.blocks()));
+    return blocks;
   }
 
-  /** Compresses the block of each shard that has messages. */
+  /**
+   * Returns the block of each shard that has messages, compressed unless the client has done so.
+   */
   public List<ShardBlock> compressBlocks() {
-    List<ShardBlock> blocks = new ArrayList<>();
-    for (int shard = 0; shard < blocksByShard.length; shard++) {
-      if (blocksByShard[shard].getCount() > 0) {
-        blocks.add(ShardBlock.encode(shard, blocksByShard[shard]));
-      }
-    }
-    return blocks;
+    return split.groups().stream().map(ShardMessages::compressBlock).toList();
   }
 
   /** Returns the ascending numbers of the lines that have one of {@code keys}. */
   List<Integer> findLineNumbers(Set<MessageKey> keys) {
     List<Integer> lineNumbers = new ArrayList<>();
+    MessageBlockWriter message = new MessageBlockWriter();
     MessageKey probe = new MessageKey();
-    for (int shard = 0; shard < blocksByShard.length; shard++) {
-      byte[] block = blocksByShard[shard].getBuffer();
-      MessageCursor cursor = new MessageCursor(block, 0, blocksByShard[shard].getSize());
-      for (int index = 0; cursor.next(); index++) {
-        if (keys.contains(probe.pointAt(block, cursor))) {
-          lineNumbers.add(lineNumbersByShard[shard][index]);
-        }
-      }
-    }
-    Collections.sort(lineNumbers);
+    source.readMessages(
+        keyRules,
+        (fields, lineNumber) -> {
+          message.reset();
+          message.append(fields);
+          MessageCursor cursor = new MessageCursor(message.getBuffer(), 0, message.getSize());
+          if (cursor.next() && keys.contains(probe.pointAt(message.getBuffer(), cursor))) {
+            lineNumbers.add(lineNumber);
+          }
+        });
     return lineNumbers;
   }
 }

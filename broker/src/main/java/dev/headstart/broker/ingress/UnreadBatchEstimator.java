@@ -2,6 +2,7 @@ package dev.headstart.broker.ingress;
 
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.http.ApiRequest;
+import dev.headstart.core.message.ChunkBodies;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -40,7 +41,8 @@ final class UnreadBatchEstimator {
   }
 
   private static boolean isCompressed(ApiRequest request) {
-    return !request.getHeader("Content-Encoding").orElse("identity").equalsIgnoreCase("identity");
+    return request.getMediaType().equals(ChunkBodies.MEDIA_TYPE)
+        || !request.getHeader("Content-Encoding").orElse("identity").equalsIgnoreCase("identity");
   }
 
   /** The HTTP decoder has validated the header. */

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
-import dev.headstart.broker.http.ByteSearch;
+import dev.headstart.core.codec.ByteSearch;
 import dev.headstart.core.message.Utf8Slice;
 import java.io.IOException;
 import java.io.OutputStream;

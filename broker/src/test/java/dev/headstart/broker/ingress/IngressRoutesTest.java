@@ -15,6 +15,8 @@ import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.Refusal;
+import dev.headstart.core.message.ChunkBodies;
+import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.Utf8Slice;
 import java.net.http.HttpResponse;
 import java.util.List;
@@ -198,6 +200,46 @@ class IngressRoutesTest implements IngressGate {
 
     assertThat(response.statusCode()).isEqualTo(status);
     assertThat(response.headers().allValues("Headstart-Timeline")).doesNotContain("second");
+  }
+
+  private static HttpResponse<String> putChunks(TestServer target, String text, int count)
+      throws Exception {
+    MessageBlockWriter messages = new MessageBlockWriter();
+    IntStream.range(0, count).forEach(index -> messages.append("m1", "p" + index, null, text, 0));
+    return target.sendPut(
+        "/v1/producers/p/batches/1",
+        ChunkBodies.encodeBody(messages, 2, new byte[0]),
+        "Content-Type",
+        ChunkBodies.MEDIA_TYPE + "; a=b");
+  }
+
+  @Test
+  void savesABinaryBatchOnceAndOffersTheFormat() throws Exception {
+    assertThat(putChunks(server, "goal", 20).body()).isEqualTo(ACCEPTED);
+    HttpResponse<String> retry = putChunks(server, "goal", 20);
+
+    assertThat(retry.headers().firstValue(ChunkBodies.OFFER_HEADER))
+        .contains("shards=2, max_line_size=65536");
+    assertThat(putChunks(server, "miss", 20).statusCode()).isEqualTo(409);
+    assertThat(shards.countSavedMessages()).isEqualTo(20);
+    assertThat(sampledCount).hasValue(20);
+  }
+
+  @Test
+  void countsDecompressedChunksAgainstTheInFlightLimit() throws Exception {
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS
+            .with("limits.max_body_size", "16KiB")
+            .with("limits.max_in_flight_size", "32KiB");
+    try (TestServer small = new TestServer(config);
+        RawConnection first = small.openConnection();
+        RawConnection second = small.openConnection()) {
+      IngressRoutes.registerRoutes(small.router, config, shards, this, small.meters);
+      fillInFlightBudget(small, List.of(first, second));
+
+      assertThat(putChunks(small, "a".repeat(1000), 10).statusCode()).isEqualTo(429);
+      assertThat(shards.countSavedMessages()).isZero();
+    }
   }
 
   private HttpResponse<String> putBatch(long sequence, String body) throws Exception {

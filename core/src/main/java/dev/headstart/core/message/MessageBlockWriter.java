@@ -20,9 +20,32 @@ public final class MessageBlockWriter {
 
   private static final int MAX_OVERHEAD_BYTES = 4 * 5 + 10;
 
-  private byte[] bytes = new byte[1024];
+  private byte[] bytes;
   private int size;
   private int count;
+
+  public MessageBlockWriter() {
+    this(1024);
+  }
+
+  public MessageBlockWriter(int capacityBytes) {
+    bytes = new byte[capacityBytes];
+  }
+
+  public void append(MessageFields fields) {
+    writeLanguage(fields.language);
+    append(fields.match, fields.player, fields.id, fields.text, fields.timeMs);
+  }
+
+  /**
+   * Appends the {@code messageCount} messages of {@code block} from {@code start} to {@code end}.
+   */
+  public void appendEncoded(byte[] block, int start, int end, int messageCount) {
+    reserveBytes(end - start);
+    System.arraycopy(block, start, bytes, size, end - start);
+    size += end - start;
+    count += messageCount;
+  }
 
   public void append(Utf8Slice match, Utf8Slice player, Utf8Slice id, Utf8Slice text, long timeMs) {
     reserveBytes(match.getLength() + player.getLength() + id.getLength() + text.getLength());

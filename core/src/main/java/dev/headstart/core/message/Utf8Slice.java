@@ -2,6 +2,7 @@ package dev.headstart.core.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable view of one UTF-8 field in a byte array. An absent field has length 0. */
@@ -27,6 +28,17 @@ public final class Utf8Slice {
     this.offset = offset;
     this.length = length;
     this.present = true;
+  }
+
+  /** Makes this a view of the same field as {@code other}. */
+  public void set(Utf8Slice other) {
+    set(other.bytes, other.offset, other.length);
+    present = other.present;
+  }
+
+  public boolean hasSameBytes(Utf8Slice other) {
+    return Arrays.equals(
+        bytes, offset, offset + length, other.bytes, other.offset, other.offset + other.length);
   }
 
   /** Marks the field as absent. */

@@ -130,13 +130,20 @@ public final class ZstdBlocks {
           "a frame of " + length + " bytes declares length " + contentBytes);
     }
     byte[] output = new byte[(int) contentBytes];
-    ZstdDecompressCtx decompressor =
-        requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
     try {
-      decompressor.decompressByteArray(output, 0, output.length, bytes, offset, length);
+      decompressInto(bytes, offset, length, output);
       return output;
     } catch (ZstdException e) {
       throw new CorruptDataException("malformed frame of " + length + " bytes", e);
+    }
+  }
+
+  /** Returns the content's length, or throws {@link ZstdException}, also if it does not fit. */
+  public static int decompressInto(byte[] bytes, int offset, int length, byte[] output) {
+    ZstdDecompressCtx decompressor =
+        requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
+    try {
+      return decompressor.decompressByteArray(output, 0, output.length, bytes, offset, length);
     } finally {
       DECOMPRESSORS.push(decompressor);
     }

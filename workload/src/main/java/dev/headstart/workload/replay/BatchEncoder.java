@@ -2,70 +2,54 @@ package dev.headstart.workload.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.headstart.client.MessageBatch;
+import dev.headstart.core.message.MessageFields;
+import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.workload.audit.SentBatch;
 import dev.headstart.workload.trace.MessageSpan;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/**
- * Writes a batch as JSON Lines into one reused buffer, and enters it in the audit. Not thread-safe.
- */
+/** Fills the client's batch, and enters its messages in the audit. Not thread-safe. */
 final class BatchEncoder {
-  private static final byte[] MATCH_FIELD = "{\"match\":\"".getBytes(UTF_8);
-  private static final byte[] PLAYER_FIELD = "\",\"player\":\"".getBytes(UTF_8);
-  private static final byte[] TEXT_FIELD = "\",\"text\":\"".getBytes(UTF_8);
-  private static final byte[] LINE_END = "\"}\n".getBytes(UTF_8);
+  private static final int MAX_INDEX_DIGITS = 10;
   private static final byte[][] INDEX_DIGITS =
       IntStream.range(0, BatchQueue.MAX_BATCH_MESSAGES)
           .mapToObj(index -> Integer.toString(index).getBytes(UTF_8))
           .toArray(byte[][]::new);
 
   private final TextPool texts;
-  private byte[] buffer = new byte[1 << 14];
-  private int length;
+  private final MessageFields fields = new MessageFields();
 
   BatchEncoder(TextPool texts) {
     this.texts = texts;
   }
 
-  /** Returns the length of the body, which is in {@link #getBuffer} until the next call. */
-  int encodeBatch(BatchQueue.Batch batch, SentBatch sent) {
-    length = 0;
-    byte[] match = new TextPool.Text(batch.match).escapedBytes;
-    byte[] idField = ("\",\"id\":\"" + sent.getIdPrefix()).getBytes(UTF_8);
+  /** Replaces the content of {@code messages}. */
+  void encodeBatch(BatchQueue.Batch batch, SentBatch sent, MessageBatch messages) {
+    messages.clear();
+    fields.match.set(Utf8Slice.of(batch.match));
+    byte[] idPrefix = sent.getIdPrefix().getBytes(UTF_8);
+    byte[] id = Arrays.copyOf(idPrefix, idPrefix.length + MAX_INDEX_DIGITS);
     for (MessageRun run : batch.runs) {
       MessageSpan span = run.span();
-      TextPool.Text player = new TextPool.Text(span.line().player());
-      TextPool.Text ownText = new TextPool.Text(span.line().text());
+      Utf8Slice encodedPlayer = Utf8Slice.of(span.line().player());
+      Utf8Slice encodedOwnText = Utf8Slice.of(span.line().text());
+      // The round trip replaces an unpaired surrogate, as in a tweet cut in mid-emoji, with "?".
+      String player = encodedPlayer.toString();
+      String ownText = encodedOwnText.toString();
+      fields.player.set(encodedPlayer);
+      if (player.isEmpty()) {
+        fields.player.clear();
+      }
       for (long index = run.fromIndex(); index < run.toIndex(); index++) {
-        TextPool.Text text = texts.selectText(span, index, ownText);
-        appendBytes(MATCH_FIELD);
-        appendBytes(match);
-        if (!player.value.isEmpty()) {
-          appendBytes(PLAYER_FIELD);
-          appendBytes(player.escapedBytes);
-        }
-        appendBytes(idField);
-        appendBytes(
-            INDEX_DIGITS[
-                sent.addMessage(player.value, text.value, span.getScheduledTimeUs(index))]);
-        appendBytes(TEXT_FIELD);
-        appendBytes(text.escapedBytes);
-        appendBytes(LINE_END);
+        fields.text.set(encodedOwnText);
+        String text = texts.selectText(span, index, ownText, fields.text);
+        byte[] digits = INDEX_DIGITS[sent.addMessage(player, text, span.getScheduledTimeUs(index))];
+        System.arraycopy(digits, 0, id, idPrefix.length, digits.length);
+        fields.id.set(id, 0, idPrefix.length + digits.length);
+        messages.addMessage(fields);
       }
     }
-    return length;
-  }
-
-  byte[] getBuffer() {
-    return buffer;
-  }
-
-  private void appendBytes(byte[] bytes) {
-    if (length + bytes.length > buffer.length) {
-      buffer = Arrays.copyOf(buffer, (length + bytes.length) * 3 / 2);
-    }
-    System.arraycopy(bytes, 0, buffer, length, bytes.length);
-    length += bytes.length;
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,13 @@ final class BatchQueue {
     final String match;
     final List<MessageRun> runs = new ArrayList<>();
     int messageCount;
+
+    /** When the batch was offered to the producers, by the trace's clock. */
+    long releasedUs;
+
+    /** How far the schedule's thread was behind then, apart from waiting for a full queue. */
+    long scheduleLagUs;
+
     private final long releaseTimeUs;
     private long estimatedBytes;
 
@@ -40,17 +48,28 @@ final class BatchQueue {
     }
   }
 
+  private final LongSupplier clockUs;
+
+  /** The part of the schedule's lag that waiting for a full queue has caused. */
+  private long blockedUs;
+
   private final ArrayDeque<Batch> lingering = new ArrayDeque<>();
   private final ArrayDeque<Batch> ready = new ArrayDeque<>();
   private final Map<String, Batch> growingByMatch = new HashMap<>();
   private final Semaphore readyPermits = new Semaphore(0);
   private final Semaphore runPermits = new Semaphore(MAX_QUEUED_RUNS);
 
+  BatchQueue(LongSupplier clockUs) {
+    this.clockUs = clockUs;
+  }
+
   void addRun(MessageRun run, int messageBytes) throws InterruptedException {
     for (long from = run.fromIndex(); from < run.toIndex(); ) {
       if (!runPermits.tryAcquire()) {
         releaseBatches(Long.MAX_VALUE);
+        long startUs = clockUs.getAsLong();
         runPermits.acquire();
+        blockedUs += clockUs.getAsLong() - startUs;
       }
       from += appendMessages(run, from, messageBytes);
     }
@@ -74,8 +93,15 @@ final class BatchQueue {
 
   /** Offers the producers every batch that has lingered long enough at {@code timeUs}. */
   synchronized void releaseBatches(long timeUs) {
+    long nowUs = clockUs.getAsLong();
+    if (timeUs <= nowUs) {
+      blockedUs = Math.min(blockedUs, nowUs - timeUs);
+    }
     while (!lingering.isEmpty() && lingering.getFirst().releaseTimeUs <= timeUs) {
-      ready.addLast(lingering.removeFirst());
+      Batch batch = lingering.removeFirst();
+      batch.releasedUs = nowUs;
+      batch.scheduleLagUs = Math.max(0, nowUs - batch.releaseTimeUs - blockedUs);
+      ready.addLast(batch);
       readyPermits.release();
     }
   }

@@ -2,6 +2,7 @@ package dev.headstart.workload.replay;
 
 import dev.headstart.client.BatchSender;
 import dev.headstart.client.Event;
+import dev.headstart.client.MessageBatch;
 import dev.headstart.core.message.ShardHash;
 import dev.headstart.workload.TaskGroup;
 import dev.headstart.workload.audit.SendLedger;
@@ -23,16 +24,24 @@ import java.util.function.Consumer;
  */
 final class LoadGenerator {
   private static final long TICK_US = 5000;
+  private static final int MAX_REUSED_BUFFERS = 256;
 
   private final ReplayContext context;
   private final TraceExpander expander;
   private final TextPool texts;
-  private final BatchQueue queue = new BatchQueue();
+  private final BatchQueue queue;
+  private final SendDelays delays;
 
   LoadGenerator(ReplayContext context, TraceExpander expander, TextPool texts) {
     this.context = context;
     this.expander = expander;
     this.texts = texts;
+    queue = new BatchQueue(context.clock()::getTimeUs);
+    delays = new SendDelays(context.initialStatus().parameters().deadlineMs());
+  }
+
+  SendDelays getDelays() {
+    return delays;
   }
 
   /** Starts the threads. The result completes when every batch and event has an outcome. */
@@ -102,15 +111,23 @@ final class LoadGenerator {
       throws IOException, InterruptedException {
     SendLedger ledger = context.auditor().getLedger();
     BatchEncoder encoder = new BatchEncoder(texts);
+    MessageBatch messages = new MessageBatch();
+    SendDelays.ProducerMeter meter = delays.createMeter();
     for (BatchQueue.Batch batch = queue.takeBatch(); batch != null; batch = queue.takeBatch()) {
+      long takenUs = context.clock().getTimeUs();
+      // A buffer for each of thousands of producers would keep the size of its largest batch.
+      messages =
+          context.settings().producerCount() > MAX_REUSED_BUFFERS ? new MessageBatch() : messages;
       SentBatch sent = ledger.createBatch(producer, batch.match, batch.messageCount);
-      int length = encoder.encodeBatch(batch, sent);
+      encoder.encodeBatch(batch, sent, messages);
       ledger.recordSend(sent);
-      if (sender
-              .sendBatch(
-                  encoder.getBuffer(), length, BatchSender.RefusalPolicy.ABANDON_FIRST_ATTEMPT)
-              .refusalReason()
-          == null) {
+      long fillingUs = context.clock().getTimeUs() - takenUs;
+      BatchSender.Outcome outcome =
+          sender.sendBatch(messages, BatchSender.RefusalPolicy.ABANDON_FIRST_ATTEMPT);
+      long encodingUs = fillingUs + sender.getEncodingTime().toNanos() / 1000;
+      meter.recordBatch(
+          batch, new SendDelays.Timing(takenUs, encodingUs, context.clock().getTimeUs()));
+      if (outcome.refusalReason() == null) {
         ledger.recordAcknowledgement(sent);
       } else {
         ledger.recordRefusal(sent);

@@ -72,6 +72,9 @@ sealed interface Measurement {
   /** The time that {@code count} messages spent in each {@link LatencyStage}. */
   record Stages(int second, List<Long> sumsMs, long count) implements Measurement {}
 
+  /** The messages that the replayer's own sending delayed by over a tenth of the deadline. */
+  record ProducerDelays(long delayedCount, long maxDelayMs) implements Measurement {}
+
   record Event(EventLine line) implements Measurement {}
 
   record Decision(Report.Decision decision) implements Measurement {}

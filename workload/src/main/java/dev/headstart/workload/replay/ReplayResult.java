@@ -15,6 +15,8 @@ import java.util.TreeMap;
  */
 public record ReplayResult(Report report, AuditResult audit, List<String> failures) {
   static final String LATE_SCORES_PARAMETER = "scored_late_by_cluster";
+  static final String DELAYED_PARAMETER = "delayed_by_replay_producers";
+  static final String MAX_DELAY_PARAMETER = "longest_replay_producer_delay_ms";
 
   public boolean isSuccess() {
     return report.contractHeld() && failures.isEmpty();
@@ -39,6 +41,14 @@ public record ReplayResult(Report report, AuditResult audit, List<String> failur
               Locale.ROOT,
               "Scored late inside the cluster, without the time in producers and consumers: %,d",
               lateScores));
+    }
+    if (report.parameters().get(DELAYED_PARAMETER) instanceof Long count && count > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "The replayer's own producers, not the cluster, delayed %,d messages by over a tenth of the deadline, and by up to %s ms. Give the replayer more CPU.",
+              count,
+              report.parameters().get(MAX_DELAY_PARAMETER)));
     }
     lines.add(ReportSummary.formatSummary(report));
     return String.join("\n", lines);

@@ -25,7 +25,7 @@ public record ReplaySettings(
     @Nullable Part part) {
   public static final int DEFAULT_PRODUCER_COUNT = 64;
   public static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofSeconds(90);
-  private static final int MAX_PRODUCER_COUNT = 1024;
+  private static final int MAX_PRODUCER_COUNT = 4000;
 
   /**
    * Sends, reads and audits the shards whose id modulo {@code count} is {@code index}.

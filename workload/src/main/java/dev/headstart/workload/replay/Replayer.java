@@ -43,10 +43,13 @@ public final class Replayer {
   private final Consumer<String> progressListener;
   private final TaskGroup tasks = new TaskGroup();
   private final ClusterSampler sampler;
+  private final LoadGenerator generator;
   private long progressTimeS;
 
-  private Replayer(ReplayContext context, Consumer<String> progressListener) {
+  private Replayer(
+      ReplayContext context, LoadGenerator generator, Consumer<String> progressListener) {
     this.context = context;
+    this.generator = generator;
     this.progressListener = progressListener;
     sampler = new ClusterSampler(context);
   }
@@ -88,8 +91,8 @@ public final class Replayer {
                 TraceClock.startAt(Instant.ofEpochMilli(start.startTimeMs())),
                 new Auditor(status.shards().size(), startOffsets),
                 recorder);
-        return new Replayer(context, progressListener)
-            .runReplay(new LoadGenerator(context, expander, texts), summary.events(), startOffsets);
+        return new Replayer(context, new LoadGenerator(context, expander, texts), progressListener)
+            .runReplay(summary.events(), startOffsets);
       }
     }
   }
@@ -128,8 +131,7 @@ public final class Replayer {
         truth.orElse(null));
   }
 
-  private ReplayResult runReplay(
-      LoadGenerator generator, List<EventLine> events, Map<Integer, Long> startOffsets)
+  private ReplayResult runReplay(List<EventLine> events, Map<Integer, Long> startOffsets)
       throws IOException, InterruptedException {
     try {
       startOffsets.forEach(
@@ -154,6 +156,7 @@ public final class Replayer {
       throw new IllegalStateException("a replay thread failed", failure);
     }
     generator.countUnsentMessages();
+    context.recorder().addMeasurement(generator.getDelays().getTotals());
     return context
         .recorder()
         .buildResult(
@@ -222,17 +225,18 @@ public final class Replayer {
     ClusterStatus status = sampler.getLatestStatus();
     progressListener.accept(
         String.format(
-            Locale.ROOT,
-            "%4d/%d s  %,9d/s  p99 %,5d ms  late %,d  hot %d  starting %d  warm %d  %s",
-            progressTimeS,
-            context.durationS(),
-            progress.offeredCount() / PROGRESS_INTERVAL_S,
-            progress.p99Ms(),
-            progress.totalLateCount(),
-            status.workers().hot(),
-            status.workers().starting(),
-            status.workers().warm(),
-            status.phase()));
+                Locale.ROOT,
+                "%4d/%d s  %,9d/s  p99 %,5d ms  late %,d  hot %d  starting %d  warm %d  %s",
+                progressTimeS,
+                context.durationS(),
+                progress.offeredCount() / PROGRESS_INTERVAL_S,
+                progress.p99Ms(),
+                progress.totalLateCount(),
+                status.workers().hot(),
+                status.workers().starting(),
+                status.workers().warm(),
+                status.phase())
+            + generator.getDelays().takeProgressNote());
   }
 
   private AuditResult finishAudit() throws IOException {

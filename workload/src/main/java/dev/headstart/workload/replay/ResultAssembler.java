@@ -17,6 +17,8 @@ final class ResultAssembler {
   private final Optional<GroundTruth> truth;
   private final List<Measurement.LateStage> lateStages = new ArrayList<>();
   private final List<Measurement.End> ends = new ArrayList<>();
+  private long delayedCount;
+  private long maxProducerDelayMs;
 
   ResultAssembler(Measurement.Start start) {
     report = new ReportBuilder("live", start.policy(), start.contract(), start.durationS());
@@ -44,6 +46,11 @@ final class ResultAssembler {
       report.addEvent(event.line());
     } else if (measurement instanceof Measurement.Decision decision) {
       report.addDecision(decision.decision());
+    } else if (measurement instanceof Measurement.ProducerDelays delays) {
+      delayedCount += delays.delayedCount();
+      maxProducerDelayMs = Math.max(maxProducerDelayMs, delays.maxDelayMs());
+      report.setParameter(ReplayResult.DELAYED_PARAMETER, delayedCount);
+      report.setParameter(ReplayResult.MAX_DELAY_PARAMETER, maxProducerDelayMs);
     } else if (measurement instanceof Measurement.End end) {
       ends.add(end);
     }

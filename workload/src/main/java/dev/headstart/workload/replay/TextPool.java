@@ -3,9 +3,11 @@ package dev.headstart.workload.replay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.MessageSpan;
 import dev.headstart.workload.trace.TraceReader;
+import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -16,42 +18,53 @@ import org.jspecify.annotations.Nullable;
  * compresses far better than real traffic; drawing each text from a pool avoids that. Immutable.
  */
 final class TextPool {
-  /** A string, and its UTF-8 encoding as the contents of a JSON string. */
-  static final class Text {
-    final String value;
-    final byte[] escapedBytes;
+  private final String[] texts;
 
-    Text(String value) {
-      // The round trip replaces an unpaired surrogate, as in a tweet cut in mid-emoji, with "?".
-      this.value = new String(value.getBytes(UTF_8), UTF_8);
-      escapedBytes = JsonStringEncoder.getInstance().quoteAsUTF8(this.value);
-    }
-  }
+  /** All texts in one array, because a random text then costs one cache miss fewer. */
+  private final byte[] encodedTexts;
 
-  private final List<Text> texts;
+  /** Text {@code i} is from {@code offsets[i]} to {@code offsets[i + 1]}. */
+  private final int[] offsets;
+
   private final int maxTextBytes;
   private final double ownTextRate;
 
-  private TextPool(List<Text> texts, double ownTextRate) {
+  private TextPool(List<String> sourceTexts, double ownTextRate) {
     this.ownTextRate = ownTextRate;
-    this.texts = texts;
-    maxTextBytes = texts.stream().mapToInt(text -> text.escapedBytes.length).max().orElse(0);
+    texts = new String[sourceTexts.size()];
+    offsets = new int[texts.length + 1];
+    ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+    int maxJsonBytes = 0;
+    for (int index = 0; index < texts.length; index++) {
+      // The round trip replaces an unpaired surrogate, as in a tweet cut in mid-emoji, with "?".
+      byte[] bytes = sourceTexts.get(index).getBytes(UTF_8);
+      texts[index] = new String(bytes, UTF_8);
+      encoded.writeBytes(bytes);
+      offsets[index + 1] = encoded.size();
+      maxJsonBytes =
+          Math.max(maxJsonBytes, JsonStringEncoder.getInstance().quoteAsUTF8(texts[index]).length);
+    }
+    encodedTexts = encoded.toByteArray();
+    maxTextBytes = maxJsonBytes;
   }
 
   /** Reads the first 200,000 texts of {@code trace}; with null, each line keeps its own text. */
   static TextPool loadTexts(@Nullable Path trace, double ownTextRate) {
-    List<Text> texts =
-        trace == null ? List.of() : TraceReader.readTexts(trace).stream().map(Text::new).toList();
-    return new TextPool(texts, ownTextRate);
+    return new TextPool(trace == null ? List.of() : TraceReader.readTexts(trace), ownTextRate);
   }
 
-  /** Returns the text of message {@code index} of {@code span}, whose line has {@code ownText}. */
-  Text selectText(MessageSpan span, long index, Text ownText) {
-    if (texts.isEmpty() || index < ownTextRate * (span.endMs() - span.line().timeMs()) / 1000) {
+  /**
+   * Returns the text of message {@code index} of {@code span}. Unless that is {@code ownText}, the
+   * text of the span's line, it points {@code encoded} at the text's UTF-8.
+   */
+  String selectText(MessageSpan span, long index, String ownText, Utf8Slice encoded) {
+    if (texts.length == 0 || index < ownTextRate * (span.endMs() - span.line().timeMs()) / 1000) {
       return ownText;
     }
     // Seeded by the message's number, so the text does not depend on how batches were cut.
-    return texts.get(new SplittableRandom(span.firstId() + index).nextInt(texts.size()));
+    int selected = new SplittableRandom(span.firstId() + index).nextInt(texts.length);
+    encoded.set(encodedTexts, offsets[selected], offsets[selected + 1] - offsets[selected]);
+    return texts[selected];
   }
 
   /** Estimates the encoded size of one message of {@code line}, at three bytes per character. */

@@ -1,10 +1,9 @@
 package dev.headstart.workload.replay;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.client.Message;
-import dev.headstart.core.Json;
+import dev.headstart.client.MessageBatch;
 import dev.headstart.workload.audit.Auditor;
 import dev.headstart.workload.audit.SendLedger;
 import dev.headstart.workload.trace.MessageLine;
@@ -24,21 +23,20 @@ class BatchQueueTest {
   void encodesEveryMessageOnceInBoundedSingleMatchBatches(
       @ForAll @Size(min = 1, max = 6) List<@IntRange(min = 1, max = 5000) Integer> counts)
       throws Exception {
-    BatchQueue queue = new BatchQueue();
+    BatchQueue queue = new BatchQueue(() -> 0);
     for (int index = 0; index < counts.size(); index++) {
       queue.addRun(createRun("m\"" + index % 2, counts.get(index)), 100);
     }
     queue.finishInput();
     SendLedger ledger = new Auditor(1, Map.of()).getLedger();
     BatchEncoder encoder = new BatchEncoder(TextPool.loadTexts(null, 0));
+    MessageBatch messages = new MessageBatch();
     Set<String> ids = new HashSet<>();
     for (BatchQueue.Batch batch = queue.takeBatch(); batch != null; batch = queue.takeBatch()) {
       assertThat(batch.messageCount).isBetween(1, BatchQueue.MAX_BATCH_MESSAGES);
       assertThat(batch.runs).extracting(run -> run.span().line().match()).containsOnly(batch.match);
-      int length =
-          encoder.encodeBatch(batch, ledger.createBatch(0, batch.match, batch.messageCount));
-      for (String line : new String(encoder.getBuffer(), 0, length, UTF_8).lines().toList()) {
-        Message message = Json.MAPPER.readValue(line, Message.class);
+      encoder.encodeBatch(batch, ledger.createBatch(0, batch.match, batch.messageCount), messages);
+      for (Message message : messages.listMessages()) {
         assertThat(message).isEqualTo(new Message(batch.match, null, "⚽\n\\?", message.id(), null));
         ids.add(message.id());
       }
@@ -48,7 +46,7 @@ class BatchQueueTest {
 
   @Test
   void growsAReleasedBatchUntilAProducerTakesIt() throws InterruptedException {
-    BatchQueue queue = new BatchQueue();
+    BatchQueue queue = new BatchQueue(() -> 0);
     queue.addRun(createRun("m", 5), 100);
     queue.releaseBatches(Long.MAX_VALUE);
     queue.addRun(createRun("m", 7), 100);

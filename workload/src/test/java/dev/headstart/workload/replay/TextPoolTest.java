@@ -2,6 +2,7 @@ package dev.headstart.workload.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.MessageSpan;
 import java.io.IOException;
@@ -22,7 +23,7 @@ class TextPoolTest {
     MessageSpan span = new MessageSpan(new MessageLine(0, "m1", "p1", "own", 3), 500, 3, 0);
     assertThat(
             LongStream.range(0, 3)
-                .mapToObj(index -> pool.selectText(span, index, new TextPool.Text("own")).value))
+                .mapToObj(index -> pool.selectText(span, index, "own", new Utf8Slice())))
         .containsExactly("own", "own", "pooled");
   }
 }

@@ -1,4 +1,4 @@
-package dev.headstart.broker.http;
+package dev.headstart.core.codec;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -46,14 +46,40 @@ public final class ByteSearch {
     return index;
   }
 
+  public static int findNonAscii(byte[] bytes, int start, int end) {
+    int index = start;
+    for (; index <= end - Long.BYTES; index += Long.BYTES) {
+      long matches = (long) WORDS.get(bytes, index) & HIGH_BITS;
+      if (matches != 0) {
+        return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+      }
+    }
+    while (index < end && bytes[index] >= 0) {
+      index++;
+    }
+    return index;
+  }
+
   /** Finds a byte that a JSON string must escape: a quote, a backslash or a control character. */
   public static int findJsonSpecialByte(byte[] bytes, int start, int end) {
+    return findJsonSpecialOrMasked(bytes, start, end, 0);
+  }
+
+  /** Like {@link #findJsonSpecialByte}, and also finds a byte that is not ASCII. */
+  public static int findJsonSpecialOrNonAscii(byte[] bytes, int start, int end) {
+    return findJsonSpecialOrMasked(bytes, start, end, HIGH_BITS);
+  }
+
+  private static int findJsonSpecialOrMasked(byte[] bytes, int start, int end, long highBitMask) {
     int index = start;
     // A word may extend past end, so that a short field takes one step.
     for (; index < end && index <= bytes.length - Long.BYTES; index += Long.BYTES) {
       long word = (long) WORDS.get(bytes, index);
       long matches =
-          markEqualBytes(word, '"') | markEqualBytes(word, '\\') | markBytesBelow(word, ' ');
+          markEqualBytes(word, '"')
+              | markEqualBytes(word, '\\')
+              | markBytesBelow(word, ' ')
+              | (word & highBitMask);
       if (matches != 0) {
         return Math.min(end, index + Long.numberOfTrailingZeros(matches) / Byte.SIZE);
       }
@@ -61,7 +87,8 @@ public final class ByteSearch {
     while (index < end
         && bytes[index] != '"'
         && bytes[index] != '\\'
-        && (bytes[index] & 0xFF) >= ' ') {
+        && (bytes[index] & 0xFF) >= ' '
+        && (bytes[index] & highBitMask) == 0) {
       index++;
     }
     return Math.min(end, index);

@@ -1,0 +1,153 @@
+package dev.headstart.broker.ingress;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.broker.http.ApiException;
+import dev.headstart.core.config.LimitsConfig;
+import dev.headstart.core.message.JsonLineScanner;
+import dev.headstart.core.message.KeyRules;
+import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.MessageFields;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The one-pass scanner must give what the full parser alone gives. */
+class JsonLinesBodyTest {
+  private static final String[] NAMES = {
+    "player", "id", "lang", "time_ms", "other", "other", "Player", "id ", "te\\u0078t", "", "match"
+  };
+  private static final String[] SCALARS = {
+    "null",
+    "true",
+    "false",
+    "0",
+    "-0",
+    "7",
+    "-12",
+    "07",
+    "1.0",
+    "1e3",
+    "999999999999999999",
+    "9223372036854775808",
+    "-",
+    "{}",
+    "[1]"
+  };
+  private static final String[] PIECES = {
+    "goal",
+    "a long piece of text",
+    "é",
+    "e\u0301",
+    "😀",
+    "\\n",
+    "\\\"",
+    "\\\\",
+    "\\/",
+    "\\b\\f\\r\\t",
+    "\\u00E9",
+    "\\u0000",
+    "\\u4e2d",
+    "\\ud83d\\ude00",
+    "\u007f"
+  };
+  private static final String[] BAD_PIECES = {
+    "\\ud83d", "\\ude00", "\\x", "\\u12", "\t", "x".repeat(257)
+  };
+  private static final String[] SPACES = {"", "", "", " ", "\t", "\r"};
+  private static final byte[] SYNTAX = "{}\":,\\\n\r\0 un-0".getBytes(UTF_8);
+
+  private static String select(String[] choices, Random random) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  private static String createString(Random random) {
+    StringBuilder string = new StringBuilder("\"");
+    for (int count = random.nextInt(20) == 0 ? 0 : 1 + random.nextInt(3); count > 0; count--) {
+      string.append(select(random.nextInt(60) == 0 ? BAD_PIECES : PIECES, random));
+    }
+    return string + "\"";
+  }
+
+  private static String createLine(Random random) {
+    if (random.nextInt(8) == 0) {
+      return select(SPACES, random);
+    }
+    List<String> names = new ArrayList<>(List.of("match", "text"));
+    random.ints(random.nextInt(3), 0, NAMES.length).forEach(index -> names.add(NAMES[index]));
+    Collections.shuffle(names, random);
+    List<String> members = new ArrayList<>();
+    for (String name : names) {
+      boolean isScalar = random.nextInt(name.equals("time_ms") ? 2 : 8) == 0;
+      String value = isScalar ? select(SCALARS, random) : createString(random);
+      members.add(String.join(select(SPACES, random), "", '"' + name + '"', ":", value, ""));
+    }
+    return select(SPACES, random) + "{" + String.join(",", members) + "}" + select(SPACES, random);
+  }
+
+  private static String describeMessage(MessageFields fields, int lineNumber) {
+    MessageBlockWriter block = new MessageBlockWriter(0);
+    block.append(fields);
+    return lineNumber + " " + HexFormat.of().formatHex(block.toByteArray());
+  }
+
+  @Property(seed = "1", tries = 20_000)
+  void givesTheMessagesAndErrorsOfTheFullParser(@ForAll Random random) throws IOException {
+    byte[] body = (createLine(random) + "\n" + createLine(random) + "\n").getBytes(UTF_8);
+    if (random.nextInt(3) == 0) {
+      body[random.nextInt(body.length)] =
+          random.nextBoolean() ? (byte) random.nextInt() : SYNTAX[random.nextInt(SYNTAX.length)];
+    } else if (random.nextInt(4) == 0) {
+      body = Arrays.copyOf(body, body.length - 1 - random.nextInt(Math.min(20, body.length)));
+    }
+    List<String> expected = new ArrayList<>();
+    MessageFields fields = new MessageFields();
+    try (MessageReader reader =
+        new MessageReader(body, 1, LimitsConfig.DEFAULTS, KeyRules.CURRENT)) {
+      while (reader.readMessage(fields)) {
+        expected.add(describeMessage(fields, reader.getLineNumber()));
+      }
+    } catch (ApiException e) {
+      expected.add(describeError(e));
+    }
+
+    List<String> actual = new ArrayList<>();
+    try {
+      new JsonLinesBody(body, LimitsConfig.DEFAULTS)
+          .readMessages(
+              KeyRules.CURRENT,
+              (message, lineNumber) -> actual.add(describeMessage(message, lineNumber)));
+    } catch (ApiException e) {
+      actual.add(describeError(e));
+    }
+
+    assertThat(actual).as(new String(body, UTF_8)).isEqualTo(expected);
+  }
+
+  /** Some of Jackson's errors have a location, which is relative to the bytes that it was given. */
+  private static String describeError(ApiException error) {
+    return String.valueOf(error.getMessage()).replaceAll("\\[Source.*", "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"match\":\"m1\",\"player\":9,\"text\":\"é\\n\\ud83d\\ude00\",\"id\":null,\"time_ms\":-5}",
+        " {\"text\": \"\", \"match\": \"m1\", \"lang\": \"pt\", \"userId\": 7, \"bot\": false}\r"
+      })
+  void scansUsualLinesWithoutTheFullParser(String line) {
+    byte[] body = line.getBytes(UTF_8);
+
+    assertThat(new JsonLineScanner(body, body.length, 1000).scanLine(new MessageFields()))
+        .isEqualTo(JsonLineScanner.LineKind.MESSAGE);
+  }
+}

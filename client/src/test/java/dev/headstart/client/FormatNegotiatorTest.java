@@ -1,0 +1,136 @@
+package dev.headstart.client;
+
+import static dev.headstart.client.StubBroker.replyWith;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.headstart.client.BatchSender.RefusalPolicy;
+import dev.headstart.client.StubBroker.Reply;
+import dev.headstart.core.message.ChunkBodies;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FormatNegotiatorTest {
+  private static final byte[] LINE = "{\"match\":\"m\",\"text\":\"a\"}\n".getBytes(UTF_8);
+  private static final Reply OFFER =
+      exchange -> {
+        exchange
+            .getResponseHeaders()
+            .add(ChunkBodies.OFFER_HEADER, "shards=3, max_line_size=64, later=1");
+        StubBroker.ACCEPTED.writeTo(exchange);
+      };
+  private static final Reply INVALID = replyWith(400, "{\"detail\":\"line 1: bad\",\"lines\":[1]}");
+
+  /** Each request's sequence and format. */
+  private final List<String> formats = new CopyOnWriteArrayList<>();
+
+  private StubBroker startBroker(Reply... replies) throws IOException {
+    return new StubBroker(
+        exchange -> {
+          String type = exchange.getRequestHeaders().getFirst("Content-Type");
+          boolean isEmpty = exchange.getRequestHeaders().getFirst("Content-Length").equals("0");
+          formats.add(
+              exchange.getRequestURI().getPath().replaceAll(".*/", "")
+                  + (isEmpty
+                      ? " empty"
+                      : type.equals(ChunkBodies.MEDIA_TYPE) ? " binary" : " json"));
+          replies[Math.min(formats.size(), replies.length) - 1].writeTo(exchange);
+        });
+  }
+
+  private static void sendLines(BatchSender sender, byte[] lines) throws IOException {
+    sender.sendBatch(lines, lines.length, RefusalPolicy.RETRY);
+  }
+
+  @Test
+  void sendsChunksAfterAnOfferExceptForLinesThatOnlyABrokerCanJudge() throws IOException {
+    try (StubBroker broker = startBroker(OFFER);
+        HeadstartClient client = HeadstartClient.connect(StubBroker.createConfig(broker))) {
+      BatchSender sender = client.createBatchSender("p");
+      sendLines(sender, LINE);
+      sendLines(sender, LINE);
+      sendLines(sender, "{\"match\":1.0,\"text\":\"a\"}".getBytes(UTF_8));
+      sendLines(sender, ("{\"match\":\"m\",\"text\":\"a\"}" + " ".repeat(64)).getBytes(UTF_8));
+
+      assertThat(formats).containsExactly("1 json", "2 binary", "3 json", "4 json");
+    }
+  }
+
+  @Test
+  void sendsAMessageBatchAsJsonWithoutAnOffer() throws IOException {
+    try (StubBroker broker = new StubBroker(StubBroker.ACCEPTED);
+        HeadstartClient client = HeadstartClient.connect(StubBroker.createConfig(broker))) {
+      MessageBatch batch = new MessageBatch();
+      batch.addMessage("m", null, "é中😀\n\"\\", "7", -3, "pt");
+      client.createBatchSender("p").sendBatch(batch, RefusalPolicy.RETRY);
+
+      assertThat(Response.MAPPER.readTree(broker.requests.get(0).split(" ", 2)[1]))
+          .isEqualTo(
+              Response.MAPPER.readTree(
+                  new Message("m", null, "é中😀\n\"\\", "7", -3L, "pt").encodeJson()));
+    }
+  }
+
+  @Test
+  void staysWithJsonBehindAProxyThatRejectsChunks() throws IOException {
+    try (StubBroker broker = startBroker(OFFER, replyWith(415, "no"), OFFER);
+        HeadstartClient client = HeadstartClient.connect(StubBroker.createConfig(broker));
+        Producer producer = client.createRegisteredProducer()) {
+      producer.sendMessage(Message.of("m", null, "a")).join();
+      producer.sendMessage(Message.of("m", null, "b")).join();
+
+      assertThat(formats).containsExactly("1 empty", "2 binary", "2 empty", "3 json", "4 json");
+    }
+  }
+
+  @Test
+  void getsTheErrorOfAnInvalidBatchFromItsJsonAndKeepsTheFormat() throws IOException {
+    try (StubBroker broker = startBroker(OFFER, INVALID, OFFER, INVALID, OFFER);
+        HeadstartClient client = HeadstartClient.connect(StubBroker.createConfig(broker))) {
+      BatchSender sender = client.createBatchSender("p");
+      sendLines(sender, LINE);
+      assertThatThrownBy(() -> sendLines(sender, LINE)).hasMessageContaining("line 1: bad");
+      sendLines(sender, LINE);
+
+      assertThat(formats)
+          .containsExactly("1 json", "2 binary", "2 empty", "3 json", "3 empty", "4 binary");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 5 binary, 5 json", "false, 5 json, 5 binary"})
+  void completesABatchThatWasRegisteredInTheOtherFormat(
+      boolean hasOffer, String first, String second) throws IOException {
+    Reply conflict = replyWith(409, "{\"detail\":\"another body\",\"latest_sequence\":5}");
+    try (StubBroker broker = startBroker(hasOffer ? OFFER : StubBroker.ACCEPTED, conflict, OFFER);
+        HeadstartClient client = HeadstartClient.connect(StubBroker.createConfig(broker))) {
+      for (long sequence = 4; sequence <= 6; sequence++) {
+        String target = "/v1/producers/p/batches/" + sequence;
+        client.putBatch(() -> target, sequence, LINE, Duration.ofSeconds(30));
+      }
+
+      assertThat(formats).containsExactly("4 json", first, second, "6 binary");
+    }
+  }
+
+  @Test
+  void keepsTheAnnotationOfBlankLines() throws IOException {
+    byte[] lines = "\n{\"match\":\"m\",\"text\":\"a\"}\n \t\n".getBytes(UTF_8);
+    byte[] body =
+        new BatchPayload.Lines(lines, lines.length)
+            .encodeChunks(new FormatNegotiator.Offer(1, 100))
+            .getContent()
+            .readAllBytes();
+
+    assertThat(HexFormat.of().formatHex(body))
+        .endsWith(
+            "026d0000026100" + "0000000000000012" + "0000000100000000" + "00000003000000022009");
+  }
+}
