@@ -9,6 +9,7 @@ import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.ChunkSource;
 import dev.headstart.broker.shard.CorrectionService;
 import dev.headstart.broker.shard.HistoryStore;
 import dev.headstart.broker.shard.KeySource;
@@ -33,7 +34,6 @@ import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.TimeLookup;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ReadRequest;
-import dev.headstart.broker.shard.scoring.ChunkPayloads;
 import dev.headstart.broker.shard.scoring.ChunkScorer;
 import dev.headstart.broker.shard.scoring.ShardPeers;
 import dev.headstart.broker.shard.state.ShardCommand;
@@ -92,7 +92,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
                 ShardPeers.create(
                     context.rpc(),
                     replication,
-                    ChunkScorer.start(dispatcher, ChunkPayloads.INLINE, resources),
+                    ChunkScorer.start(dispatcher, ChunkSource.WITHOUT_LANES, resources),
                     config.replication().electionTimeout()),
                 this::getOldestCommitAgeMs,
                 clock,

@@ -107,7 +107,7 @@ final class ChunkAssigner {
             record,
             firstOffset,
             nowNs - MILLISECONDS.toNanos(ageMs),
-            payloads.getCompressedBytes(record)));
+            ChunkPayloads.getCompressedBytes(record)));
     return true;
   }
 
@@ -148,7 +148,7 @@ final class ChunkAssigner {
   /** Ends the work on this broker's inline chunks, which no successor would ask it for. */
   void close() {
     if (self.findFirstAssignment()
-        .filter(first -> payloads.listHolderIds(first.record()).isEmpty())
+        .filter(first -> ChunkPayloads.isInline(first.record()))
         .isPresent()) {
       var unused = self.cancelChunks();
     }

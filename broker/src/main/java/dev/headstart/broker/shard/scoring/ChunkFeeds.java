@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Offers one shard's chunks to this broker's dispatcher, in offset order. A feed is first in, first
@@ -37,7 +38,7 @@ final class ChunkFeeds {
   }
 
   private record Waiting(
-      ChunkJob job, SegmentRecord record, CompletableFuture<Optional<SegmentRecord>> load) {}
+      ChunkJob job, SegmentRecord record, CompletableFuture<Optional<Supplier<byte[]>>> load) {}
 
   /** The dispatcher numbers a feed's messages without gaps, so one task can span several jobs. */
   private final class JobFeed {
@@ -92,7 +93,7 @@ final class ChunkFeeds {
   }
 
   synchronized void addJob(ChunkJob job, SegmentRecord record) {
-    CompletableFuture<Optional<SegmentRecord>> load = payloads.loadRecord(record);
+    CompletableFuture<Optional<Supplier<byte[]>>> load = payloads.loadMessages(record);
     waitingByEndOffset.put(job.endOffset, new Waiting(job, record, load));
     if (!load.isDone()) {
       var unused = load.thenRun(loadListener);
@@ -134,16 +135,16 @@ final class ChunkFeeds {
   private boolean offerJob(Waiting waiting, long nowNs) {
     ChunkJob job = waiting.job();
     int count = (int) (job.endOffset - job.firstOffset);
-    SegmentRecord record = waiting.load().join().orElse(null);
-    if (record == null) {
+    Supplier<byte[]> decompressor = waiting.load().join().orElse(null);
+    if (decompressor == null) {
       float[] errors = new float[count];
       Arrays.fill(errors, ScoreCodes.REJECTED);
       listener.onScores(job, errors, ModelNames.repeatName("", count), 0);
       return true;
     }
-    byte[] messages = record.decompressPayload();
+    byte[] messages = decompressor.get();
     int start =
-        MessageChunks.openCursor(messages, job.firstOffset - record.getFirstOffset())
+        MessageChunks.openCursor(messages, job.firstOffset - waiting.record().getFirstOffset())
             .getMessageEnd();
     long ageMs = NANOSECONDS.toMillis(nowNs - job.committedAtNs);
     JobFeed feed = selectFeed(job);

@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.scoring;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.shard.ChunkSource;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.task.LoopGuard;
@@ -41,19 +42,16 @@ public final class ChunkScorer {
 
   /** {@code remoteExecutor} decompresses the chunks of other brokers' calls. */
   ChunkScorer(
-      Dispatcher dispatcher,
-      ChunkPayloads payloads,
-      Executor remoteExecutor,
-      LongSupplier clockNs) {
+      Dispatcher dispatcher, ChunkSource lanes, Executor remoteExecutor, LongSupplier clockNs) {
     this.dispatcher = dispatcher;
-    this.payloads = payloads;
+    payloads = new ChunkPayloads(lanes);
     this.remoteExecutor = remoteExecutor;
     this.clockNs = clockNs;
   }
 
   /** Starts a holder, whose thread ends with {@code resources}. */
   public static ChunkScorer start(
-      Dispatcher dispatcher, ChunkPayloads payloads, ResourceStack resources) {
+      Dispatcher dispatcher, ChunkSource lanes, ResourceStack resources) {
     ScheduledExecutorService executor =
         new ScheduledThreadPoolExecutor(
             1,
@@ -63,7 +61,7 @@ public final class ChunkScorer {
     ChunkScorer scorer =
         new ChunkScorer(
             dispatcher,
-            payloads,
+            lanes,
             task -> executor.execute(() -> LoopGuard.runGuarded(task)),
             System::nanoTime);
     LoopGuard.scheduleRepeating(executor, EXPIRY_INTERVAL_MS, scorer::expireLeases);
@@ -128,7 +126,7 @@ public final class ChunkScorer {
     boolean sharesInlineChunks =
         call.chunks().isEmpty()
             ? lease != null && isSameTerm && lease.caller().sharesInlineChunks()
-            : payloads.listHolderIds(call.chunks().get(0).record()).isEmpty();
+            : ChunkPayloads.isInline(call.chunks().get(0).record());
     leaseByShard.put(
         call.shard(),
         new Lease(

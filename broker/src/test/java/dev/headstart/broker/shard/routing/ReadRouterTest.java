@@ -11,6 +11,7 @@ import dev.headstart.broker.replication.InMemoryReplication;
 import dev.headstart.broker.rpc.ClusterTimeSource;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.ChunkSource;
 import dev.headstart.broker.shard.LossGap;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.broker.shard.ShardPosition;
@@ -18,7 +19,6 @@ import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ReadRequest;
-import dev.headstart.broker.shard.scoring.ChunkPayloads;
 import dev.headstart.broker.shard.scoring.ChunkScorer;
 import dev.headstart.broker.shard.scoring.ShardPeers;
 import dev.headstart.broker.shard.state.ShardCommand;
@@ -138,7 +138,8 @@ class ReadRouterTest {
                 new TextHashDispatcher(),
                 new ShardPeers(
                     0,
-                    ChunkScorer.start(new TextHashDispatcher(), ChunkPayloads.INLINE, resources),
+                    ChunkScorer.start(
+                        new TextHashDispatcher(), ChunkSource.WITHOUT_LANES, resources),
                     shard -> List.of(0),
                     (id, fetch) -> new CompletableFuture<>()),
                 () -> 0,

@@ -6,8 +6,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.headstart.broker.shard.ShardBlock;
-import dev.headstart.broker.shard.ShardFixtures;
+import dev.headstart.broker.shard.ChunkSource;
+import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.Utf8Slice;
+import dev.headstart.core.message.ZstdBlocks;
+import dev.headstart.core.record.ChunkReference;
 import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * A leader and its holders in virtual time. Brokers 0 to 2 replicate the shard. Each message's text
  * is its offset, and so is its score.
  */
-final class ScoringSimulation implements ChunkPayloads {
+final class ScoringSimulation implements ChunkSource {
   static final int STEP_MS = 10;
 
   private static final long CALL_TIMEOUT_NS = MILLISECONDS.toNanos(450);
@@ -73,7 +76,7 @@ final class ScoringSimulation implements ChunkPayloads {
 
   private final double sharingRate;
   private final List<SegmentRecord> records = new ArrayList<>();
-  private final Map<Long, Integer> writerIdByOffset = new HashMap<>();
+  private final Map<Long, byte[]> frameByOffset = new HashMap<>();
   private final Deque<Timeout> timeouts = new ArrayDeque<>();
   private @Nullable ChunkAssigner assigner;
   private long nowNs;
@@ -127,22 +130,34 @@ final class ScoringSimulation implements ChunkPayloads {
   }
 
   void appendInlineChunk(int count) {
-    List<ShardFixtures.Message> messages =
-        IntStream.range(messageCount, messageCount + count)
-            .mapToObj(offset -> new ShardFixtures.Message("m1", "p1", Integer.toString(offset)))
-            .toList();
-    for (ShardBlock.Chunk chunk : ShardFixtures.encodeBlock(0, messages).chunks()) {
-      records.add(
-          SegmentRecord.create(
-              messageCount, chunk.messageCount(), 0, 0, chunk.compressedMessages()));
-      messageCount += chunk.messageCount();
-    }
+    appendRecord(count, encodeMessages(count));
   }
 
-  /** Its lane is on broker {@code writerId} and the next two. */
+  /** Its lane is on broker {@code writerId} and the next two, and its position is its offset. */
   void appendLaneChunk(int count, int writerId) {
-    writerIdByOffset.put((long) messageCount, writerId);
-    appendInlineChunk(count);
+    byte[] frame = encodeMessages(count);
+    frameByOffset.put((long) messageCount, frame);
+    appendRecord(
+        count,
+        ChunkReference.describeFrame(writerId, messageCount, writerId, frame).replaceFrame(frame));
+  }
+
+  private byte[] encodeMessages(int count) {
+    MessageBlockWriter block = new MessageBlockWriter();
+    for (int offset = messageCount; offset < messageCount + count; offset++) {
+      block.append(
+          Utf8Slice.of("m1"),
+          Utf8Slice.of(null),
+          Utf8Slice.of(null),
+          Utf8Slice.of(Integer.toString(offset)),
+          MessageBlockWriter.NO_TIME);
+    }
+    return ZstdBlocks.compress(block.toByteArray());
+  }
+
+  private void appendRecord(int count, byte[] payload) {
+    records.add(SegmentRecord.create(messageCount, count, 0, 0, payload));
+    messageCount += count;
   }
 
   void runFor(int durationMs) {
@@ -174,25 +189,19 @@ final class ScoringSimulation implements ChunkPayloads {
   }
 
   @Override
-  public List<Integer> listHolderIds(SegmentRecord record) {
-    Integer writerId = writerIdByOffset.get(record.getFirstOffset());
-    return writerId == null
-        ? List.of()
-        : IntStream.range(0, 3).mapToObj(index -> (writerId + index) % brokers.size()).toList();
+  public List<Integer> listHolderIds(ChunkReference reference) {
+    return IntStream.range(0, 3)
+        .mapToObj(index -> (reference.writerId() + index) % brokers.size())
+        .toList();
   }
 
   @Override
-  public int getCompressedBytes(SegmentRecord record) {
-    return record.getBytes().length;
-  }
-
-  @Override
-  public CompletableFuture<Optional<SegmentRecord>> loadRecord(SegmentRecord record) {
+  public CompletableFuture<Optional<byte[]>> loadChunk(ChunkReference reference) {
     return areLoadsFailing
         ? failedFuture(new IOException("the lane is unavailable"))
         : completedFuture(
-            Optional.of(record)
-                .filter(stored -> !lostChunkOffsets.contains(stored.getFirstOffset())));
+            Optional.ofNullable(frameByOffset.get(reference.position()))
+                .filter(frame -> !lostChunkOffsets.contains(reference.position())));
   }
 
   private void runLeaderCycle(ChunkAssigner leader) {
