@@ -126,6 +126,7 @@ paths:
             Headstart-Offsets: {required: true, description: The starting offset of each shard., schema: {type: string}}
             Headstart-Resume-From: {required: true, description: "The starting offsets with times, as a value for from.", schema: {type: string}}
             Headstart-Missing: {description: "The ranges of received_ms of which requested data is missing, as in 1000-5000;reason=expired, 8000-9000;reason=lost. An event stream repeats each as an event named missing.", schema: {type: string}}
+            Headstart-Filtered: {description: "Present if the token is a tenant's, so that offsets have gaps.", schema: {type: boolean}}
             Headstart-End-Offsets: {description: "With follow=false, the offsets at which the response ends.", schema: {type: string}}
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/ScoredMessage"}}

@@ -39,6 +39,7 @@ public final class ScoreConsumer implements AutoCloseable {
   private Affinity affinity;
   private long slowStreamCount;
   private boolean compressed;
+  private boolean isFilteredByTenant;
   private volatile @Nullable OpenStream stream;
   private volatile boolean finished;
 
@@ -119,6 +120,11 @@ public final class ScoreConsumer implements AutoCloseable {
     return finished;
   }
 
+  /** Returns whether offsets have gaps, because of a match, a player or a tenant's token. */
+  public boolean isFiltered() {
+    return subscription.hasKeyFilter() || isFilteredByTenant;
+  }
+
   /** Returns each shard's offset after the records returned or filtered out so far. */
   public Map<Integer, Long> getNextOffsets() {
     return position.copyOffsets();
@@ -150,9 +156,7 @@ public final class ScoreConsumer implements AutoCloseable {
     }
     for (ScoredMessage message : messages) {
       long expected = subscription.stripe().findNextOffset(position.getOffset(message.shard()));
-      if (!subscription.hasKeyFilter()
-          ? message.offset() != expected
-          : message.offset() < expected) {
+      if (!isFiltered() ? message.offset() != expected : message.offset() < expected) {
         close();
         throw new OffsetSequenceException(message, expected);
       }
@@ -197,6 +201,7 @@ public final class ScoreConsumer implements AutoCloseable {
       return;
     }
     missingRanges = transport.missingRangeLog.recordResponse(attempt, missingRanges);
+    isFilteredByTenant = attempt.findHeader("Headstart-Filtered") != null;
     lagDetector.resetWindows();
     compressed |= attempt.hasBlockResponse();
     stream = new OpenStream(attempt, createDecoder(attempt, timeout));

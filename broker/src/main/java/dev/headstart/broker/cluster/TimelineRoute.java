@@ -1,6 +1,7 @@
 package dev.headstart.broker.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.http.AccessRole;
@@ -18,21 +19,22 @@ public final class TimelineRoute {
   private TimelineRoute() {}
 
   public static void registerRoute(HttpRouter router, Supplier<Optional<Topology>> topology) {
-    router.addSyncRoute(
+    router.addTenantRoute(
         "GET",
         "/v1/timeline",
         AccessRole.PRODUCE,
         request ->
-            ApiResponse.ofJson(
-                Map.of(
-                    "id",
-                    topology
-                        .get()
-                        .map(TimelineRoute::computeId)
-                        .orElseThrow(
-                            () ->
-                                ApiException.ofUnavailable(
-                                    "this broker has not joined a cluster")))));
+            completedFuture(
+                ApiResponse.ofJson(
+                    Map.of(
+                        "id",
+                        topology
+                            .get()
+                            .map(TimelineRoute::computeId)
+                            .orElseThrow(
+                                () ->
+                                    ApiException.ofUnavailable(
+                                        "this broker has not joined a cluster"))))));
   }
 
   /** Clients store the result, so the function never changes. */

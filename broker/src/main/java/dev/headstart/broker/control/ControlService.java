@@ -143,6 +143,7 @@ public final class ControlService implements AutoCloseable {
     ReadinessLogger.checkConfiguredCeiling(context.config());
     service.registerHandlers(context.rpc());
     ControlClient client = service.client;
+    router.setTenantSource(service::getTenants);
     StatusRoutes.registerRoutes(router, service.status, client);
     HistoryRoutes.registerRoutes(router, shards.getHistory(), service::getStatus);
     EventRoute.registerRoute(router, client, context.config(), shards.getHistory()::getTimeMs);

@@ -14,18 +14,24 @@ import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.broker.http.AccessRole;
 import dev.headstart.broker.http.ApiException;
+import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.HttpRouter;
+import dev.headstart.broker.http.RouteHandler;
+import dev.headstart.broker.http.SharedLimit;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.Tenant;
 import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.Utf8Slice;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +45,9 @@ final class EventRoute {
   private static final long MIN_FEED_FIELD_BYTES = 256;
   // A smaller time_ms, before the year 2001, is an offset or is in seconds.
   private static final long MIN_UNIX_TIME_MS = 1_000_000_000_000L;
+
+  /** Far fewer than the requests that may overtake one in the control log before it fails. */
+  private static final int MAX_CONCURRENT_TENANT_EVENTS = 64;
 
   /** Event feeds and trace lines carry further fields, which are ignored. */
   @JsonIgnoreProperties(ignoreUnknown = true)
@@ -79,19 +88,17 @@ final class EventRoute {
     AtomicReference<CalibratedSection> latest =
         new AtomicReference<>(new CalibratedSection(null, headstart.autoscaler()));
     long maxBytes = headstart.limits().maxIdentifierSize().bytes();
-    router.addRoute(
-        "POST",
-        "/v1/events",
-        AccessRole.PRODUCE,
+    RouteHandler handler =
         request -> {
           Body body = request.parseJsonBody(Body.class);
           MatchEvent event = createEvent(body, maxBytes);
+          request.requireMatches(List.of(event.match()));
           long nowMs = clusterTimeMs.getAsLong();
           long timeMs = body.timeMs() == null ? 0 : body.timeMs().asLong();
           long requestId =
               body.headstartRequestId() == null
                   ? ControlClient.createRequestId()
-                  : parseRequestId(body.headstartRequestId());
+                  : parseRequestId(body.headstartRequestId()) ^ computeSalt(request);
           return client
               .appendDerivedRequest(
                   settings -> {
@@ -114,7 +121,23 @@ final class EventRoute {
                     return ApiResponse.ofJson(
                         stale ? Map.of("accepted", 1, "stale", true) : Map.of("accepted", 1));
                   });
-        });
+        };
+    RouteHandler limited =
+        new SharedLimit(MAX_CONCURRENT_TENANT_EVENTS)
+            .limitRequests("the events in progress", handler);
+    router.addTenantRoute(
+        "POST",
+        "/v1/events",
+        AccessRole.PRODUCE,
+        request -> (request.getTenantName() == null ? handler : limited).handleRequest(request));
+  }
+
+  /** Separates the request ids of tenants, whose connectors derive them from equal offsets. */
+  private static long computeSalt(ApiRequest request) {
+    String tenant = request.getTenantName();
+    return tenant == null || tenant.equals(Tenant.DEFAULT_NAME)
+        ? 0
+        : UUID.nameUUIDFromBytes(tenant.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
   }
 
   /** Parses a calibration only when it differs from that of the previous event. */

@@ -1,10 +1,15 @@
 package dev.headstart.broker.http;
 
 import dev.headstart.core.config.SecurityConfig;
+import dev.headstart.core.config.TenantScope;
+import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.security.Credentials;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +28,27 @@ final class AccessControl {
 
   private volatile AccessTokens tokens = AccessTokens.EMPTY;
 
-  AccessControl(SecurityConfig security) {
+  private final Supplier<TenantSettings> tenants;
+  private volatile ScopeCache scopes =
+      new ScopeCache(TenantSettings.NONE, new ConcurrentHashMap<>());
+
+  private record ScopeCache(
+      TenantSettings settings, Map<String, Optional<TenantScope>> scopesByTenant) {}
+
+  /**
+   * What a request's token permits.
+   *
+   * @param scope null unless the token is a tenant's
+   * @param isPermitted whether it still permits the same, for a response that outlasts a change
+   */
+  record Access(@Nullable TenantScope scope, BooleanSupplier isPermitted) {
+    @Nullable String getTenantName() {
+      return scope == null ? null : scope.getTenantName();
+    }
+  }
+
+  AccessControl(SecurityConfig security, Supplier<TenantSettings> tenants) {
+    this.tenants = tenants;
     security.getCredentials().ifPresent(AccessTokens::validateFiles);
     watcher =
         security
@@ -44,39 +69,86 @@ final class AccessControl {
    *
    * @param match the route's path parameter of that name
    * @param urlToken counts only without {@code authorization}, and only if it can change nothing
-   * @return whether the token still permits the route, for a response that outlasts its revocation
    */
-  BooleanSupplier checkAccess(
-      AccessRole requiredRole,
+  Access checkAccess(
+      Route route,
       @Nullable String match,
       @Nullable String authorization,
       @Nullable String urlToken) {
+    AccessRole requiredRole = route.role();
     if (requiredRole == AccessRole.PUBLIC || watcher.isEmpty()) {
-      return () -> true;
+      return new Access(null, () -> true);
     }
     boolean isInUrl = authorization == null && urlToken != null;
     String token =
         authorization == null
             ? Objects.requireNonNullElse(urlToken, "")
             : extractToken(authorization);
-    Supplier<List<AccessTokens.Grant>> grants = () -> tokens.findGrants(token);
-    if (isInUrl
-        && grants.get().stream().anyMatch(grant -> grant.role().includes(AccessRole.PRODUCE))) {
+    List<AccessTokens.Grant> grants = tokens.findGrants(token);
+    if (isInUrl && grants.stream().anyMatch(grant -> grant.role().includes(AccessRole.PRODUCE))) {
       throw createError(
           403, "URLs end up in logs, so " + QUERY_PARAMETER + " takes no produce or admin token");
     }
-    BooleanSupplier isPermitted =
-        () -> grants.get().stream().anyMatch(grant -> grant.permits(requiredRole, match));
-    if (!isPermitted.getAsBoolean()) {
-      throw createError(
-          grants.get().isEmpty() ? 401 : 403,
-          "this route requires the "
-              + requiredRole.getName()
-              + " token"
-              + (requiredRole == AccessRole.SERIES ? " of this match" : "")
-              + " in the header \"Authorization: Bearer TOKEN\"");
+    AccessTokens.Grant grant =
+        selectGrant(grants, requiredRole, match)
+            .orElseThrow(
+                () ->
+                    createError(
+                        grants.isEmpty() ? 401 : 403,
+                        "this route requires the "
+                            + requiredRole.getName()
+                            + " token"
+                            + (requiredRole == AccessRole.SERIES ? " of this match" : "")
+                            + " in the header \"Authorization: Bearer TOKEN\""));
+    String tenant = grant.tenant();
+    TenantScope scope = tenant == null ? null : requireScope(tenant, route);
+    return new Access(
+        scope,
+        () ->
+            selectGrant(tokens.findGrants(token), requiredRole, match)
+                    .filter(current -> Objects.equals(current.tenant(), tenant))
+                    .isPresent()
+                && (tenant == null || findScope(tenant).equals(Optional.ofNullable(scope))));
+  }
+
+  /** If several files hold one token, a file with a tenant confines it whatever the others say. */
+  private static Optional<AccessTokens.Grant> selectGrant(
+      List<AccessTokens.Grant> grants, AccessRole requiredRole, @Nullable String match) {
+    String tenant =
+        grants.stream()
+            .map(AccessTokens.Grant::tenant)
+            .filter(Objects::nonNull)
+            .min(Comparator.naturalOrder())
+            .orElse(null);
+    return grants.stream()
+        .filter(
+            grant -> Objects.equals(grant.tenant(), tenant) && grant.permits(requiredRole, match))
+        .findAny();
+  }
+
+  private TenantScope requireScope(String tenant, Route route) {
+    if (!route.acceptsTenants()) {
+      throw createError(403, "this route concerns the whole cluster, and takes no tenant's token");
     }
-    return isPermitted;
+    return findScope(tenant)
+        .orElseThrow(
+            () ->
+                createError(
+                    403,
+                    "this token's tenant, "
+                        + tenant
+                        + ", is not in the cluster's tenants section"));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The source returns one instance until a change.
+  private Optional<TenantScope> findScope(String tenant) {
+    TenantSettings settings = tenants.get();
+    ScopeCache cache = scopes;
+    if (cache.settings() != settings) {
+      cache = new ScopeCache(settings, new ConcurrentHashMap<>());
+      scopes = cache;
+    }
+    return cache.scopesByTenant().computeIfAbsent(tenant, settings::findScope);
   }
 
   private static ApiException createError(int status, String detail) {

@@ -3,6 +3,7 @@ package dev.headstart.broker.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.Tenant;
 import dev.headstart.core.io.UserFiles;
 import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.security.Credentials;
@@ -29,18 +30,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tokens of a credentials directory: one file each, named {@code ROLE.token} or {@code
- * ROLE-NAME.token}. The lines after a series token are its matches, or {@code *} for all.
- * Immutable.
+ * ROLE-NAME.token}. The lines after a series token are its matches, or {@code *} for all. The line
+ * {@code tenant=NAME} directly after any token confines it to that tenant. Immutable.
  */
 final class AccessTokens {
   private static final Pattern FILE_NAME =
       Pattern.compile("((produce|consume|series|metrics|admin)(-.+)?)\\.token");
 
-  /** What one file permits. Only a series token has {@code matches}. */
-  record Grant(AccessRole role, Set<String> matches) {
+  private static final Pattern TENANT_MENTION = Pattern.compile("(?i)\\btenant\\s*[=:]");
+
+  /** What one file permits. Only a series token has {@code matches}, and a tenant's needs none. */
+  record Grant(AccessRole role, Set<String> matches, @Nullable String tenant) {
     boolean permits(AccessRole requiredRole, @Nullable String match) {
       return role.includes(requiredRole)
           && (role != AccessRole.SERIES
+              || matches.isEmpty()
               || matches.contains("*")
               || (match != null && matches.contains(Identifiers.normalize(match))));
     }
@@ -111,8 +115,17 @@ final class AccessTokens {
             .map(line -> Identifiers.normalize(line.strip()))
             .filter(previous.grant().matches()::contains)
             .collect(Collectors.toSet());
-    return hasToken && matches.isEmpty() == previous.grant().matches().isEmpty()
-        ? Optional.of(new Entry(previous.digest(), new Grant(previous.grant().role(), matches)))
+    Grant grant = previous.grant();
+    // A file that tries to name another tenant, or a first one, has removed the previous rights.
+    boolean hasSameTenant =
+        grant.tenant() == null
+            ? text.lines().noneMatch(line -> TENANT_MENTION.matcher(line).find())
+            : text.lines()
+                .anyMatch(
+                    line -> line.strip().equals(Credentials.TENANT_LINE_START + grant.tenant()));
+    return hasToken && hasSameTenant && matches.isEmpty() == grant.matches().isEmpty()
+        ? Optional.of(
+            new Entry(previous.digest(), new Grant(grant.role(), matches, grant.tenant())))
         : Optional.empty();
   }
 
@@ -140,22 +153,34 @@ final class AccessTokens {
               + " must be named ROLE.token or ROLE-NAME.token, where ROLE is produce, consume, series, metrics or admin");
     }
     AccessRole role = AccessRole.valueOf(name.group(2).toUpperCase(Locale.ROOT));
-    String[] parts =
-        UserFiles.readText(file).strip().split("\\R", role == AccessRole.SERIES ? -1 : 1);
+    List<String> lines =
+        new ArrayList<>(
+            Arrays.stream(UserFiles.readText(file).strip().split("\\R", -1))
+                .map(String::strip)
+                .filter(line -> !line.isEmpty())
+                .toList());
+    String tenant = null;
+    if (lines.size() > 1 && lines.get(1).startsWith(Credentials.TENANT_LINE_START)) {
+      tenant = lines.remove(1).substring(Credentials.TENANT_LINE_START.length());
+      if (!tenant.matches(Tenant.NAME_PATTERN)) {
+        throw new InvalidInputException(file + ": the tenant's name " + Tenant.NAME_REQUIREMENT);
+      }
+    }
+    // Read as a match, a misplaced tenant would leave the token with the other lines' rights.
+    if (lines.stream().skip(1).anyMatch(line -> line.startsWith(Credentials.TENANT_LINE_START))) {
+      throw new InvalidInputException(file + " may name one tenant, on the line after the token");
+    }
+    int tokenLineCount = role == AccessRole.SERIES ? Math.min(1, lines.size()) : lines.size();
     Set<String> matches =
-        Arrays.stream(parts)
-            .skip(1)
-            .map(String::strip)
-            .filter(match -> !match.isEmpty())
-            .map(Identifiers::normalize)
-            .collect(Collectors.toSet());
-    if (role == AccessRole.SERIES && matches.isEmpty()) {
+        lines.stream().skip(tokenLineCount).map(Identifiers::normalize).collect(Collectors.toSet());
+    if (role == AccessRole.SERIES && matches.isEmpty() && tenant == null) {
       throw new InvalidInputException(
           file + " must list a match on each line after the token, or * for all");
     }
+    String token = String.join("\n", lines.subList(0, tokenLineCount));
     return new Entry(
-        computeDigest(credentials.parseToken(name.group(1), parts[0].strip())),
-        new Grant(role, matches));
+        computeDigest(credentials.parseToken(name.group(1), token)),
+        new Grant(role, matches, tenant));
   }
 
   private static String computeDigest(String token) {

@@ -1,10 +1,12 @@
 package dev.headstart.broker.http;
 
+import dev.headstart.core.config.TenantScope;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,6 +27,7 @@ public final class ApiRequest {
   private final byte[] body;
   private final @Nullable SocketAddress remoteAddress;
   private IntConsumer memoryReserver = byteCount -> {};
+  private @Nullable TenantScope tenantScope;
 
   public ApiRequest(
       Map<String, String> pathParameters,
@@ -142,5 +145,43 @@ public final class ApiRequest {
   /** Binds the snake_case JSON body to {@code type}; a body that does not fit gets 400. */
   public <T> T parseJsonBody(Class<T> type) {
     return JsonBodies.parseBody(body, type);
+  }
+
+  /** Must be called before the handler gets this request. Returns this request. */
+  ApiRequest confineTo(@Nullable TenantScope scope) {
+    tenantScope = scope;
+    return this;
+  }
+
+  /** Returns the matches that this request may use, if its token is a tenant's. */
+  public Optional<TenantScope> findTenantScope() {
+    return Optional.ofNullable(tenantScope);
+  }
+
+  /** Returns the name of the token's tenant, or null if it has none. */
+  public @Nullable String getTenantName() {
+    return tenantScope == null ? null : tenantScope.getTenantName();
+  }
+
+  /** Throws 403 if the token is a tenant's, and one of {@code matches} is not that tenant's. */
+  public void requireMatches(Collection<String> matches) {
+    TenantScope scope = tenantScope;
+    if (scope != null) {
+      matches.forEach(match -> requireMatch(scope, match));
+    }
+  }
+
+  /** The error is the same whoever owns {@code match}, and whether or not it exists. */
+  static void requireMatch(TenantScope scope, String match) {
+    if (!scope.includesMatch(match)) {
+      String prefix = scope.getMatchPrefix();
+      throw new ApiException(
+          403,
+          prefix.isEmpty()
+              ? "the request names a match that does not belong to this token's tenant, "
+                  + scope.getTenantName()
+              : "the request names a match that does not start with \"%s\", the prefix of this token's tenant, %s"
+                  .formatted(prefix, scope.getTenantName()));
+    }
   }
 }

@@ -22,7 +22,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -51,6 +50,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
    * @param responseBudget bounds the complete responses that clients have not yet read
    * @param streamBudget bounds the chunks of streams that clients have not yet read
    * @param streamPermits bounds the open streams of all routes together
+   * @param connectionPermits has a permit for each connection, which counts for the tenant that has
+   *     used it last
    * @param keepAlive whether the connection may stay open after the response to a request
    * @param statusListener receives the status of each response
    */
@@ -58,7 +59,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       BiFunction<HttpRequest, Runnable, Exchange> exchangeFactory,
       InFlightBudget responseBudget,
       InFlightBudget streamBudget,
-      Semaphore streamPermits,
+      SharedLimit streamPermits,
+      SharedLimit connectionPermits,
       Duration requestTimeout,
       Duration idleTimeout,
       Predicate<HttpRequest> keepAlive,
@@ -80,6 +82,11 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private boolean keepAlive;
   private boolean holdsStreamPermit;
 
+  // The tenant of the request being served, and the one for which this connection counts.
+  private @Nullable String requestTenant;
+  private @Nullable String connectionTenant;
+  private boolean holdsConnectionPermit;
+
   ConnectionHandler(Channel channel, Settings settings) {
     this.channel = channel;
     this.settings = settings;
@@ -91,6 +98,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    holdsConnectionPermit = settings.connectionPermits().tryAcquire(null);
     scheduleTimeout(settings.idleTimeout());
   }
 
@@ -116,6 +124,10 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     cancelTimeout();
     discardExchange();
     releaseStreamPermit();
+    if (holdsConnectionPermit) {
+      holdsConnectionPermit = false;
+      settings.connectionPermits().release(connectionTenant);
+    }
     if (writer != null) {
       writer.onConnectionClosed();
     }
@@ -168,12 +180,27 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       keepAlive &= !continueExpected;
       throw e;
     }
+    assignConnection(exchange.access().getTenantName());
     if (continueExpected) {
       channel
           .writeAndFlush(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))
           .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
+  }
+
+  /** Throws 503, and closes the connection after it, if {@code tenant} has used up its share. */
+  private void assignConnection(@Nullable String tenant) {
+    requestTenant = tenant;
+    if (tenant == null || tenant.equals(connectionTenant) || !holdsConnectionPermit) {
+      return;
+    }
+    if (!settings.connectionPermits().tryTransfer(connectionTenant, tenant)) {
+      keepAlive = false;
+      throw ApiException.ofUnavailable(
+          SharedLimit.describeExhaustion(tenant, "limits.max_connections"));
+    }
+    connectionTenant = tenant;
   }
 
   private void receiveContent(HttpContent content) {
@@ -194,7 +221,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                   response -> {
                     current.body().releaseBudget();
                     if (response.getStream() != null && channel.isActive()) {
-                      closeOnRevocation(current.isPermitted());
+                      closeOnRevocation(current.access().isPermitted());
                     }
                     sendResponse(response);
                   },
@@ -238,11 +265,14 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void sendStream(ApiResponse response, BodyStream stream) {
-    if (!settings.streamPermits().tryAcquire()) {
+    if (!settings.streamPermits().tryAcquire(requestTenant)) {
       stream.onClose();
       sendResponse(
           ApiResponse.ofUnavailable(
-              "the streams of this broker have reached three quarters of limits.max_connections"));
+              requestTenant == null
+                  ? "the streams of this broker have reached three quarters of limits.max_connections"
+                  : SharedLimit.describeExhaustion(
+                      requestTenant, "the streams in limits.max_connections")));
       return;
     }
     holdsStreamPermit = true;
@@ -255,7 +285,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private void releaseStreamPermit() {
     if (holdsStreamPermit) {
       holdsStreamPermit = false;
-      settings.streamPermits().release();
+      settings.streamPermits().release(requestTenant);
     }
   }
 
@@ -274,7 +304,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       return;
     }
     InFlightBudget budget = settings.responseBudget();
-    InFlightBudget.Lease lease = budget.createLease(() -> ResponseWriter.dropConnection(channel));
+    InFlightBudget.Lease lease =
+        budget.createLease(requestTenant, () -> ResponseWriter.dropConnection(channel));
     // A response above the limit takes the whole budget, or it could never be sent.
     if (lease.tryReserveBytes(Math.min(response.getBody().length, budget.getLimitBytes()), 0)) {
       lease.startWaiting();

@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -67,12 +66,14 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
     InFlightBudget streamBudget =
         new InFlightBudget(
             PlatformDependent.maxDirectMemory() / 4, Duration.ZERO, System::nanoTime);
-    Semaphore streamPermits = new Semaphore(limits.maxConnections() - limits.maxConnections() / 4);
+    SharedLimit streamPermits =
+        new SharedLimit(limits.maxConnections() - limits.maxConnections() / 4);
+    SharedLimit connectionPermits = new SharedLimit(limits.maxConnections());
     ExchangeFactory exchanges =
         new ExchangeFactory(
             router,
             new HostCheck(config),
-            new AccessControl(config.security()),
+            new AccessControl(config.security(), router::getTenants),
             budget,
             (int) limits.maxBodySize().bytes());
     IntConsumer statusCounter =
@@ -101,6 +102,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
             responseBudget,
             streamBudget,
             streamPermits,
+            connectionPermits,
             limits.requestTimeout(),
             limits.idleTimeout(),
             this::mayKeepAlive,
@@ -114,6 +116,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
             responseBudget,
             streamBudget,
             streamPermits,
+            new SharedLimit(0),
             EXCESS_CONNECTION_TIMEOUT,
             EXCESS_CONNECTION_TIMEOUT,
             request -> false,
@@ -180,6 +183,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
             "Headstart-End-Offsets",
             "Headstart-Resume-From",
             "Headstart-Missing",
+            "Headstart-Filtered",
             "Headstart-Timeline",
             "Retry-After")
         .maxAge(Duration.ofMinutes(10).toSeconds())

@@ -6,7 +6,6 @@ import java.net.SocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /** A routed and authorized request whose body is being received or handled. */
 record Exchange(
@@ -14,13 +13,18 @@ record Exchange(
     Map<String, List<String>> queryParameters,
     HttpHeaders headers,
     RequestBody body,
-    BooleanSupplier isPermitted) {
+    AccessControl.Access access) {
 
   CompletableFuture<ApiResponse> callHandler(SocketAddress remoteAddress) {
     ApiRequest request =
         new ApiRequest(
             match.pathParameters(), queryParameters, headers, body.takeBytes(), remoteAddress);
     request.setMemoryReserver(body::reserveExpansion);
-    return match.route().handler().handleRequest(request);
+
+    CompletableFuture<ApiResponse> response =
+        match.route().handler().handleRequest(request.confineTo(access.scope()));
+    return access.scope() == null
+        ? response
+        : response.exceptionally(FailureResponses::toTenantResponse);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.broker.http.HttpRouter.RouteMatch;
+import dev.headstart.core.config.TenantScope;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -12,10 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes every check that needs only the headers, so that a refused body is never buffered. */
 record ExchangeFactory(
@@ -52,12 +54,19 @@ record ExchangeFactory(
       throw new ApiException(403, "a browser page of another origin may not send " + method);
     }
     List<String> urlTokens = queryParameters.getOrDefault(AccessControl.QUERY_PARAMETER, List.of());
-    BooleanSupplier isPermitted =
+    AccessControl.Access access =
         accessControl.checkAccess(
-            match.route().role(),
+            match.route(),
             match.pathParameters().get("match"),
             request.headers().get(HttpHeaderNames.AUTHORIZATION),
             urlTokens.isEmpty() ? null : urlTokens.get(0));
+    TenantScope scope = access.scope();
+    if (scope != null) {
+      Stream.concat(
+              Stream.ofNullable(match.pathParameters().get("match")),
+              queryParameters.getOrDefault("match", List.of()).stream())
+          .forEach(name -> ApiRequest.requireMatch(scope, name));
+    }
     router.checkGate(match.route());
     rejectUnknownParameters(queryParameters.keySet(), match.route().queryParameterNames());
     return new Exchange(
@@ -68,20 +77,28 @@ record ExchangeFactory(
             request,
             budget,
             maxBodyBytes,
-            createRefusalHandler(match, queryParameters, request),
-            evictionListener),
-        isPermitted);
+            createRefusalHandler(match, queryParameters, request, scope),
+            budget.createLease(access.getTenantName(), evictionListener)),
+        access);
   }
 
   private static Function<ApiResponse, CompletableFuture<ApiResponse>> createRefusalHandler(
-      RouteMatch match, Map<String, List<String>> queryParameters, HttpRequest request) {
+      RouteMatch match,
+      Map<String, List<String>> queryParameters,
+      HttpRequest request,
+      @Nullable TenantScope scope) {
     return refusal ->
         match
             .route()
             .handler()
             .refuseBody(
                 new ApiRequest(
-                    match.pathParameters(), queryParameters, request.headers(), new byte[0], null),
+                        match.pathParameters(),
+                        queryParameters,
+                        request.headers(),
+                        new byte[0],
+                        null)
+                    .confineTo(scope),
                 refusal);
   }
 

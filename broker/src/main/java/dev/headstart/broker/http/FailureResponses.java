@@ -17,6 +17,14 @@ public final class FailureResponses {
 
   private FailureResponses() {}
 
+  /** The text of an internal failure can name whatever shared a call with this request. */
+  static ApiResponse toTenantResponse(Throwable failure) {
+    ApiResponse response = toResponse(failure);
+    return response.getStatus() == 503 && !(unwrapFailure(failure) instanceof ApiException)
+        ? ApiResponse.ofUnavailable("the outcome is unknown; retry")
+        : response;
+  }
+
   static ApiResponse toResponse(Throwable failure) {
     Throwable cause = unwrapFailure(failure);
     if (cause instanceof ApiException exception) {

@@ -1,5 +1,6 @@
 package dev.headstart.broker.http;
 
+import dev.headstart.core.config.TenantSettings;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The broker's route table. Thread-safe: routes may be added while requests are served. */
@@ -20,15 +22,33 @@ public final class HttpRouter {
 
   private final List<CompiledRoute> routes = new CopyOnWriteArrayList<>();
   private volatile Consumer<Route> gate = route -> {};
+  private volatile Supplier<TenantSettings> tenants = () -> TenantSettings.NONE;
 
   /**
-   * Registers an asynchronous handler.
+   * Registers an asynchronous handler. A tenant's token gets 403.
    *
    * @param template a path and its query parameters, such as <code>
    *     /v1/matches/{match}?after&amp;limit</code>
    */
-  public synchronized void addRoute(
+  public void addRoute(String method, String template, AccessRole role, RouteHandler handler) {
+    registerRoute(method, template, role, /* acceptsTenants= */ false, handler);
+  }
+
+  /**
+   * Like {@link #addRoute}, for a handler that confines a request to {@link
+   * ApiRequest#findTenantScope}. The server has already checked a parameter named {@code match}.
+   */
+  public void addTenantRoute(
       String method, String template, AccessRole role, RouteHandler handler) {
+    registerRoute(method, template, role, /* acceptsTenants= */ true, handler);
+  }
+
+  private synchronized void registerRoute(
+      String method,
+      String template,
+      AccessRole role,
+      boolean acceptsTenants,
+      RouteHandler handler) {
     List<String> parts = List.of(template.split("[?&]", -1));
     String pathTemplate = parts.get(0);
     for (Route route : getRoutes()) {
@@ -36,7 +56,9 @@ public final class HttpRouter {
         throw new IllegalStateException("duplicate route " + method + " " + pathTemplate);
       }
     }
-    Route route = new Route(method, pathTemplate, parts.subList(1, parts.size()), role, handler);
+    Route route =
+        new Route(
+            method, pathTemplate, parts.subList(1, parts.size()), role, acceptsTenants, handler);
     routes.add(new CompiledRoute(route, splitPath(pathTemplate)));
   }
 
@@ -55,6 +77,15 @@ public final class HttpRouter {
    */
   public void setGate(Consumer<Route> gate) {
     this.gate = gate;
+  }
+
+  /** Sets the source of the tenants in force. It must not block. */
+  public void setTenantSource(Supplier<TenantSettings> source) {
+    tenants = source;
+  }
+
+  public TenantSettings getTenants() {
+    return tenants.get();
   }
 
   void checkGate(Route route) {

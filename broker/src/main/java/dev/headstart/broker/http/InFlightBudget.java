@@ -1,15 +1,19 @@
 package dev.headstart.broker.http;
 
+import dev.headstart.core.config.FairShare;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the bytes that a broker holds for its clients. A reservation that does not fit evicts the
- * leases whose clients have been stalled longest, so those cannot keep others out. Thread-safe.
+ * leases whose clients have been stalled longest, so those cannot keep others out. The leases of
+ * tenants also keep to {@link FairShare}. Thread-safe.
  */
 public final class InFlightBudget {
   private static final Duration DEFAULT_MIN_STALL = Duration.ofSeconds(1);
@@ -21,15 +25,19 @@ public final class InFlightBudget {
   /** The leases that wait for their clients, in order of the start of the wait. */
   private final Map<Lease, Long> waitStartNsByLease = new LinkedHashMap<>();
 
+  private final Map<String, Long> heldBytesByTenant = new HashMap<>();
+
   private volatile long reservedBytes;
 
   /** The share of one request or response. */
   public final class Lease {
     private final Runnable evictionListener;
+    private final @Nullable String tenant;
     private long heldBytes;
     private boolean isEvicted;
 
-    private Lease(Runnable evictionListener) {
+    private Lease(@Nullable String tenant, Runnable evictionListener) {
+      this.tenant = tenant;
       this.evictionListener = evictionListener;
     }
 
@@ -37,6 +45,9 @@ public final class InFlightBudget {
     public boolean tryReserveBytes(long byteCount, long headroomBytes) {
       List<Lease> evicted;
       synchronized (InFlightBudget.this) {
+        if (byteCount > 0 && exceedsShare(limitBytes - headroomBytes)) {
+          return false;
+        }
         long missingBytes =
             byteCount == 0 ? 0 : reservedBytes + byteCount - (limitBytes - headroomBytes);
         evicted = selectStalledLeases(missingBytes, this);
@@ -48,8 +59,7 @@ public final class InFlightBudget {
           lease.isEvicted = true;
           lease.releaseAllBytes();
         }
-        heldBytes += byteCount;
-        reservedBytes = reservedBytes + byteCount;
+        addHeldBytes(byteCount);
       }
       evicted.forEach(lease -> lease.evictionListener.run());
       return true;
@@ -58,12 +68,27 @@ public final class InFlightBudget {
     /** Releases at most what this lease holds. A lease that then holds nothing stops waiting. */
     public void releaseBytes(long byteCount) {
       synchronized (InFlightBudget.this) {
-        long releasedBytes = Math.min(byteCount, heldBytes);
-        heldBytes -= releasedBytes;
-        reservedBytes = reservedBytes - releasedBytes;
+        addHeldBytes(-Math.min(byteCount, heldBytes));
         if (heldBytes == 0) {
           stopWaiting();
         }
+      }
+    }
+
+    /** A tenant's only lease is exempt, so that the largest body fits, and can evict others. */
+    private boolean exceedsShare(long usableBytes) {
+      long tenantBytes = tenant == null ? 0 : heldBytesByTenant.getOrDefault(tenant, 0L);
+      return tenantBytes > heldBytes
+          && FairShare.isExhausted(tenantBytes, reservedBytes, usableBytes);
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // The caller holds the budget's monitor.
+    private void addHeldBytes(long delta) {
+      heldBytes += delta;
+      reservedBytes = reservedBytes + delta;
+      if (tenant != null && delta != 0) {
+        heldBytesByTenant.merge(
+            tenant, delta, (bytes, unused) -> bytes + delta == 0 ? null : bytes + delta);
       }
     }
 
@@ -108,7 +133,12 @@ public final class InFlightBudget {
 
   /** {@code evictionListener} runs on any thread, and must free the lease's memory promptly. */
   public Lease createLease(Runnable evictionListener) {
-    return new Lease(evictionListener);
+    return new Lease(null, evictionListener);
+  }
+
+  /** Creates a lease that counts towards the share of {@code tenant}, unless that is null. */
+  public Lease createLease(@Nullable String tenant, Runnable evictionListener) {
+    return new Lease(tenant, evictionListener);
   }
 
   public long getLimitBytes() {

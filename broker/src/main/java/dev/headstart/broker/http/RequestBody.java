@@ -51,9 +51,9 @@ final class RequestBody {
       InFlightBudget budget,
       int maxBytes,
       Function<ApiResponse, CompletableFuture<ApiResponse>> refusalHandler,
-      Runnable evictionListener) {
+      InFlightBudget.Lease lease) {
     this.budget = budget;
-    lease = budget.createLease(evictionListener);
+    this.lease = lease;
     this.maxBytes = maxBytes;
     this.refusalHandler = refusalHandler;
     this.gzipEncoded = isGzipEncoded(request);

@@ -12,6 +12,7 @@ import dev.headstart.broker.http.RouteHandler;
 import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.BatchSummary;
+import dev.headstart.broker.shard.ProducerIds;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.LimitsConfig;
@@ -58,12 +59,13 @@ public final class IngressRoutes implements RouteHandler {
       MeterRegistry meters) {
     LimitsConfig limits = config.limits();
     IngressRoutes routes = new IngressRoutes(config, shards, gate, meters);
-    router.addRoute(
+    router.addTenantRoute(
         "PUT",
         "/v1/producers/{producer}/batches/{sequence}?reported&age_ms&refused_ms&timeline",
         AccessRole.PRODUCE,
         new TimelineGuard(shards, routes));
-    router.addRoute("POST", "/v1/demand?count", AccessRole.PRODUCE, new DemandRoute(limits, gate));
+    router.addTenantRoute(
+        "POST", "/v1/demand?count", AccessRole.PRODUCE, new DemandRoute(limits, gate));
   }
 
   @Override
@@ -71,6 +73,8 @@ public final class IngressRoutes implements RouteHandler {
     String producer = getProducer(request);
     long sequence = getSequence(request);
     ParsedBatch batch = parseBatch(request).withClient(request.identifyClient());
+
+    request.requireMatches(batch.getMessageCountsByMatch().keySet());
     estimator.recordBatch(request, batch.getMessageCountsByMatch());
     BatchId id = new BatchId(producer, sequence, batch.getBodyHash());
     boolean isReported = request.getFlag("reported", false);
@@ -155,6 +159,6 @@ public final class IngressRoutes implements RouteHandler {
       throw new ApiException(
           400, "producer exceeds limits.max_identifier_size of " + maxBytes + " bytes");
     }
-    return producer;
+    return ProducerIds.qualifyId(request.getTenantName(), producer);
   }
 }

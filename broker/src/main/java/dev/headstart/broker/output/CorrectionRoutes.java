@@ -14,16 +14,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** {@code GET /v1/corrections}. Its parameters and positions have the form of those of scores. */
 final class CorrectionRoutes {
   private final CorrectionService corrections;
   private final int shardCount;
-  private final Supplier<Runnable> consumerPermits;
+  private final Function<ScoresQuery, Runnable> consumerPermits;
 
   private CorrectionRoutes(
-      CorrectionService corrections, int shardCount, Supplier<Runnable> consumerPermits) {
+      CorrectionService corrections,
+      int shardCount,
+      Function<ScoresQuery, Runnable> consumerPermits) {
     this.corrections = corrections;
     this.shardCount = shardCount;
     this.consumerPermits = consumerPermits;
@@ -34,8 +36,8 @@ final class CorrectionRoutes {
       HttpRouter router,
       CorrectionService corrections,
       int shardCount,
-      Supplier<Runnable> consumerPermits) {
-    router.addRoute(
+      Function<ScoresQuery, Runnable> consumerPermits) {
+    router.addTenantRoute(
         "GET",
         "/v1/corrections?from&match&player&shard&follow&positions",
         AccessRole.CONSUME,
@@ -86,7 +88,7 @@ final class CorrectionRoutes {
             end,
             pages,
             missingRanges,
-            consumerPermits.get());
+            consumerPermits.apply(query));
     ApiResponse response =
         ApiResponse.ofStream(
                 (isEventStream ? ApiResponse.EVENT_STREAM : "application/x-ndjson")

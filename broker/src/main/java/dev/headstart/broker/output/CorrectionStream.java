@@ -174,7 +174,8 @@ final class CorrectionStream implements BodyStream {
 
   private void appendPage(int shard, CorrectionPage page, StringBuilder text) {
     for (Correction correction : page.corrections()) {
-      if (correction.correctionId() < end.getOffset(shard)) {
+      if (correction.correctionId() < end.getOffset(shard)
+          && query.filter().permitsMatch(correction.match())) {
         position.setOffset(shard, correction.correctionId() + 1);
         String json = new String(Json.encode(correction), UTF_8);
         text.append(isEventStream ? "id: " + position + "\ndata: " + json + "\n\n" : json + "\n");

@@ -1,43 +1,44 @@
 package dev.headstart.broker.output;
 
 import dev.headstart.broker.http.AccessRole;
-import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.EndEvent;
 import dev.headstart.broker.http.HttpRouter;
+import dev.headstart.broker.http.SharedLimit;
 import dev.headstart.broker.shard.CorrectionService;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.LimitsConfig;
+import dev.headstart.core.config.TenantScope;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 
 /** {@code GET /v1/scores}. */
 public final class OutputRoutes {
 
   private final ShardService shards;
   private final int maxConsumers;
-  private final Semaphore consumerPermits;
+  private final SharedLimit consumerPermits;
   private final StreamResources resources;
 
   private OutputRoutes(ShardService shards, int maxConsumers) {
     this.shards = shards;
     this.resources = StreamResources.create(shards);
     this.maxConsumers = maxConsumers;
-    this.consumerPermits = new Semaphore(maxConsumers);
+    this.consumerPermits = new SharedLimit(maxConsumers);
   }
 
   public static OutputRoutes registerRoutes(
       HttpRouter router, LimitsConfig limits, ShardService shards, MeterRegistry meters) {
     OutputRoutes routes = new OutputRoutes(shards, limits.maxConsumers());
-    router.addRoute(
+    router.addTenantRoute(
         "GET",
         "/v1/scores?from&match&player&shard&stripe&follow&positions",
         AccessRole.CONSUME,
         routes::getScores);
-    Gauge.builder("headstart.output.consumers", routes::countConsumers).register(meters);
+    Gauge.builder("headstart.output.consumers", routes.consumerPermits::getUsedCount)
+        .register(meters);
     return routes;
   }
 
@@ -48,12 +49,10 @@ public final class OutputRoutes {
   }
 
   /** Returns the action that releases the permit. */
-  private Runnable acquirePermit() {
-    if (!consumerPermits.tryAcquire()) {
-      throw ApiException.ofUnavailable(
-          "this broker has reached limits.max_consumers of " + maxConsumers);
-    }
-    return consumerPermits::release;
+  private Runnable acquirePermit(ScoresQuery query) {
+    TenantScope scope = query.filter().scope();
+    return consumerPermits.acquirePermit(
+        scope == null ? null : scope.getTenantName(), "limits.max_consumers of " + maxConsumers);
   }
 
   private CompletableFuture<ApiResponse> getScores(ApiRequest request) {
@@ -68,7 +67,7 @@ public final class OutputRoutes {
 
   private ApiResponse openStream(ScoresQuery query, StreamFormat format, StreamStart start) {
 
-    ScoreStream stream = new ScoreStream(resources, start, query, format, acquirePermit());
+    ScoreStream stream = new ScoreStream(resources, start, query, format, acquirePermit(query));
 
     ApiResponse response =
         ApiResponse.ofStream(format.getContentType(), stream)
@@ -78,15 +77,14 @@ public final class OutputRoutes {
                 start.startOffsets().formatEntries(/* includesTimes= */ true))
             .withMissingRanges(start.missingRanges())
             .withHeader("X-Accel-Buffering", "no");
+    if (query.filter().scope() != null) {
+      response = response.withHeader("Headstart-Filtered", "true");
+    }
     if (!query.follow()) {
       response = response.withHeader("Headstart-End-Offsets", start.endOffsets().toString());
     }
     return format.coding() == ContentCoding.IDENTITY
         ? response
         : response.withHeader("Content-Encoding", format.coding().getHeaderValue());
-  }
-
-  private int countConsumers() {
-    return maxConsumers - consumerPermits.availablePermits();
   }
 }

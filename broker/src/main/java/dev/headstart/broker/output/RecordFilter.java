@@ -2,12 +2,14 @@ package dev.headstart.broker.output;
 
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
+import dev.headstart.core.config.TenantScope;
 import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.ScoredCursor;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code match}, {@code player} and {@code stripe} parameters. Stripes divide a shard's offsets
@@ -15,8 +17,14 @@ import java.util.regex.Pattern;
  *
  * @param match in NFC; absent to select every match
  * @param player likewise
+ * @param scope null unless the token is a tenant's, which selects only that tenant's matches
  */
-record RecordFilter(Utf8Slice match, Utf8Slice player, int stripeIndex, int stripeCount) {
+record RecordFilter(
+    Utf8Slice match,
+    Utf8Slice player,
+    int stripeIndex,
+    int stripeCount,
+    @Nullable TenantScope scope) {
   private static final int STRIPE_LENGTH = 1024;
   private static final int MAX_STRIPE_COUNT = 16;
   private static final Pattern STRIPE = Pattern.compile("([0-9]{1,2})/([0-9]{1,2})");
@@ -34,7 +42,8 @@ record RecordFilter(Utf8Slice match, Utf8Slice player, int stripeIndex, int stri
             Utf8Slice.of(
                 request.getQueryParameter("player").map(Identifiers::normalize).orElse(null)),
             index,
-            count);
+            count,
+            request.findTenantScope().orElse(null));
       }
     }
     throw new ApiException(
@@ -52,11 +61,16 @@ record RecordFilter(Utf8Slice match, Utf8Slice player, int stripeIndex, int stri
   }
 
   boolean selectsKeys() {
-    return match.isPresent() || player.isPresent();
+    return match.isPresent() || player.isPresent() || scope != null;
+  }
+
+  boolean permitsMatch(String name) {
+    return scope == null || scope.includesMatch(name);
   }
 
   boolean acceptsRecord(ScoredCursor record) {
     return (stripeCount == 1 || record.getOffset() / STRIPE_LENGTH % stripeCount == stripeIndex)
+        && (scope == null || scope.includesMatch(record.getMessage().getMatch()))
         && (!match.isPresent() || isRequested(match, record.getMessage().getMatch()))
         && (!player.isPresent() || isRequested(player, record.getMessage().getPlayer()));
   }

@@ -4,6 +4,7 @@ import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.EndEvent;
 import dev.headstart.core.config.Units;
+import dev.headstart.core.record.BlockFrameEncoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -54,7 +55,10 @@ record ScoresQuery(
         listedOffsets,
         filter,
         request.getFlag("follow", true),
-        request.getFlag("positions", false),
+        // The Java client, which alone accepts blocks, cannot know that its token is a filter.
+        request.getFlag(
+            "positions",
+            filter.scope() != null && request.isAccepted("Accept", BlockFrameEncoder.MEDIA_TYPE)),
         GapPolicy.selectPolicy(request, filter));
   }
 

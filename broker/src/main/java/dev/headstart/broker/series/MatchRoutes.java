@@ -6,6 +6,7 @@ import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.EndEvent;
 import dev.headstart.broker.http.HttpRouter;
+import dev.headstart.broker.http.SharedLimit;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.SeriesService;
@@ -16,7 +17,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ public final class MatchRoutes {
   private final ShardService shards;
   private final SeriesService series;
   private final int maxFollowers;
-  private final Semaphore followerPermits;
+  private final SharedLimit followerPermits;
   private final SeriesBudget budget;
 
   private MatchRoutes(ShardService shards, SeriesService series, LimitsConfig limits) {
@@ -46,7 +46,7 @@ public final class MatchRoutes {
     maxFollowers =
         maxConnections - maxConnections / 4 - Math.min(limits.maxConsumers(), maxConnections / 8);
     budget = new SeriesBudget(limits.maxInFlightSize().bytes());
-    followerPermits = new Semaphore(maxFollowers);
+    followerPermits = new SharedLimit(maxFollowers);
   }
 
   /**
@@ -60,16 +60,16 @@ public final class MatchRoutes {
       SeriesService series,
       MeterRegistry meters) {
     MatchRoutes routes = new MatchRoutes(shards, series, limits);
-    router.addRoute("GET", "/v1/matches?after&limit", AccessRole.CONSUME, routes::listMatches);
-    router.addRoute("GET", "/v1/matches/{match}?after&limit", AccessRole.CONSUME, routes::getMatch);
-    router.addRoute(
+    router.addTenantRoute(
+        "GET", "/v1/matches?after&limit", AccessRole.CONSUME, routes::listMatches);
+    router.addTenantRoute(
+        "GET", "/v1/matches/{match}?after&limit", AccessRole.CONSUME, routes::getMatch);
+    router.addTenantRoute(
         "GET",
         "/v1/matches/{match}/series?interval&player&by&from_ms&to_ms&follow&end_marker&include_unscored",
         AccessRole.SERIES,
         routes::getSeries);
-    Gauge.builder(
-            "headstart.output.series.streams",
-            () -> routes.maxFollowers - routes.followerPermits.availablePermits())
+    Gauge.builder("headstart.output.series.streams", routes.followerPermits::getUsedCount)
         .register(meters);
     Gauge.builder("headstart.output.series.bytes", routes.budget::getReservedBytes)
         .register(meters);
@@ -77,8 +77,10 @@ public final class MatchRoutes {
 
   private CompletableFuture<ApiResponse> listMatches(ApiRequest request) {
     NamePage page = parsePage(request);
-    return series
-        .listMatches(page)
+    return request
+        .findTenantScope()
+        .map(scope -> TenantMatchLister.listMatches(series, scope, page))
+        .orElseGet(() -> series.listMatches(page))
         .thenApply(
             matches ->
                 ApiResponse.ofJson(
@@ -117,20 +119,24 @@ public final class MatchRoutes {
     }
     budget.requireCapacity(parsed);
     return SeriesContinuity.checkRequest(shards, series, parsed)
-        .thenApply(continuity -> openSeries(parsed, continuity));
+        .thenApply(continuity -> openSeries(parsed, continuity, request.getTenantName()));
   }
 
-  private ApiResponse openSeries(SeriesRequest parsed, SeriesContinuity continuity) {
-    if (!followerPermits.tryAcquire()) {
+  private ApiResponse openSeries(
+      SeriesRequest parsed, SeriesContinuity continuity, @Nullable String tenant) {
+    if (!followerPermits.tryAcquire(tenant)) {
       throw ApiException.ofUnavailable(
-          "this broker has "
-              + maxFollowers
-              + " series responses, their share of limits.max_connections");
+          tenant != null
+              ? "this tenant has reached its share, on this broker, of the series responses in limits.max_connections"
+              : "this broker has "
+                  + maxFollowers
+                  + " series responses, their share of limits.max_connections");
     }
     return ApiResponse.ofStream(
             (parsed.isEventStream() ? ApiResponse.EVENT_STREAM : "application/x-ndjson")
                 + "; charset=utf-8",
-            new SeriesStream(series, parsed, continuity, budget, followerPermits::release))
+            new SeriesStream(
+                series, parsed, continuity, budget, tenant, () -> followerPermits.release(tenant)))
         .withMissingRanges(continuity.missingRanges())
         .withHeader("X-Accel-Buffering", "no");
   }

@@ -38,9 +38,9 @@ final class SeriesBudget {
     private final InFlightBudget.Lease lease;
     private long meteredBytes;
 
-    private Share(SeriesRequest request, Runnable evictionListener) {
+    private Share(SeriesRequest request, @Nullable String tenant, Runnable evictionListener) {
       this.request = request;
-      lease = budget.createLease(evictionListener);
+      lease = budget.createLease(tenant, evictionListener);
     }
 
     /** Returns whether the stream may hold {@code byteCount} in total. */
@@ -83,8 +83,8 @@ final class SeriesBudget {
     }
   }
 
-  Share createShare(SeriesRequest request, Runnable evictionListener) {
-    return new Share(request, evictionListener);
+  Share createShare(SeriesRequest request, @Nullable String tenant, Runnable evictionListener) {
+    return new Share(request, tenant, evictionListener);
   }
 
   long getReservedBytes() {

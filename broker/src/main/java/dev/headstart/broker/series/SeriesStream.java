@@ -56,8 +56,9 @@ final class SeriesStream implements BodyStream {
       SeriesRequest request,
       SeriesContinuity continuity,
       SeriesBudget budget,
+      @Nullable String tenant,
       Runnable closeListener) {
-    share = budget.createShare(request, this::abortFromAnyThread);
+    share = budget.createShare(request, tenant, this::abortFromAnyThread);
     this.series = series;
     this.request = request;
     this.continuity = continuity;

@@ -5,21 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.headstart.core.config.ConfigLoader;
 import dev.headstart.core.config.SecurityConfig;
+import dev.headstart.core.config.TenantSettings;
+import dev.headstart.core.config.Tenants;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessControlTest {
   @TempDir Path directory;
+  private volatile TenantSettings tenants =
+      TenantSettings.ofConfigured(ConfigLoader.parseTenants("sky: {match_prefix: sky-}"));
 
   @ParameterizedTest
   @CsvSource({
@@ -51,7 +59,7 @@ class AccessControlTest {
     AccessControl control = createControl();
     int status = 200;
     try {
-      control.checkAccess(role, "München", authorization, null);
+      checkAccess(control, role, "München", authorization, null);
     } catch (ApiException e) {
       status = e.getResponse().getStatus();
     }
@@ -62,11 +70,11 @@ class AccessControlTest {
   void acceptsOnlyReadingTokensInTheUrl() throws IOException {
     AccessControl control = createControl();
     assertThat(
-            control
-                .checkAccess(AccessRole.SERIES, "m1", null, "series-a-0123456789")
+            checkAccess(control, AccessRole.SERIES, "m1", null, "series-a-0123456789")
                 .getAsBoolean())
         .isTrue();
-    assertThatThrownBy(() -> control.checkAccess(AccessRole.SERIES, "m1", null, "admin-0123456789"))
+    assertThatThrownBy(
+            () -> checkAccess(control, AccessRole.SERIES, "m1", null, "admin-0123456789"))
         .hasMessageContaining("URLs end up in logs");
   }
 
@@ -74,9 +82,9 @@ class AccessControlTest {
   void ignoresAnInvalidEditUnlessItRemovesTheToken() throws Exception {
     AccessControl control = createControl();
     BooleanSupplier isEmptiedPermitted =
-        control.checkAccess(AccessRole.SERIES, "m1", null, "series-a-0123456789");
+        checkAccess(control, AccessRole.SERIES, "m1", null, "series-a-0123456789");
     BooleanSupplier isEditedPermitted =
-        control.checkAccess(AccessRole.SERIES, "m2", null, "series-b-0123456789");
+        checkAccess(control, AccessRole.SERIES, "m2", null, "series-b-0123456789");
     Files.writeString(
         directory.resolve("series-b.token"), "series-b-0123456789\nm2\nmálaga\n", ISO_8859_1);
     Files.writeString(directory.resolve("series-a.token"), "");
@@ -88,7 +96,7 @@ class AccessControlTest {
   @Test
   void revokesATokenWhoseLastMatchIsRemoved() throws Exception {
     BooleanSupplier isPermitted =
-        createControl().checkAccess(AccessRole.SERIES, "m1", null, "series-a-0123456789");
+        checkAccess(createControl(), AccessRole.SERIES, "m1", null, "series-a-0123456789");
     assertThat(isPermitted.getAsBoolean()).isTrue();
     Files.writeString(directory.resolve("series-a.token"), "series-a-0123456789\n");
 
@@ -98,7 +106,7 @@ class AccessControlTest {
   @Test
   void revokesATokenAlthoughAnotherFileIsInvalid() throws Exception {
     BooleanSupplier isPermitted =
-        createControl().checkAccess(AccessRole.SERIES, "m1", null, "series-a-0123456789");
+        checkAccess(createControl(), AccessRole.SERIES, "m1", null, "series-a-0123456789");
     Files.writeString(directory.resolve("series-c.token"), "series-c-0123456789");
     Files.delete(directory.resolve("series-a.token"));
     TestServer.waitUntil(() -> !isPermitted.getAsBoolean());
@@ -110,9 +118,9 @@ class AccessControlTest {
   void revokesATokenAlthoughAnotherFileIsUnreadable() throws Exception {
     AccessControl control = createControl();
     BooleanSupplier isRevokedPermitted =
-        control.checkAccess(AccessRole.SERIES, "m1", null, "series-a-0123456789");
+        checkAccess(control, AccessRole.SERIES, "m1", null, "series-a-0123456789");
     BooleanSupplier isUnreadablePermitted =
-        control.checkAccess(AccessRole.SERIES, "m2", null, "series-b-0123456789");
+        checkAccess(control, AccessRole.SERIES, "m2", null, "series-b-0123456789");
     // A link to itself fails every read, also for root.
     Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("series-b.token"));
     Files.move(link, directory.resolve("series-b.token"), StandardCopyOption.ATOMIC_MOVE);
@@ -130,13 +138,84 @@ class AccessControlTest {
     BooleanSupplier isPermitted =
         () ->
             catchThrowable(
-                    () -> control.checkAccess(AccessRole.SERIES, "m1", null, "series-y-0123456789"))
+                    () ->
+                        checkAccess(control, AccessRole.SERIES, "m1", null, "series-y-0123456789"))
                 == null;
     TestServer.waitUntil(isPermitted);
 
     Files.delete(valid);
     Files.delete(invalid);
     TestServer.waitUntil(() -> !isPermitted.getAsBoolean());
+  }
+
+  @Test
+  void refusesATenantOnARouteThatDoesNotAcceptTenants() throws IOException {
+    Files.writeString(directory.resolve("admin-sky.token"), "admin-sky-0123456789\ntenant=sky\n");
+    HttpRouter router = new HttpRouter();
+    router.addSyncRoute("GET", "/new", AccessRole.CONSUME, request -> ApiResponse.ofJson(true));
+    AccessControl control = createControl();
+
+    assertThatThrownBy(
+            () ->
+                control.checkAccess(
+                    router.getRoutes().get(0), null, "Bearer admin-sky-0123456789", null))
+        .hasMessageContaining("takes no tenant's token");
+  }
+
+  @Test
+  void endsTheAccessOfATenantWhosePrefixChangesOrThatIsRemoved() throws IOException {
+    Files.writeString(directory.resolve("series-sky.token"), "series-sky-0123456789\ntenant=sky\n");
+    AccessControl control = createControl();
+    BooleanSupplier isPermitted =
+        checkAccess(control, AccessRole.SERIES, "sky-1", null, "series-sky-0123456789");
+
+    tenants =
+        tenants.replaceSection(
+            ConfigLoader.parseTenants("sky: {match_prefix: sky-, ceiling: 9/s}"), true, 1);
+    assertThat(isPermitted.getAsBoolean()).isTrue();
+    tenants =
+        tenants.replaceSection(ConfigLoader.parseTenants("sky: {match_prefix: sky-uk-}"), true, 2);
+    assertThat(isPermitted.getAsBoolean()).isFalse();
+    tenants = tenants.replaceSection(Tenants.NONE, true, 3);
+    assertThatThrownBy(
+            () -> checkAccess(control, AccessRole.SERIES, "sky-1", null, "series-sky-0123456789"))
+        .hasMessageContaining("is not in the cluster's tenants section");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"tenant=sky", "tenant: sky", "Tenant = sky", "tenant=", "tenant=sky\ntenant=bbc"})
+  void anyAttemptToConfineATokenEndsItsFullAccess(String line) throws Exception {
+    BooleanSupplier isPermitted =
+        checkAccess(createControl(), AccessRole.CONSUME, "m1", null, "consume-0123456789");
+
+    Files.writeString(directory.resolve("consume.token"), "consume-0123456789\n" + line);
+
+    TestServer.waitUntil(() -> !isPermitted.getAsBoolean());
+  }
+
+  @Test
+  void aTokenInTwoFilesIsConfinedByEither() throws IOException {
+    Files.writeString(directory.resolve("consume-sky.token"), "consume-0123456789\ntenant=sky");
+
+    assertThat(
+            createControl()
+                .checkAccess(createRoute(AccessRole.CONSUME), null, null, "consume-0123456789")
+                .getTenantName())
+        .isEqualTo("sky");
+  }
+
+  private static BooleanSupplier checkAccess(
+      AccessControl control,
+      AccessRole role,
+      String match,
+      @Nullable String authorization,
+      @Nullable String urlToken) {
+    return control.checkAccess(createRoute(role), match, authorization, urlToken).isPermitted();
+  }
+
+  private static Route createRoute(AccessRole role) {
+    return new Route("GET", "/", List.of(), role, true, request -> new CompletableFuture<>());
   }
 
   private AccessControl createControl() throws IOException {
@@ -147,6 +226,6 @@ class AccessControlTest {
         directory.resolve("series-a.token"),
         "\uFEFFseries-a-0123456789\r\n\r\nm1 \r\nMu\u0308nchen\r\n");
     Files.writeString(directory.resolve("series-b.token"), "series-b-0123456789\nm2");
-    return new AccessControl(new SecurityConfig(Optional.of(directory), false));
+    return new AccessControl(new SecurityConfig(Optional.of(directory), false), () -> tenants);
   }
 }

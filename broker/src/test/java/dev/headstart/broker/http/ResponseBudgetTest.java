@@ -3,6 +3,7 @@ package dev.headstart.broker.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.TenantSettings;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -20,7 +21,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -110,7 +110,7 @@ class ResponseBudgetTest {
         new ExchangeFactory(
             router,
             new HostCheck(config),
-            new AccessControl(config.security()),
+            new AccessControl(config.security(), () -> TenantSettings.NONE),
             new InFlightBudget(BODY_BYTES),
             BODY_BYTES);
     Client client = new Client();
@@ -120,7 +120,8 @@ class ResponseBudgetTest {
             exchanges::createExchange,
             budget,
             new InFlightBudget(BODY_BYTES),
-            new Semaphore(0),
+            new SharedLimit(0),
+            new SharedLimit(1),
             Duration.ofHours(1),
             Duration.ofHours(1),
             request -> true,

@@ -48,7 +48,7 @@ class ScoreStreamTest {
             /* startsAtEnd= */ false,
             OptionalLong.empty(),
             new OffsetList(1),
-            new RecordFilter(Utf8Slice.of(match), Utf8Slice.of(null), 0, 1),
+            new RecordFilter(Utf8Slice.of(match), Utf8Slice.of(null), 0, 1, null),
             /* follow= */ false,
             /* positions= */ false,
             GapPolicy.CONTINUE);

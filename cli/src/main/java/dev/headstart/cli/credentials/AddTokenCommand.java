@@ -1,12 +1,15 @@
 package dev.headstart.cli.credentials;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.Tenant;
+import dev.headstart.core.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -44,6 +47,12 @@ final class AddTokenCommand implements Callable<Integer> {
       description = "A match that a series token may read, or '*' for all. Repeatable.")
   List<String> matches = new ArrayList<>();
 
+  @Option(
+      names = "--tenant",
+      paramLabel = "TENANT",
+      description = "Confines the token to this tenant's matches and producer ids.")
+  @Nullable String tenant;
+
   @Override
   public Integer call() throws IOException {
     String roleName = role.toLowerCase(Locale.ROOT);
@@ -54,9 +63,17 @@ final class AddTokenCommand implements Callable<Integer> {
       throw new InvalidInputException(
           "--name must be 1 to 64 letters, digits, '-' or '_', found '" + name + "'");
     }
-    if (roleName.equals("series") == matches.isEmpty()) {
+    if (tenant != null && !tenant.matches(Tenant.NAME_PATTERN)) {
       throw new InvalidInputException(
-          "--match is required with --role series, and has no effect with another role");
+          "--tenant " + Tenant.NAME_REQUIREMENT + ", found '" + tenant + "'");
+    }
+    if (matches.stream().anyMatch(match -> match.startsWith(Credentials.TENANT_LINE_START))) {
+      throw new InvalidInputException(
+          "--match must not start with " + Credentials.TENANT_LINE_START);
+    }
+    if (roleName.equals("series") ? matches.isEmpty() && tenant == null : !matches.isEmpty()) {
+      throw new InvalidInputException(
+          "--match is required with --role series and no --tenant, and has no effect with another role");
     }
     if (!matches.stream().allMatch(match -> match.matches("\\V+") && match.equals(match.strip()))) {
       throw new InvalidInputException(
@@ -65,7 +82,7 @@ final class AddTokenCommand implements Callable<Integer> {
     CredentialsGenerator generator = new CredentialsGenerator(outputDirectory);
     System.out.printf(
         "Copy %s to each broker's credentials directory, and give %s to the client.%n",
-        generator.addToken(roleName, name, matches),
+        generator.addToken(roleName, name, tenant, matches),
         generator.getCredentials(roleName + "-" + name).directory());
     return ExitCode.OK;
   }

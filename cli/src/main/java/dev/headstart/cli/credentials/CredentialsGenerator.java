@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one credentials directory for each role: authority, broker, agent, produce, consume and
@@ -89,6 +90,12 @@ public final class CredentialsGenerator {
    * @param matches those that a series token may read
    */
   public Path addToken(String role, String name, List<String> matches) throws IOException {
+    return addToken(role, name, null, matches);
+  }
+
+  /** Adds a token that is confined to {@code tenant}, unless that is null. */
+  public Path addToken(String role, String name, @Nullable String tenant, List<String> matches)
+      throws IOException {
     Credentials broker = getCredentials("broker");
     String authority = UserFiles.readText(broker.getAuthorityCertificate());
     Path brokerFile = broker.getTokenFile(role + "-" + name);
@@ -102,7 +109,9 @@ public final class CredentialsGenerator {
     writePrivateFile(client.getTokenFile(role), token);
     writePrivateFile(
         brokerFile,
-        token + matches.stream().map(match -> match + "\n").collect(Collectors.joining()));
+        token
+            + (tenant == null ? "" : Credentials.TENANT_LINE_START + tenant + "\n")
+            + matches.stream().map(match -> match + "\n").collect(Collectors.joining()));
     return brokerFile;
   }
 

@@ -120,6 +120,10 @@ public final class Tenants {
           !prefix.isEmpty() && prefix.getBytes(UTF_8).length <= MAX_PREFIX_BYTES,
           key + ".match_prefix",
           "is required, and must have 1 to " + MAX_PREFIX_BYTES + " bytes");
+      require(
+          !prefix.startsWith("("),
+          key + ".match_prefix",
+          "must not start with '(', as the name (other matches) does");
     }
     return new Tenant(
         index,

@@ -29,6 +29,9 @@ public record Credentials(Path directory) {
   /** The subject of every broker certificate. */
   public static final String BROKER_SUBJECT = "CN=headstart-broker";
 
+  /** Starts the line of a broker's token file that names the token's tenant. */
+  public static final String TENANT_LINE_START = "tenant=";
+
   /** The subject of the certificate authority. */
   public static final String AUTHORITY_SUBJECT = "CN=headstart-authority";
 
