@@ -1,6 +1,5 @@
 package dev.headstart.broker.shard;
 
-import dev.headstart.core.codec.BinaryWriter;
 import java.util.Arrays;
 
 /**
@@ -100,8 +99,8 @@ public final class ByteStringTable {
     return bounds[2 * id + 1];
   }
 
-  public void writeString(int id, BinaryWriter writer) {
-    writer.writeRange(arena, getStart(id), getEnd(id));
+  public byte[] copyString(int id) {
+    return Arrays.copyOfRange(arena, getStart(id), getEnd(id));
   }
 
   /** Returns a table from which another thread can read the current strings, only by their ids. */

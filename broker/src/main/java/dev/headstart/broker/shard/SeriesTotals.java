@@ -9,6 +9,14 @@ public final class SeriesTotals {
   /** A float, so that the score that a record prints as 0.1 is not above it. */
   private static final float NEUTRAL_LIMIT = 0.1f;
 
+  // The kinds of score. Series records store these numbers.
+  private static final int NEUTRAL = 0;
+  private static final int POSITIVE = 1;
+  private static final int NEGATIVE = 2;
+  public static final int ERROR = 3;
+  private static final int UNREADABLE = 4;
+  public static final int KIND_COUNT = 5;
+
   private long count;
   private long positiveCount;
   private long negativeCount;
@@ -45,20 +53,39 @@ public final class SeriesTotals {
     }
   }
 
-  /** Adds {@code score}, unless it is NaN, an error. An unreadable text is only counted. */
-  public void addScore(float score) {
-    if (ScoreCodes.isUnreadable(score)) {
-      unreadableCount++;
-    } else if (!Float.isNaN(score)) {
-      count++;
-      positiveCount += score > NEUTRAL_LIMIT ? 1 : 0;
-      negativeCount += score < -NEUTRAL_LIMIT ? 1 : 0;
-      scoreSum += score;
+  /** Returns the kind of {@code score}. Only the kinds below {@link #ERROR} enter the sum. */
+  public static int classifyScore(float score) {
+    if (Float.isNaN(score)) {
+      return ERROR;
     }
+    return ScoreCodes.isUnreadable(score)
+        ? UNREADABLE
+        : (score > NEUTRAL_LIMIT ? POSITIVE : 0) + (score < -NEUTRAL_LIMIT ? NEGATIVE : 0);
   }
 
-  public void addError() {
-    errorCount++;
+  /** From {@code start} on, {@code counts} has the count of each kind of score. */
+  public static SeriesTotals fromCounts(int[] counts, int start, double scoreSum) {
+    SeriesTotals totals = new SeriesTotals();
+    totals.positiveCount = counts[start + POSITIVE];
+    totals.negativeCount = counts[start + NEGATIVE];
+    totals.count = counts[start + NEUTRAL] + totals.positiveCount + totals.negativeCount;
+    totals.errorCount = counts[start + ERROR];
+    totals.unreadableCount = counts[start + UNREADABLE];
+    totals.scoreSum = scoreSum;
+    return totals;
+  }
+
+  /** Reverses {@link #fromCounts}. */
+  public void copyCounts(int[] counts, int start) {
+    counts[start + NEUTRAL] = Math.toIntExact(count - positiveCount - negativeCount);
+    counts[start + POSITIVE] = Math.toIntExact(positiveCount);
+    counts[start + NEGATIVE] = Math.toIntExact(negativeCount);
+    counts[start + ERROR] = Math.toIntExact(errorCount);
+    counts[start + UNREADABLE] = Math.toIntExact(unreadableCount);
+  }
+
+  public double getScoreSum() {
+    return scoreSum;
   }
 
   public void addTotals(SeriesTotals other) {

@@ -80,9 +80,11 @@ class MatchRoutesTest {
       List<SeriesPage.Row> rows = new ArrayList<>();
       for (long second = first; second < next; second++) {
         for (String player : players) {
-          SeriesTotals totals = new SeriesTotals();
-          totals.addScore(
-              player.equals("unreadable") ? ScoreCodes.UNREADABLE : player.equals("a") ? 0.5f : -1);
+          float score =
+              player.equals("unreadable") ? ScoreCodes.UNREADABLE : player.equals("a") ? 0.5f : -1;
+          int[] counts = new int[SeriesTotals.KIND_COUNT];
+          counts[SeriesTotals.classifyScore(score)] = 1;
+          SeriesTotals totals = SeriesTotals.fromCounts(counts, 0, ScoreCodes.toScore(score));
           rows.add(new SeriesPage.Row(second, player, totals));
         }
       }

@@ -40,7 +40,7 @@ public final class BinaryWriter {
     reserveBytes(values.length).put(values);
   }
 
-  /** Writes a non-negative value in groups of 7 bits, the lowest first. */
+  /** Writes groups of 7 bits, the lowest first. A negative value takes 10 bytes. */
   public void writeVarint(long value) {
     ByteBuffer target = reserveBytes(MAX_VARINT_BYTES);
     long remaining = value;

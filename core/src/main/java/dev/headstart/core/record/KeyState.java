@@ -27,6 +27,11 @@ public final class KeyState {
     writer.writeDouble(score);
   }
 
+  void reset(long sequence, double score) {
+    this.sequence = sequence;
+    this.score = score;
+  }
+
   /**
    * Counts one message. The running score is the mean of the first 100. NaN, an error, leaves the
    * running score unchanged, so it counts in that mean with the running score of its time.

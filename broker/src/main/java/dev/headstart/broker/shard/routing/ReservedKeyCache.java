@@ -67,12 +67,6 @@ final class ReservedKeyCache {
     generation = new Generation(MIN_SLOTS, clockNs.getAsLong());
   }
 
-  CompletableFuture<Optional<StateLimit>> checkKeys(
-      ShardBlock block,
-      Function<List<MessageKey>, CompletableFuture<Optional<StateLimit>>> reserveKeys) {
-    return checkKeys(block, key -> false, reserveKeys);
-  }
-
   /**
    * Passes the keys of {@code block} that are neither cached nor stored, if any, to {@code
    * reserveKeys}.

@@ -14,6 +14,7 @@ import dev.headstart.broker.shard.CorrectionService;
 import dev.headstart.broker.shard.HistoryStore;
 import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.KeySummary;
+import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.PartResult;
@@ -182,6 +183,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
       var unused =
           reservedKeys.checkKeys(
               block,
+              key -> hasKeyLocally(block.shard(), key),
               keys -> {
                 requestsByShard.put(
                     block.shard(),
@@ -196,6 +198,13 @@ public final class ShardRouter implements ShardService, AutoCloseable {
               result.complete(limit);
               return limit;
             });
+  }
+
+  private boolean hasKeyLocally(int shard, MessageKey key) {
+    return replicas
+        .findReplica(shard)
+        .filter(replica -> replica.getState().getKeys().hasKey(key))
+        .isPresent();
   }
 
   /** Reserves the keys on every shard, or on none. */

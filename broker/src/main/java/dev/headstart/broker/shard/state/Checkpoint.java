@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The in-memory state of a shard at one log index, as one {@link CheckpointSection} for each part.
@@ -64,14 +65,22 @@ final class Checkpoint {
     }
 
     void addContent(CheckpointSection section, byte[] content) {
-      encodersBySection.put(section, writer -> writer.writeBytes(content));
+      addDeferredContent(section, () -> content);
+    }
+
+    /** Calls {@code content}, which must read only copies, in {@link #encode}. */
+    void addDeferredContent(CheckpointSection section, Supplier<byte[]> content) {
+      encodersBySection.put(section, writer -> writer.writeBytes(content.get()));
     }
 
     /** Encodes {@code rows}, which must be immutable, only in {@link #encode}. */
     <T> void addRows(CheckpointSection section, List<T> rows, BiConsumer<T, BinaryWriter> encoder) {
-      encodersBySection.put(
-          section,
-          writer -> writer.writeBytes(encodeContent(content -> content.writeList(rows, encoder))));
+      addDeferredSection(section, content -> content.writeList(rows, encoder));
+    }
+
+    /** Calls {@code encoder}, which must read only copies, in {@link #encode}. */
+    void addDeferredSection(CheckpointSection section, Consumer<BinaryWriter> encoder) {
+      addDeferredContent(section, () -> encodeContent(encoder));
     }
 
     byte[] encode() {

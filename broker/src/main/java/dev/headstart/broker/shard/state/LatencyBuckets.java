@@ -7,7 +7,6 @@ import dev.headstart.core.history.LatencyStage;
 import dev.headstart.core.io.CorruptDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,9 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The latencies of the messages that one match received in one second, rounded up: to 10 ms up to
  * 200 ms, to 100 ms up to 5 s, and to 1 s up to a minute. Not thread-safe.
  *
- * <p>The encoding of releases before 0.5 is a list of buckets and counts. It is still written for
- * their entries, so that replicas which replay those write equal files. {@link #COHORT_MARKER}
- * precedes the current one.
+ * <p>The encoding of releases before 0.5 has no stages. It is still written for their entries, so
+ * that replicas which replay those write equal files.
  */
 final class LatencyBuckets {
   private static final int[] LIMITS_MS =
@@ -35,84 +33,119 @@ final class LatencyBuckets {
   /** The bucket of the messages without a score. */
   private static final int ERROR_INDEX = LIMITS_MS.length;
 
-  private static final int COHORT_MARKER = -1;
   private static final List<LatencyStage> STAGES = List.of(LatencyStage.values());
   private static final int NO_STAGE = STAGES.size();
 
+  /** A key is the bucket's index, the stage and the retry flag, and then the biased second. */
+  private static final int SECOND_BITS = 52;
+
+  private static final int INDEX_SHIFT = SECOND_BITS + 4;
+  private static final long SECOND_BIAS = 1L << (SECOND_BITS - 1);
+
   private record Key(int index, int stageIndex, boolean isRetried, long offeredSecond) {
-    static final Comparator<Key> ORDER =
-        Comparator.comparingInt(Key::index)
-            .thenComparingInt(Key::stageIndex)
-            .thenComparing(Key::isRetried)
-            .thenComparingLong(Key::offeredSecond);
+    Key {
+      if (index > ERROR_INDEX || stageIndex > NO_STAGE) {
+        throw new CorruptDataException(
+            "a latency bucket has index " + index + " and stage " + stageIndex);
+      }
+    }
+
+    static Key unpack(long bits) {
+      return new Key(
+          (int) (bits >>> INDEX_SHIFT),
+          (int) (bits >>> (SECOND_BITS + 1)) & 7,
+          ((bits >>> SECOND_BITS) & 1) != 0,
+          (bits & (2 * SECOND_BIAS - 1)) - SECOND_BIAS);
+    }
+
+    long pack() {
+      return (long) index << INDEX_SHIFT
+          | (long) getStageCode() << SECOND_BITS
+          | ((offeredSecond + SECOND_BIAS) & (2 * SECOND_BIAS - 1));
+    }
+
+    int getStageCode() {
+      return 2 * stageIndex + (isRetried ? 1 : 0);
+    }
   }
 
-  /** Each value is one mutable count. */
-  private final Map<Key, int[]> countsByKey = new TreeMap<>(Key.ORDER);
+  /** Ascending. */
+  private long[] packedKeys = new long[4];
 
-  private final long[] stageSumsMs = new long[STAGES.size()];
+  private int[] counts = new int[4];
+  private int size;
+  private long[] stageSumsMs = new long[STAGES.size()];
 
-  // Consecutive messages share a timing, so most need no lookup.
-  private @Nullable MessageTiming lastTiming;
-  private int[] lastCount = new int[1];
-  private EntryCohorts.@Nullable Cohort lastCohort;
+  /** Consecutive messages share a timing, so most need no search. */
+  private int lastPosition;
 
-  static LatencyBuckets readFrom(BinaryReader reader) {
+  /** Returns the key of the bucket of a scored message, for {@link MessageTiming#bucketKey}. */
+  static long computeKey(
+      long offeredSecond, boolean isRetried, long latencyMs, long @Nullable [] stageMs) {
+    int index = findIndex(latencyMs);
+    return stageMs == null
+        ? new Key(index, NO_STAGE, false, 0).pack()
+        : new Key(index, findLongestStage(stageMs).index, isRetried, offeredSecond).pack();
+  }
+
+  static LatencyBuckets readReleased(BinaryReader reader) {
     LatencyBuckets buckets = new LatencyBuckets();
-    int first = reader.readInt();
-    boolean hasCohorts = first == COHORT_MARKER;
-    for (int keyCount = hasCohorts ? reader.readInt() : first; keyCount > 0; keyCount--) {
-      int index = reader.readByte();
-      Key key =
-          hasCohorts
-              ? new Key(index, reader.readByte(), reader.readByte() != 0, reader.readLong())
-              : new Key(index, NO_STAGE, false, 0);
-      if (index > ERROR_INDEX || key.stageIndex > NO_STAGE) {
-        throw new CorruptDataException(
-            "a latency bucket has index " + index + " and stage " + key.stageIndex);
-      }
-      buckets.getCount(key)[0] = reader.readInt();
-    }
-    if (hasCohorts) {
-      Arrays.setAll(buckets.stageSumsMs, index -> reader.readLong());
+    for (int keyCount = reader.readInt(); keyCount > 0; keyCount--) {
+      buckets.addCount(new Key(reader.readByte(), NO_STAGE, false, 0).pack(), reader.readInt());
     }
     return buckets;
   }
 
-  void writeTo(BinaryWriter writer) {
-    boolean hasCohorts = countsByKey.keySet().stream().anyMatch(key -> key.stageIndex != NO_STAGE);
-    if (hasCohorts) {
-      writer.writeInt(COHORT_MARKER);
-    }
-    writer.writeInt(countsByKey.size());
-    countsByKey.forEach(
-        (key, count) -> {
-          writer.writeByte(key.index);
-          if (hasCohorts) {
-            writer.writeByte(key.stageIndex);
-            writer.writeByte(key.isRetried ? 1 : 0);
-            writer.writeLong(key.offeredSecond);
-          }
-          writer.writeInt(count[0]);
-        });
-    if (hasCohorts) {
-      Arrays.stream(stageSumsMs).forEach(writer::writeLong);
+  void writeReleased(BinaryWriter writer) {
+    writer.writeInt(size);
+    for (int position = 0; position < size; position++) {
+      writer.writeByte(Key.unpack(packedKeys[position]).index);
+      writer.writeInt(counts[position]);
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // The identity of the timing is the cache's key.
-  void addMessage(MessageTiming timing, boolean isError, String match, EntryCohorts entryCohorts) {
+  static LatencyBuckets readCompact(long second, BinaryReader reader) {
+    LatencyBuckets buckets = new LatencyBuckets();
+    for (int keyCount = reader.readVarint(Integer.MAX_VALUE); keyCount > 0; keyCount--) {
+      int index = reader.readByte();
+      int stageCode = reader.readByte();
+      Key key = new Key(index, stageCode / 2, stageCode % 2 != 0, second - reader.readVarint());
+      buckets.addCount(key.pack(), reader.readVarint(Integer.MAX_VALUE));
+    }
+    Arrays.setAll(buckets.stageSumsMs, index -> reader.readVarint());
+    return buckets;
+  }
+
+  void writeCompact(long second, BinaryWriter writer) {
+    writer.writeVarint(size);
+    for (int position = 0; position < size; position++) {
+      Key key = Key.unpack(packedKeys[position]);
+      writer.writeByte(key.index);
+      writer.writeByte(key.getStageCode());
+      writer.writeVarint(second - key.offeredSecond);
+      writer.writeVarint(counts[position]);
+    }
+    for (long sumMs : stageSumsMs) {
+      writer.writeVarint(sumMs);
+    }
+  }
+
+  LatencyBuckets copy() {
+    LatencyBuckets copy = new LatencyBuckets();
+    copy.packedKeys = packedKeys.clone();
+    copy.counts = counts.clone();
+    copy.size = size;
+    copy.stageSumsMs = stageSumsMs.clone();
+    return copy;
+  }
+
+  void addMessage(MessageTiming timing, boolean isError) {
     if (isError) {
-      getCount(createKey(timing, ERROR_INDEX))[0]++;
+      long otherBits = timing.bucketKey() & ((1L << INDEX_SHIFT) - 1);
+      addCount((long) ERROR_INDEX << INDEX_SHIFT | otherBits, 1);
       return;
     }
-    if (lastCohort == null || timing != lastTiming) {
-      lastCohort = entryCohorts.openCohort(match, timing);
-      lastTiming = timing;
-      lastCount = getCount(createKey(timing, findIndex(timing.latencyMs())));
-    }
-    lastCount[0]++;
-    lastCohort.count++;
+    addCount(timing.bucketKey(), 1);
     long[] stageMs = timing.stageMs();
     for (int index = 0; stageMs != null && index < stageMs.length; index++) {
       stageSumsMs[index] += stageMs[index];
@@ -122,42 +155,54 @@ final class LatencyBuckets {
   LatencyPage.Row toRow(long second, String match) {
     Map<Integer, Integer> countsByLatencyMs = new TreeMap<>();
     List<LatencyPage.Cohort> cohorts = new ArrayList<>();
-    countsByKey.forEach(
-        (key, count) -> {
-          int latencyMs = key.index == ERROR_INDEX ? -1 : LIMITS_MS[key.index];
-          if (latencyMs >= 0) {
-            countsByLatencyMs.merge(latencyMs, count[0], Integer::sum);
-          }
-          if (key.stageIndex != NO_STAGE) {
-            cohorts.add(
-                new LatencyPage.Cohort(
-                    key.offeredSecond,
-                    key.isRetried,
-                    latencyMs,
-                    STAGES.get(key.stageIndex),
-                    count[0]));
-          }
-        });
+    for (int position = 0; position < size; position++) {
+      Key key = Key.unpack(packedKeys[position]);
+      int latencyMs = key.index == ERROR_INDEX ? -1 : LIMITS_MS[key.index];
+      if (latencyMs >= 0) {
+        countsByLatencyMs.merge(latencyMs, counts[position], Integer::sum);
+      }
+      if (key.stageIndex != NO_STAGE) {
+        cohorts.add(
+            new LatencyPage.Cohort(
+                key.offeredSecond,
+                key.isRetried,
+                latencyMs,
+                STAGES.get(key.stageIndex),
+                counts[position]));
+      }
+    }
     return new LatencyPage.Row(
         second,
         match,
-        countsByKey.values().stream().mapToLong(count -> count[0]).sum(),
+        Arrays.stream(counts, 0, size).asLongStream().sum(),
         countsByLatencyMs,
         cohorts,
         cohorts.isEmpty() ? List.of() : Arrays.stream(stageSumsMs).boxed().toList());
   }
 
-  private int[] getCount(Key key) {
-    return countsByKey.computeIfAbsent(key, unused -> new int[1]);
+  private void addCount(long packedKey, int count) {
+    if (size == 0 || packedKeys[lastPosition] != packedKey) {
+      lastPosition = openBucket(packedKey);
+    }
+    counts[lastPosition] += count;
   }
 
-  private static Key createKey(MessageTiming timing, int index) {
-    long[] stageMs = timing.stageMs();
-    if (stageMs == null) {
-      return new Key(index, NO_STAGE, false, 0);
+  private int openBucket(long packedKey) {
+    int result = Arrays.binarySearch(packedKeys, 0, size, packedKey);
+    if (result >= 0) {
+      return result;
     }
-    return new Key(
-        index, findLongestStage(stageMs).index, timing.isRetried(), timing.offeredSecond());
+    if (size == counts.length) {
+      packedKeys = Arrays.copyOf(packedKeys, 2 * size);
+      counts = Arrays.copyOf(counts, 2 * size);
+    }
+    int position = -result - 1;
+    System.arraycopy(packedKeys, position, packedKeys, position + 1, size - position);
+    System.arraycopy(counts, position, counts, position + 1, size - position);
+    packedKeys[position] = packedKey;
+    counts[position] = 0;
+    size++;
+    return position;
   }
 
   static LatencyStage findLongestStage(long[] stageMs) {

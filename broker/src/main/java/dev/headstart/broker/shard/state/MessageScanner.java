@@ -1,13 +1,10 @@
 package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.ChunkKeys;
-import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.segment.SegmentLog;
-import dev.headstart.core.message.MessageCursor;
-import dev.headstart.core.record.MessageChunks;
 import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /**
  * Reads the keys of a shard's messages in offset order. It holds one chunk, so its memory does not
@@ -17,31 +14,43 @@ import org.jspecify.annotations.Nullable;
 final class MessageScanner {
   private final SegmentLog messages;
   private final FileRepairer repairer;
-  private final MessageKey probe = new MessageKey();
+  private final KeyDictionary dictionary;
   private long offset;
   private long chunkFirstOffset;
-  private @Nullable ChunkKeys chunkKeys;
   private long chunkEndOffset;
   private long chunkClockMs;
   private long chunkTimeMs;
-  private byte[] chunk = {};
-  private MessageCursor cursor = new MessageCursor(chunk);
+  private ChunkKeys chunkKeys = new ChunkKeys.Builder().build();
 
-  MessageScanner(SegmentLog messages, FileRepairer repairer, long firstOffset) {
+  /** By the index of a key in the chunk, its id + 1, or 0 until a message has it. */
+  private int[] idCodes = {};
+
+  MessageScanner(
+      SegmentLog messages, FileRepairer repairer, KeyDictionary dictionary, long firstOffset) {
     this.messages = messages;
     this.repairer = repairer;
+    this.dictionary = dictionary;
     this.offset = firstOffset;
   }
 
-  /** Returns a view of the next message's key, which is valid until the next call. */
-  MessageKey readKey() throws IOException {
+  /** Returns the id of the next message's key, which the caller must retain if it is new. */
+  int readKeyId() throws IOException {
     loadChunkIfExhausted();
-    offset++;
-    if (chunkKeys != null) {
-      return chunkKeys.getKey((int) (offset - 1 - chunkFirstOffset));
+    int index = chunkKeys.getKeyIndex((int) (offset++ - chunkFirstOffset));
+    if (idCodes[index] == 0) {
+      idCodes[index] =
+          1
+              + dictionary.resolveKey(
+                  chunkKeys.getKeyBytes(),
+                  chunkKeys.getKeyStart(index),
+                  chunkKeys.getKeyEnd(index));
     }
-    cursor.next();
-    return probe.pointAt(chunk, cursor);
+    return idCodes[index] - 1;
+  }
+
+  /** Must be called after keys may have expired, because their ids are then reused. */
+  void forgetKeyIds() {
+    Arrays.fill(idCodes, 0);
   }
 
   /** Returns the log clock at which the next message was admitted. That message must exist. */
@@ -58,16 +67,21 @@ final class MessageScanner {
 
   private void loadChunkIfExhausted() throws IOException {
     if (offset >= chunkEndOffset) {
-      SegmentRecord record = repairer.readRecord(messages, offset);
-      chunkFirstOffset = record.getFirstOffset();
-      chunkKeys = ChunkKeys.findKeys(record).orElse(null);
-      if (chunkKeys == null) {
-        chunk = record.decompressPayload();
-        cursor = MessageChunks.openCursor(chunk, offset - chunkFirstOffset);
-      }
-      chunkEndOffset = record.getEndOffset();
-      chunkClockMs = record.getClockMs();
-      chunkTimeMs = record.getTimeMs();
+      loadChunk();
     }
+  }
+
+  private void loadChunk() throws IOException {
+    SegmentRecord record = repairer.readRecord(messages, offset);
+    chunkKeys = ChunkKeys.findKeys(record).orElseGet(() -> scanKeys(record.decompressPayload()));
+    idCodes = new int[chunkKeys.getKeyCount()];
+    chunkFirstOffset = record.getFirstOffset();
+    chunkEndOffset = record.getEndOffset();
+    chunkClockMs = record.getClockMs();
+    chunkTimeMs = record.getTimeMs();
+  }
+
+  private static ChunkKeys scanKeys(byte[] block) {
+    return ChunkKeys.scanMessages(block, 0, block.length);
   }
 }

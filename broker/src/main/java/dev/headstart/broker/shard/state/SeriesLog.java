@@ -1,7 +1,7 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.shard.ByteStringTable;
 import dev.headstart.broker.shard.MatchNames;
-import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
@@ -11,17 +11,15 @@ import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.history.LatencyPage;
 import dev.headstart.core.message.Identifiers;
-import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,29 +40,17 @@ public final class SeriesLog {
   private static final int MAX_LISTING_BYTES = 64 << 20;
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
-  /** A key's totals in the open second, and the latencies of its match. */
-  record OpenKey(SeriesTotals totals, LatencyBuckets latencies, String match) {
-    void addMessage(float score, MessageTiming timing, EntryCohorts entryCohorts) {
-      totals.addScore(score);
-      latencies.addMessage(timing, Float.isNaN(score), match, entryCohorts);
-    }
-  }
-
-  /** A section is one match's latencies in one second, and then its keys' totals. */
-  private interface SectionVisitor {
-    void visitSection(long second, String match, BinaryReader section);
-  }
-
   private final SegmentLog log;
   private final ExpiryMarks expiryMarks = new ExpiryMarks();
   private final MatchIndex index = new MatchIndex();
-  private final Map<MessageKey, OpenKey> openKeys = new LinkedHashMap<>();
-  private final Map<String, LatencyBuckets> openLatencies = new LinkedHashMap<>();
+  private final OpenSecond openTotals;
+  private boolean writesCompactRecords;
   private SegmentLog.RollPolicy policy =
       new SegmentLog.RollPolicy(Integer.MAX_VALUE, Long.MAX_VALUE);
   private volatile long openSecond;
 
-  SeriesLog(SegmentLog log) {
+  SeriesLog(SegmentLog log, KeyDictionary dictionary) {
+    openTotals = new OpenSecond(dictionary);
     this.log = log;
   }
 
@@ -90,12 +76,12 @@ public final class SeriesLog {
       for (SegmentRecord record : log.read(second, endSecond, MAX_PAGE_BYTES)) {
         second = record.getEndOffset();
         readBytes += record.getBytes().length;
-        readSections(
+        SeriesSection.readSections(
             record.openPayload(),
             second - 1,
             null,
-            (unused, match, section) -> {
-              String name = Identifiers.normalize(match);
+            section -> {
+              String name = Identifiers.normalize(section.match());
               if (name.compareTo(after) > 0 && names.add(name) && names.size() > limit) {
                 names.pollLast();
               }
@@ -114,7 +100,7 @@ public final class SeriesLog {
             query.fromSecond(),
             query.match(),
             () -> rows.size() >= MAX_PAGE_ROWS,
-            (second, match, section) -> selectRows(second, section, query, rows));
+            section -> selectRows(section, query, rows));
     return new SeriesPage(getEarliestSecond(), nextSecond, rows);
   }
 
@@ -126,72 +112,53 @@ public final class SeriesLog {
             fromSecond,
             null,
             () -> rows.size() >= MAX_LATENCY_PAGE_ROWS,
-            (second, match, section) ->
-                rows.add(LatencyBuckets.readFrom(section).toRow(second, match)));
+            section -> rows.add(section.readLatencies().toRow(section.second(), section.match())));
     return new LatencyPage(rows, getEarliestSecond(), nextSecond);
   }
 
-  /** Loads the result of {@link #encode}, which is empty in a checkpoint without series. */
+  /** Loads the section of {@link #captureState}, which is empty in a checkpoint without series. */
   void restore(byte[] encoded) {
     if (encoded.length > 0) {
       BinaryReader reader = new BinaryReader(encoded);
       openSecond = reader.readLong();
       index.restore(reader.readBytes(), 0);
-      readSections(
-          reader,
-          openSecond,
-          null,
-          (second, match, section) -> {
-            openLatencies.put(match, LatencyBuckets.readFrom(section));
-            for (SeriesPage.Row row :
-                section.readList(element -> SeriesPage.Row.readFrom(element, second))) {
-              getOpenKey(MessageKey.of(Utf8Slice.of(match), Utf8Slice.of(row.player())))
-                  .totals()
-                  .addTotals(row.totals());
-            }
-          });
+      SeriesSection.readSections(reader, openSecond, null, openTotals::restoreSection);
     }
   }
 
-  byte[] encode() {
-    BinaryWriter writer = new BinaryWriter(1024);
-    writer.writeLong(openSecond);
-    writer.writeBytes(index.encode());
-    writeOpenSections(writer);
-    return writer.toByteArray();
+  /** {@code capturedKeys} are those of the dictionary. */
+  void captureState(Checkpoint.Builder checkpoint, ByteStringTable capturedKeys) {
+    long second = openSecond;
+    Supplier<byte[]> capturedIndex = index.captureRanges();
+    Consumer<BinaryWriter> sections = openTotals.captureSections(second, capturedKeys);
+    checkpoint.addDeferredSection(
+        CheckpointSection.SERIES,
+        writer -> {
+          writer.writeLong(second);
+          writer.writeBytes(capturedIndex.get());
+          sections.accept(writer);
+        });
   }
 
   ExpiryMarks getExpiryMarks() {
     return expiryMarks;
   }
 
-  void setRollPolicy(SegmentLog.RollPolicy policy) {
+  void beginEntry(LogEntry entry, SegmentLog.RollPolicy policy) {
     this.policy = policy;
+    writesCompactRecords = entry.version() >= 6;
   }
 
-  /** Makes every second before that of {@code timeMs} final, and returns whether one was not. */
-  boolean openSecond(long timeMs, long clockMs) {
-    if (timeMs < (openSecond + 1) * 1000) {
-      return false;
+  /** Makes every second before that of {@code timeMs} final. */
+  void openSecond(long timeMs, long clockMs) {
+    if (timeMs >= (openSecond + 1) * 1000) {
+      appendOpenSecond(clockMs);
+      openSecond = timeMs / 1000;
     }
-    appendOpenSecond(clockMs);
-    openSecond = timeMs / 1000;
-    return true;
   }
 
-  /** Returns the counters of {@code key}, which may be a view, in the open second. */
-  OpenKey getOpenKey(MessageKey key) {
-    OpenKey open = openKeys.get(key);
-    if (open == null) {
-      String match = key.getMatch();
-      open =
-          new OpenKey(
-              new SeriesTotals(),
-              openLatencies.computeIfAbsent(match, name -> new LatencyBuckets()),
-              match);
-      openKeys.put(key.copy(), open);
-    }
-    return open;
+  OpenSecond getOpenTotals() {
+    return openTotals;
   }
 
   void expireSeconds(long throughClockMs) {
@@ -201,44 +168,26 @@ public final class SeriesLog {
   }
 
   private void appendOpenSecond(long clockMs) {
-    if (!openLatencies.isEmpty()) {
+    if (!openTotals.isEmpty()) {
       // A record counts its offsets in 31 bits, and the first one starts at 1970.
       while (openSecond - log.getEndOffset() >= Integer.MAX_VALUE) {
         log.append(Integer.MAX_VALUE, clockMs, new byte[Integer.BYTES], policy);
       }
-      openLatencies.keySet().forEach(match -> index.addRun(match, openSecond, openSecond + 1));
-      BinaryWriter writer = new BinaryWriter(1024);
-      writeOpenSections(writer);
-      log.append(
-          (int) (openSecond + 1 - log.getEndOffset()), clockMs, writer.toByteArray(), policy);
-      openKeys.clear();
-      openLatencies.clear();
+      openTotals.listMatches().forEach(match -> index.addRun(match, openSecond, openSecond + 1));
+      byte[] payload = openTotals.encode(openSecond, writesCompactRecords);
+      log.append((int) (openSecond + 1 - log.getEndOffset()), clockMs, payload, policy);
+      openTotals.clear();
     }
-  }
-
-  private void writeOpenSections(BinaryWriter writer) {
-    Map<String, List<SeriesPage.Row>> rowsByMatch = new HashMap<>();
-    openKeys.forEach(
-        (key, open) ->
-            rowsByMatch
-                .computeIfAbsent(key.getMatch(), match -> new ArrayList<>())
-                .add(new SeriesPage.Row(openSecond, key.getPlayer(), open.totals())));
-    writer.writeInt(openLatencies.size());
-    openLatencies.forEach(
-        (match, latencies) -> {
-          BinaryWriter section = new BinaryWriter(256);
-          latencies.writeTo(section);
-          section.writeList(rowsByMatch.getOrDefault(match, List.of()), SeriesPage.Row::writeTo);
-          writer.writeString(match);
-          writer.writeBytes(section.toByteArray());
-        });
   }
 
   /**
    * Visits the sections of {@code match}, or of all matches, and returns the next second to read.
    */
   private long scanSections(
-      long fromSecond, @Nullable String match, BooleanSupplier isFull, SectionVisitor visitor)
+      long fromSecond,
+      @Nullable String match,
+      BooleanSupplier isFull,
+      Consumer<SeriesSection> visitor)
       throws IOException {
     long finalEndSecond = openSecond; // Read first, so that the log holds every earlier second.
     long endSecond = log.getEndOffset();
@@ -255,27 +204,15 @@ public final class SeriesLog {
       for (SegmentRecord record : log.read(second, second + 1, 1)) {
         second = record.getEndOffset();
         readBytes += record.getBytes().length;
-        readSections(record.openPayload(), second - 1, match, visitor);
+        SeriesSection.readSections(record.openPayload(), second - 1, match, visitor);
       }
     }
     return second;
   }
 
-  private static void readSections(
-      BinaryReader reader, long second, @Nullable String requestedMatch, SectionVisitor visitor) {
-    for (int matchCount = reader.readInt(); matchCount > 0; matchCount--) {
-      String match = reader.readString();
-      byte[] section = reader.readBytes();
-      if (requestedMatch == null || requestedMatch.equals(match)) {
-        visitor.visitSection(second, match, new BinaryReader(section));
-      }
-    }
-  }
-
   private static void selectRows(
-      long second, BinaryReader section, SeriesQuery query, List<SeriesPage.Row> selected) {
-    var unused = LatencyBuckets.readFrom(section);
-    List<SeriesPage.Row> rows = section.readList(row -> SeriesPage.Row.readFrom(row, second));
+      SeriesSection section, SeriesQuery query, List<SeriesPage.Row> selected) {
+    List<SeriesPage.Row> rows = section.readRows();
     rows.removeIf(
         row ->
             row.totals().isEmpty()
@@ -285,7 +222,7 @@ public final class SeriesLog {
     } else if (!rows.isEmpty()) {
       SeriesTotals totals = new SeriesTotals();
       rows.forEach(row -> totals.addTotals(row.totals()));
-      selected.add(new SeriesPage.Row(second, null, totals));
+      selected.add(new SeriesPage.Row(section.second(), null, totals));
     }
   }
 }

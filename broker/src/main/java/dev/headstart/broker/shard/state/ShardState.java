@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.shard.ByteStringTable;
 import dev.headstart.broker.shard.CorrectionPage;
 import dev.headstart.broker.shard.CorrectionQuery;
 import dev.headstart.broker.shard.OffsetGap;
@@ -52,14 +53,14 @@ public final class ShardState {
   public ShardState(
       Path directory, long cacheBytes, FileRepairer repairer, Optional<StateSnapshot> snapshot) {
     logs = ShardLogs.createLogs(directory, cacheBytes);
-    series = new SeriesLog(logs.series());
+    series = new SeriesLog(logs.series(), keys.getDictionary());
     ingress = new IngressLog(logs.ingress());
     activity = new ProducerActivity(ingress);
     retention = new ShardRetention(logs, series, clocks);
     producers = new ProducerState(logs, repairer, clocks, retention);
     corrections = new CorrectionLog(logs.corrections(), parked);
     snapshot.ifPresent(restored -> restoreState(Checkpoint.decode(restored.checkpoint())));
-    scanner = new MessageScanner(logs.messages(), repairer, getScoredCount());
+    scanner = new MessageScanner(logs.messages(), repairer, keys.getDictionary(), getScoredCount());
     scoreApplier =
         new ScoreApplier(scanner, arrivalTimes, logs.scores(), keys, matchIndex, series, parked);
   }
@@ -75,7 +76,7 @@ public final class ShardState {
     clocks.advanceClocks(entry);
 
     long seriesRetentionMs = retention.getSeriesRetentionMs(entry.settings());
-    series.setRollPolicy(ShardRetention.createRollPolicy(entry.settings(), seriesRetentionMs));
+    series.beginEntry(entry, ShardRetention.createRollPolicy(entry.settings(), seriesRetentionMs));
     if (entry.version() >= 6) {
       ingress.openSecond(
           getTimeMs(),
@@ -118,15 +119,16 @@ public final class ShardState {
     producers.captureState(checkpoint);
     checkpoint.addSection(CheckpointSection.OFFSET_GAPS, timeline::writeTo);
     expiredTimes.captureState(checkpoint);
-    checkpoint.addRows(CheckpointSection.KEYS, keys.copyRows(), KeyTable.Row::writeTo);
-    checkpoint.addContent(CheckpointSection.SERIES, series.encode());
+    ByteStringTable capturedKeys = keys.getDictionary().getKeys().captureStrings();
+    keys.captureState(checkpoint, capturedKeys);
+    series.captureState(checkpoint, capturedKeys);
     arrivalTimes.captureState(checkpoint);
     ingress.captureState(checkpoint);
     activity.captureState(checkpoint);
     parked.captureState(checkpoint);
     corrections.captureState(checkpoint);
     logs.captureState(checkpoint);
-    checkpoint.addContent(CheckpointSection.MATCH_INDEX, matchIndex.encode());
+    checkpoint.addDeferredContent(CheckpointSection.MATCH_INDEX, matchIndex.captureRanges());
     List<StateSnapshot.FilePrefix> files = logs.listFilesForSnapshot();
     return () -> new StateSnapshot(checkpoint.encode(), files);
   }
@@ -138,9 +140,7 @@ public final class ShardState {
     checkpoint.readSection(
         CheckpointSection.OFFSET_GAPS, reader -> timeline = OffsetTimeline.readFrom(reader));
     expiredTimes.restoreState(checkpoint);
-    checkpoint.readSection(
-        CheckpointSection.KEYS,
-        reader -> reader.readList(KeyTable.Row::readFrom).forEach(keys::putRow));
+    keys.restoreState(checkpoint);
     series.restore(checkpoint.getContent(CheckpointSection.SERIES));
     arrivalTimes.restoreState(checkpoint);
     ingress.restoreState(checkpoint);

@@ -21,7 +21,7 @@ class MatchIndexTest {
       matchesByRun.add(match);
       index.addRun(match, offset, offset + RUN_LENGTH);
       index.expireRanges(offset / 2);
-      byte[] encoded = index.encode();
+      byte[] encoded = index.captureRanges().get();
       index = new MatchIndex();
       index.restore(encoded, offset + RUN_LENGTH);
 

@@ -1,0 +1,121 @@
+package dev.headstart.broker.shard.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.headstart.broker.shard.SeriesPage;
+import dev.headstart.broker.shard.SeriesTotals;
+import dev.headstart.core.codec.BinaryReader;
+import dev.headstart.core.codec.BinaryWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One match's part of a series record: its latencies in one second, and then its keys' totals.
+ *
+ * <p>Releases before 0.5 wrote a list of sections with fixed-width numbers, and their entries still
+ * do. The compact encoding starts with {@link #COMPACT_MARKER}, which no list does. Its row is the
+ * player as in a message, a byte of flags, a varint for each count that is not 0, and the sum.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Sections are never compared.
+record SeriesSection(long second, String match, boolean isCompact, byte[] content) {
+  private static final int COMPACT_MARKER = 0xFF;
+
+  // The lower bits of a row's flags tell which counts are not 0.
+  private static final int OMITS_COUNTS_OF_ONE = 1 << SeriesTotals.KIND_COUNT;
+  private static final int HAS_FLOAT_SUM = OMITS_COUNTS_OF_ONE << 1;
+
+  /** Visits the section of {@code requestedMatch}, or every section if that is null. */
+  static void readSections(
+      BinaryReader reader,
+      long second,
+      @Nullable String requestedMatch,
+      Consumer<SeriesSection> visitor) {
+    boolean isCompact = reader.peekByte() == COMPACT_MARKER;
+    reader.skipBytes(isCompact ? 1 : 0);
+    for (int count = readLength(reader, isCompact); count > 0; count--) {
+      String match = new String(reader.readRange(readLength(reader, isCompact)), UTF_8);
+      int contentBytes = readLength(reader, isCompact);
+      if (requestedMatch == null || requestedMatch.equals(match)) {
+        visitor.accept(new SeriesSection(second, match, isCompact, reader.readRange(contentBytes)));
+      } else {
+        reader.skipBytes(contentBytes);
+      }
+    }
+  }
+
+  LatencyBuckets readLatencies() {
+    return readLatencies(new BinaryReader(content));
+  }
+
+  /** Returns a row for each key. */
+  List<SeriesPage.Row> readRows() {
+    BinaryReader reader = new BinaryReader(content);
+    var unused = readLatencies(reader);
+    List<SeriesPage.Row> rows = new ArrayList<>();
+    for (int count = readLength(reader, isCompact); count > 0; count--) {
+      rows.add(isCompact ? readCompactRow(reader) : SeriesPage.Row.readFrom(reader, second));
+    }
+    return rows;
+  }
+
+  static void writeCompactHeader(int sectionCount, BinaryWriter writer) {
+    writer.writeByte(COMPACT_MARKER);
+    writer.writeVarint(sectionCount);
+  }
+
+  static void writeCompactSection(String match, byte[] content, BinaryWriter writer) {
+    for (byte[] bytes : List.of(match.getBytes(UTF_8), content)) {
+      writer.writeVarint(bytes.length);
+      writer.writeRange(bytes, 0, bytes.length);
+    }
+  }
+
+  /** The arguments are those of {@link SeriesTotals#fromCounts}. */
+  static void writeCompactTotals(int[] counts, int start, double scoreSum, BinaryWriter writer) {
+    int flags = (float) scoreSum == scoreSum ? HAS_FLOAT_SUM : 0;
+    int maxCount = 0;
+    for (int kind = 0; kind < SeriesTotals.KIND_COUNT; kind++) {
+      flags |= Math.min(1, counts[start + kind]) << kind;
+      maxCount = Math.max(maxCount, counts[start + kind]);
+    }
+    writer.writeByte(flags | (maxCount > 1 ? 0 : OMITS_COUNTS_OF_ONE));
+    for (int kind = 0; maxCount > 1 && kind < SeriesTotals.KIND_COUNT; kind++) {
+      if (counts[start + kind] > 0) {
+        writer.writeVarint(counts[start + kind]);
+      }
+    }
+    if ((flags & HAS_FLOAT_SUM) != 0) {
+      writer.writeInt(Float.floatToIntBits((float) scoreSum));
+    } else {
+      writer.writeDouble(scoreSum);
+    }
+  }
+
+  private SeriesPage.Row readCompactRow(BinaryReader reader) {
+    int lengthCode = reader.readVarint(Integer.MAX_VALUE);
+    String player = lengthCode == 0 ? null : new String(reader.readRange(lengthCode - 1), UTF_8);
+    int flags = reader.readByte();
+    int[] counts = new int[SeriesTotals.KIND_COUNT];
+    for (int kind = 0; kind < counts.length; kind++) {
+      if ((flags & 1 << kind) != 0) {
+        counts[kind] =
+            (flags & OMITS_COUNTS_OF_ONE) != 0 ? 1 : reader.readVarint(Integer.MAX_VALUE);
+      }
+    }
+    double scoreSum =
+        (flags & HAS_FLOAT_SUM) != 0 ? Float.intBitsToFloat(reader.readInt()) : reader.readDouble();
+    return new SeriesPage.Row(second, player, SeriesTotals.fromCounts(counts, 0, scoreSum));
+  }
+
+  private LatencyBuckets readLatencies(BinaryReader reader) {
+    return isCompact
+        ? LatencyBuckets.readCompact(second, reader)
+        : LatencyBuckets.readReleased(reader);
+  }
+
+  private static int readLength(BinaryReader reader, boolean isCompact) {
+    return isCompact ? reader.readVarint(Integer.MAX_VALUE) : reader.readInt();
+  }
+}
