@@ -1234,6 +1234,7 @@ components:
               term: {type: integer}
               leader_age_ms: {type: integer}
               incoming_id: {type: integer}
+              sealed: {type: boolean, description: Whether the group is a lane that takes no new messages.}
               replicas:
                 type: array
                 items:

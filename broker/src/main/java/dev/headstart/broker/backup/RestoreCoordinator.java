@@ -204,7 +204,7 @@ record RestoreCoordinator(
                 .orElseThrow(() -> ApiException.ofUnavailable("broker " + id + " is unreachable")));
       }
     }
-    return InitialPlacement.placeGroups(machineIds, next.shardCount()).stream()
+    return InitialPlacement.placeGroups(machineIds, next.shardCount(), 0).stream()
         .filter(placement -> placement.group().index() >= topology.getShardCount())
         .toList();
   }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** {@code GET /v1/timeline}: an id that changes whenever acknowledged messages may be gone. */
 public final class TimelineRoute {
@@ -40,9 +41,8 @@ public final class TimelineRoute {
   /** Clients store the result, so the function never changes. */
   static String computeId(Topology topology) {
     StringBuilder text = new StringBuilder(topology.clusterId());
-    topology.placements().stream()
-        .filter(placement -> placement.group().kind() == GroupId.Kind.SHARD)
-        .flatMap(placement -> placement.recoveries().stream())
+    Stream.of(GroupId.Kind.SHARD, GroupId.Kind.LANE)
+        .flatMap(topology::streamRecoveries)
         .forEach(recovery -> text.append(',').append(recovery.id()));
     topology.findRestoreLossId().ifPresent(id -> text.append(';').append(id));
     return UUID.nameUUIDFromBytes(text.toString().getBytes(UTF_8)).toString();

@@ -38,7 +38,8 @@ class RestoreCoordinatorTest {
       return new Topology(
           "target",
           List.of(),
-          InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), LOADING.shardCount()),
+          InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), LOADING.shardCount(), 0),
+          List.of(),
           List.of(),
           remainingReadCount-- > 0 ? LOADING : LOADING.enterPhase(Phase.SERVING),
           false);

@@ -78,7 +78,7 @@ class RuntimeDirectoryTest {
   void tornRowProvesNothing() throws IOException {
     Path file = findBrokerDirectory().resolve("promises");
     byte[] bytes = Files.readAllBytes(file);
-    bytes[bytes.length - 40] ^= 1;
+    bytes[2 * 64 + 24] ^= 1; // The rows of the claim and the control group precede it.
     Files.write(file, bytes);
     assertThat(inheritPromises(TOPOLOGY).completeGroups()).isEmpty();
   }
@@ -127,7 +127,7 @@ class RuntimeDirectoryTest {
     return new Topology(
         clusterId,
         List.of(),
-        InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), 1),
+        InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), 1, 0),
         List.of());
   }
 }

@@ -618,7 +618,8 @@ class ControlServiceTest {
                     1,
                     0,
                     null,
-                    ids.stream().map(id -> new ClusterLayout.ReplicaView(id, 0, null)).toList())));
+                    ids.stream().map(id -> new ClusterLayout.ReplicaView(id, 0, null)).toList(),
+                    false)));
     assertThat(control.getStatus().readiness().reasons())
         .filteredOn(reason -> reason.code() == Readiness.Code.SHARED_MACHINE)
         .singleElement()
@@ -638,7 +639,8 @@ class ControlServiceTest {
                     1,
                     0,
                     null,
-                    List.of(new ClusterLayout.ReplicaView(0, 0, "its disk has failed")))));
+                    List.of(new ClusterLayout.ReplicaView(0, 0, "its disk has failed")),
+                    false)));
     assertThat(control.getStatus().readiness().reasons())
         .contains(
             new Readiness.Reason(

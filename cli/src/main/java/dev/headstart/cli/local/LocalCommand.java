@@ -2,6 +2,7 @@ package dev.headstart.cli.local;
 
 import dev.headstart.cli.common.NodeLifecycle;
 import dev.headstart.cli.common.NodeOptions;
+import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import java.io.IOException;
@@ -14,9 +15,12 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "local",
-    description = "Runs three brokers and an agent on this machine, and restarts any that dies.")
+    description = "Runs brokers and an agent on this machine, and restarts any that dies.")
 public final class LocalCommand implements Callable<Integer> {
   private static final Duration RESTART_INTERVAL = Duration.ofSeconds(1);
+
+  /** The HTTP port of a further broker would be the internal port of the first. */
+  private static final int MAX_BROKER_COUNT = 20;
 
   @Mixin NodeOptions nodeOptions = new NodeOptions();
 
@@ -24,8 +28,15 @@ public final class LocalCommand implements Callable<Integer> {
       names = "--port",
       paramLabel = "PORT",
       description =
-          "The first of three HTTP ports (default: ${DEFAULT-VALUE}); all ports are below PORT + 100.")
+          "The first broker's HTTP port (default: ${DEFAULT-VALUE}); all ports are below PORT + 100.")
   int port = ClusterConfig.DEFAULT_PORT;
+
+  @Option(
+      names = "--brokers",
+      paramLabel = "COUNT",
+      description =
+          "3 to 20 brokers (default: ${DEFAULT-VALUE}). Add --set cluster.lanes=COUNT to give each a lane.")
+  int brokerCount = ClusterConfig.REPLICA_COUNT;
 
   @Option(
       names = "--profile",
@@ -39,10 +50,14 @@ public final class LocalCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (brokerCount < ClusterConfig.REPLICA_COUNT || brokerCount > MAX_BROKER_COUNT) {
+      throw new InvalidInputException(
+          "--brokers must be between 3 and " + MAX_BROKER_COUNT + ", found " + brokerCount);
+    }
     HeadstartConfig config =
         nodeOptions.loadConfig(profile.createConfig(Runtime.getRuntime().availableProcessors()));
     LocalCluster cluster =
-        new LocalCluster(LocalCluster.configureLoopback(config, port, ClusterConfig.REPLICA_COUNT));
+        new LocalCluster(LocalCluster.configureLoopback(config, port, brokerCount));
     NodeLifecycle.closeOnExit(cluster);
     ClusterLauncher.launchCluster(cluster);
     System.out.println("Press Ctrl-C to stop.");

@@ -44,11 +44,12 @@ public final class BrokersCommand {
     }
     for (GroupView group : layout.groups()) {
       System.out.printf(
-          "%-10s term %d, leader %s, replicas %s%n",
+          "%-10s term %d, leader %s, replicas %s%s%n",
           group.name(),
           group.term(),
           Objects.toString(group.leaderId(), "none"),
-          group.getReplicaIds());
+          group.getReplicaIds(),
+          group.sealed() ? ", sealed" : "");
       for (ReplicaView replica : group.replicas()) {
         if (replica.problem() != null) {
           System.out.printf("  broker %d: %s%n", replica.brokerId(), replica.problem());

@@ -37,6 +37,6 @@ class ShardMoveRequestTest {
 
   private ClusterLayout createLayout() {
     return new ClusterLayout(
-        List.of(), List.of(new GroupView("shard-0", 0, 1, 0, incomingId, List.of())));
+        List.of(), List.of(new GroupView("shard-0", 0, 1, 0, incomingId, List.of(), false)));
   }
 }

@@ -4,6 +4,7 @@ import static dev.headstart.core.config.ConfigChecks.require;
 
 import dev.headstart.core.InvalidInputException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -11,18 +12,33 @@ import java.util.stream.IntStream;
  *
  * @param brokers the brokers that form the cluster
  * @param shards the shard count, fixed when the cluster is created
+ * @param lanes the count of active lanes; see {@link #getLaneCount}
  * @param singleMachine lets replicas share a machine, which gives up the two-machine promise; only
  *     {@code headstart local} should set it
  * @param shadow whether the cluster only observes mirrored traffic, with a simulated fleet, and
  *     saves no message; fixed when the cluster is created
  */
 public record ClusterConfig(
-    List<BrokerAddress> brokers, int shards, boolean singleMachine, boolean shadow) {
+    List<BrokerAddress> brokers,
+    int shards,
+    Optional<Integer> lanes,
+    boolean singleMachine,
+    boolean shadow) {
   public static final int DEFAULT_PORT = 7400;
   public static final int REPLICA_COUNT = 3;
   private static final int MAX_SHARDS = 16;
+  private static final int MAX_LANES = 64;
+
+  /**
+   * From this many brokers, a cluster has one lane for each by default. Lanes let one key use all
+   * brokers, and on three they only cost CPU. Set it to 6 once an independent record check has
+   * passed with lanes. See journal/lanes.md.
+   */
+  private static final int MIN_BROKERS_FOR_LANES = Integer.MAX_VALUE;
+
   public static final ClusterConfig DEFAULTS =
-      new ClusterConfig(createLoopbackBrokers(DEFAULT_PORT, REPLICA_COUNT), 3, false, false);
+      new ClusterConfig(
+          createLoopbackBrokers(DEFAULT_PORT, REPLICA_COUNT), 3, Optional.empty(), false, false);
 
   public ClusterConfig {
     brokers = List.copyOf(brokers);
@@ -42,6 +58,16 @@ public record ClusterConfig(
         shards >= 1 && shards <= MAX_SHARDS,
         "shards",
         "must be between 1 and " + MAX_SHARDS + ", found " + shards);
+    int laneCount = lanes.orElse(0);
+    require(
+        laneCount >= 0 && laneCount <= MAX_LANES,
+        "lanes",
+        "must be between 0 and " + MAX_LANES + ", found " + laneCount);
+  }
+
+  /** Returns how many lanes must be active while the cluster has {@code brokerCount} brokers. */
+  public int getLaneCount(int brokerCount) {
+    return shadow ? 0 : lanes.orElse(brokerCount >= MIN_BROKERS_FOR_LANES ? brokerCount : 0);
   }
 
   private static boolean hasDistinctAddresses(List<BrokerAddress> brokers) {

@@ -59,8 +59,9 @@ public record ClusterLayout(List<BrokerView> brokers, List<GroupView> groups) {
   /**
    * One group.
    *
-   * @param name {@code control} or {@code shard-N}
+   * @param name {@code control}, {@code shard-N} or {@code lane-N}
    * @param incomingId the broker to which a replica is being copied
+   * @param sealed whether it is a lane that takes no new chunks
    */
   public record GroupView(
       String name,
@@ -68,7 +69,8 @@ public record ClusterLayout(List<BrokerView> brokers, List<GroupView> groups) {
       long term,
       long leaderAgeMs,
       @Nullable Integer incomingId,
-      List<ReplicaView> replicas) {
+      List<ReplicaView> replicas,
+      boolean sealed) {
     public List<Integer> getReplicaIds() {
       return replicas.stream().map(ReplicaView::brokerId).toList();
     }

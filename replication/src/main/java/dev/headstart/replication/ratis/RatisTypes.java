@@ -23,15 +23,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between Ratis's identifiers and messages and this project's. */
 final class RatisTypes {
+  private static final long FIRST_LANE_CODE = 1L << 32;
+
   private RatisTypes() {}
 
   static RaftGroupId toRaftGroupId(GroupId group) {
-    return RaftGroupId.valueOf(new UUID(1, group.equals(GroupId.CONTROL) ? 0 : group.index() + 1L));
+    return RaftGroupId.valueOf(
+        new UUID(
+            1,
+            switch (group.kind()) {
+              case CONTROL -> 0;
+              case SHARD -> group.index() + 1L;
+              case LANE -> FIRST_LANE_CODE + group.index();
+            }));
   }
 
   static GroupId toGroupId(RaftRpcRequestProto header) {
     long code =
         RaftGroupId.valueOf(header.getRaftGroupId().getId()).getUuid().getLeastSignificantBits();
+    if (code >= FIRST_LANE_CODE) {
+      return GroupId.ofLane(Math.toIntExact(code - FIRST_LANE_CODE));
+    }
     return code == 0 ? GroupId.CONTROL : GroupId.ofShard(Math.toIntExact(code - 1));
   }
 

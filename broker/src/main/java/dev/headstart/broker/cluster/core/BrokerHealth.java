@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param leadershipVeto why the broker must lead nothing; null if it may lead
  * @param slow whether it has recently resigned because it was slower than its followers
  * @param reachableCounts for each kind of group, how many of the nodes that its leader works with
- *     the broker reaches: workers for a shard, agents for the control group
+ *     the broker reaches: workers for a shard or lane, agents for the control group
  * @param highestEpoch the highest controller epoch that the broker or its agents have seen
  * @param silentPortIds the peers whose internal port does not answer the broker
  * @param lostDataDirectories the abandoned replicas that hold entries which their groups have lost
@@ -60,7 +60,8 @@ public record BrokerHealth(
     return 2L * ownCount < otherCount
         ? Optional.of(
             "it reaches %d of %d %s"
-                .formatted(ownCount, otherCount, kind == GroupId.Kind.SHARD ? "workers" : "agents"))
+                .formatted(
+                    ownCount, otherCount, kind == GroupId.Kind.CONTROL ? "agents" : "workers"))
         : findIneligibilityReason();
   }
 }

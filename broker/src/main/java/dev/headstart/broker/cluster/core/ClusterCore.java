@@ -6,11 +6,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.headstart.broker.cluster.disk.DiskRecord;
 import dev.headstart.broker.cluster.disk.DiskReport;
 import dev.headstart.broker.cluster.disk.PromiseTable;
+import dev.headstart.broker.cluster.topology.Lane;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.ReplicationConfig;
+import dev.headstart.core.membership.LaneStatus;
 import dev.headstart.core.net.Incarnation;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.GroupMembers;
@@ -203,6 +205,7 @@ public final class ClusterCore {
     current.brokers.forEach(broker -> refreshBroker(broker.id(), current.nowNs));
     current.findSample(selfId).ifPresent(own -> moves.advanceMoves(current, own));
     commands.advanceCommands(current);
+    planLanes(current.nowNs);
     recoverDoubtfulGroups();
     Optional<String> problem = current.findProblem();
     try {
@@ -215,6 +218,12 @@ public final class ClusterCore {
       problem.ifPresent(text -> LOG.warn("Broker {} is not ready: {}", selfId, text));
       warnAtNs = current.nowNs + WARNING_INTERVAL_NS;
     }
+  }
+
+  /** Takes a new view, because a command may just have changed the members. */
+  private void planLanes(long nowNs) {
+    LanePlanner.planChange(createView(nowNs), clusterConfig, config.rebalanceAfter())
+        .ifPresent(topology::mergeTopology);
   }
 
   private void refreshBroker(int brokerId, long nowNs) {
@@ -337,14 +346,19 @@ public final class ClusterCore {
       return;
     }
     for (Topology.Placement placement : saved.placements()) {
-      replicas
-          .computeIfAbsent(
-              placement.group(),
-              group ->
-                  new ReplicaLifecycle(
-                      selfId, group, config, disks, random, actions::add, current.nowNs))
-          .reconcileReplica(current, placement);
+      if (!requireNonNull(current.topology).isRetired(placement.group())) {
+        getLifecycle(placement.group(), current.nowNs).reconcileReplica(current, placement);
+      }
     }
+    for (Lane lane : saved.listLanes(LaneStatus.RETIRED)) {
+      getLifecycle(lane.getGroup(), current.nowNs).retireReplica(current.nowNs);
+    }
+  }
+
+  private ReplicaLifecycle getLifecycle(GroupId group, long nowNs) {
+    return replicas.computeIfAbsent(
+        group,
+        unused -> new ReplicaLifecycle(selfId, group, config, disks, random, actions::add, nowNs));
   }
 
   private PollResponse createResponse(

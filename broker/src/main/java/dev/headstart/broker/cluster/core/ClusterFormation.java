@@ -1,10 +1,14 @@
 package dev.headstart.broker.cluster.core;
 
 import dev.headstart.broker.cluster.topology.InitialPlacement;
+import dev.headstart.broker.cluster.topology.Lane;
+import dev.headstart.broker.cluster.topology.RestoreState;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.membership.LaneStatus;
+import dev.headstart.replication.GroupId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +42,9 @@ final class ClusterFormation {
       }
       machineIds.put(broker.id(), peer.response().sample().machineId());
     }
+    List<Topology.Placement> placements =
+        InitialPlacement.placeGroups(
+            machineIds, config.shards(), config.getLaneCount(machineIds.size()));
     Topology topology =
         new Topology(
             (config.shadow() ? TopologyTracker.SHADOW_ID_PREFIX : "")
@@ -45,8 +52,14 @@ final class ClusterFormation {
             config.brokers().stream()
                 .map(address -> new Topology.Member(address, Topology.MemberState.ACTIVE, 0))
                 .toList(),
-            InitialPlacement.placeGroups(machineIds, config.shards()),
-            List.of());
+            placements,
+            List.of(),
+            placements.stream()
+                .filter(placement -> placement.group().kind() == GroupId.Kind.LANE)
+                .map(lane -> new Lane(lane.group().index(), LaneStatus.ACTIVE, lane.replicaIds()))
+                .toList(),
+            RestoreState.NONE,
+            /* legacyMachineIds= */ false);
     LOG.info("Formed a new cluster of brokers {}", machineIds.keySet());
     return Optional.of(topology);
   }

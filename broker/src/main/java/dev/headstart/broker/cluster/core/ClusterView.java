@@ -8,6 +8,7 @@ import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.rpc.PeerMembership;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.membership.ClusterLayout;
+import dev.headstart.core.membership.LaneStatus;
 import dev.headstart.core.net.Incarnation;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.replica.ReplicaReport;
@@ -120,6 +121,13 @@ public final class ClusterView {
     return topology == null ? List.of() : topology.getPlacement(group).replicaIds();
   }
 
+  boolean isSealed(GroupId group) {
+    return findTopology()
+        .flatMap(known -> known.findLane(group))
+        .filter(lane -> lane.status() == LaneStatus.SEALED)
+        .isPresent();
+  }
+
   public boolean isReachable(int brokerId) {
     return findSample(brokerId).isPresent();
   }
@@ -210,12 +218,13 @@ public final class ClusterView {
         && peer.savedTopology().contains(expected);
   }
 
-  /** True if a group has no majority without a replica whose disk is nearly full. */
+  /** True if a group that takes data has no majority without a nearly full disk. */
   public boolean isDiskFull() {
     for (Topology.Placement placement :
         topology == null ? List.<Topology.Placement>of() : topology.placements()) {
       List<Integer> replicaIds = placement.replicaIds();
       if (countDisks(replicaIds, BrokerHealth.DiskState.FULL) > 0
+          && !isSealed(placement.group())
           && 2 * countDisks(replicaIds, BrokerHealth.DiskState.WRITABLE) <= replicaIds.size()) {
         return true;
       }

@@ -10,14 +10,14 @@ public final class DiskReserve {
   private DiskReserve() {}
 
   /**
-   * True for a shard on a broker below {@code storage.min_free_disk}, while all its other replicas
-   * are caught up and above it. The reserve remains for the control group, for votes, and for the
-   * case that one of them fails.
+   * True for a shard or lane on a broker below {@code storage.min_free_disk}, while all its other
+   * replicas are caught up and above it. The reserve remains for the control group, for votes, and
+   * for the case that one of them fails.
    */
   public static boolean appliesTo(ClusterView view, GroupId group) {
     List<Integer> peerIds =
         view.getReplicaIds(group).stream().filter(id -> id != view.getSelfId()).toList();
-    return group.kind() == GroupId.Kind.SHARD
+    return group.kind() != GroupId.Kind.CONTROL
         && hasDiskState(view, view.getSelfId(), DiskState.FULL)
         && peerIds.size() >= 2
         && peerIds.stream()

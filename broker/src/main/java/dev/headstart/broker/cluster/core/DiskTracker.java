@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,8 +215,8 @@ final class DiskTracker {
   }
 
   private static long findRecoveryTerm(Topology topology) {
-    return topology.placements().stream()
-        .flatMap(placement -> placement.recoveries().stream())
+    return Stream.of(GroupId.Kind.values())
+        .flatMap(topology::streamRecoveries)
         .mapToLong(Recovery::term)
         .max()
         .orElse(0);

@@ -100,7 +100,8 @@ final class LayoutBuilder {
             .orElse(null),
         placement.replicaIds().stream()
             .map(id -> describeReplica(placement, leaderId, id))
-            .toList());
+            .toList(),
+        view.isSealed(group));
   }
 
   private ReplicaView describeReplica(

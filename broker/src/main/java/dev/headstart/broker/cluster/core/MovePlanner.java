@@ -44,7 +44,7 @@ public final class MovePlanner {
           .sorted(
               Comparator.comparing(
                       (BrokerView host) -> host.draining() || !host.acceptsLeadership())
-                  .thenComparingLong(host -> countShardLeaders(host.id())))
+                  .thenComparingLong(host -> countLeaders(getKind(group), host.id())))
           .flatMap(
               to ->
                   findHandoverReason(group, selfId, to.id())
@@ -190,12 +190,11 @@ public final class MovePlanner {
   }
 
   private boolean canTakeOver(GroupView group, BrokerView host) {
-    return isCaughtUp(group, host)
-        && !getResponse(host).resignedKinds().contains(GroupId.parseName(group.name()).kind());
+    return isCaughtUp(group, host) && !getResponse(host).resignedKinds().contains(getKind(group));
   }
 
   private Optional<String> findHandoverReason(GroupView group, int brokerId, int otherId) {
-    GroupId.Kind kind = GroupId.parseName(group.name()).kind();
+    GroupId.Kind kind = getKind(group);
     return findHealth(brokerId)
         .flatMap(own -> findHealth(otherId).flatMap(other -> own.findHandoverReason(kind, other)));
   }
@@ -268,13 +267,21 @@ public final class MovePlanner {
   /** The control group stays where it is: it costs little, and a move would start a new epoch. */
   private Optional<Move> planLeaderBalance() {
     return getLedGroups()
-        .filter(group -> isShard(group) && isStable(group.leaderAgeMs()))
+        .filter(
+            group ->
+                getKind(group) != GroupId.Kind.CONTROL
+                    && !group.sealed()
+                    && isStable(group.leaderAgeMs()))
         .flatMap(
             group ->
                 getHosts(group)
                     .filter(host -> group.isLedBy(host.id()))
                     .flatMap(from -> planHandover(group, from, "leaders are unbalanced").stream()))
-        .filter(move -> countShardLeaders(move.fromId()) - countShardLeaders(move.toId()) > 1)
+        .filter(
+            move ->
+                countLeaders(move.group().kind(), move.fromId())
+                        - countLeaders(move.group().kind(), move.toId())
+                    > 1)
         .filter(move -> isStable(layout.findBroker(move.toId()).orElseThrow().stableMs()))
         .findFirst();
   }
@@ -294,7 +301,7 @@ public final class MovePlanner {
             host ->
                 isBestCandidate(group, host)
                     && findHandoverReason(group, host.id(), from.id()).isEmpty())
-        .min(Comparator.comparingLong(host -> countShardLeaders(host.id())))
+        .min(Comparator.comparingLong(host -> countLeaders(getKind(group), host.id())))
         .map(to -> createMove(group, Move.Kind.LEADERSHIP, from.id(), to.id(), reason));
   }
 
@@ -320,9 +327,12 @@ public final class MovePlanner {
     return layout.getGroupsOn(broker.id()).size();
   }
 
-  private long countShardLeaders(int brokerId) {
+  /** Lanes are spread by themselves, and the other groups by the shards' leaders. */
+  private long countLeaders(GroupId.Kind kind, int brokerId) {
+    GroupId.Kind countedKind = kind == GroupId.Kind.LANE ? kind : GroupId.Kind.SHARD;
     return layout.groups().stream()
-        .filter(group -> isShard(group) && group.isLedBy(brokerId))
+        .filter(
+            group -> group.isLedBy(brokerId) && getKind(group) == countedKind && !group.sealed())
         .count();
   }
 
@@ -336,7 +346,7 @@ public final class MovePlanner {
         .anyMatch(replica -> replica.brokerId() == broker.id() && replica.problem() == null);
   }
 
-  private static boolean isShard(GroupView group) {
-    return !group.name().equals(GroupId.CONTROL.toString());
+  private static GroupId.Kind getKind(GroupView group) {
+    return GroupId.parseName(group.name()).kind();
   }
 }

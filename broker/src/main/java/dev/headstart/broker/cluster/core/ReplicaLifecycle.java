@@ -195,6 +195,15 @@ final class ReplicaLifecycle {
     }
   }
 
+  /** Stops the replica of a retired lane, and then deletes it. */
+  void retireReplica(long nowNs) {
+    stopReplica(nowNs);
+    if (state == ReplicaState.STOPPED) {
+      enterState(ReplicaState.ABSENT, nowNs);
+      actions.accept(new ClusterAction.DeleteReplica(group));
+    }
+  }
+
   void completeStop(long nowNs) {
     enterState(ReplicaState.STOPPED, nowNs);
   }

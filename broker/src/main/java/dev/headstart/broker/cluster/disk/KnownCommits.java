@@ -30,9 +30,15 @@ public final class KnownCommits {
     }
   }
 
-  /** Forgets the shards that a restore has removed. */
+  /** Forgets the shards that a restore has removed, and the retired lanes. */
   public void retainGroups(Topology topology) {
-    entries.keySet().removeIf(group -> group.index() >= topology.getShardCount());
+    entries
+        .keySet()
+        .removeIf(
+            group ->
+                group.kind() == GroupId.Kind.LANE
+                    ? topology.isRetired(group)
+                    : group.index() >= topology.getShardCount());
   }
 
   public List<KnownCommit> listCommits() {

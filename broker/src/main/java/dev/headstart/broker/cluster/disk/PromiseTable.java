@@ -58,6 +58,7 @@ public final class PromiseTable {
   }
 
   private final ByteBuffer rows;
+  private final int firstLaneRow;
   private final List<GroupId> groups = new ArrayList<>(List.of(GroupId.CONTROL));
 
   /** {@code rows} has {@link #computeSize} bytes. */
@@ -66,10 +67,14 @@ public final class PromiseTable {
     for (int shard = 0; computeSize(shard) < rows.capacity(); shard++) {
       groups.add(GroupId.ofShard(shard));
     }
+    firstLaneRow = groups.size() + 1;
+    for (int lane = 0; lane < GroupId.LANE_ID_LIMIT; lane++) {
+      groups.add(GroupId.ofLane(lane));
+    }
   }
 
   public static int computeSize(int shardCount) {
-    return (shardCount + 2) * ROW_BYTES;
+    return (shardCount + 2 + GroupId.LANE_ID_LIMIT) * ROW_BYTES;
   }
 
   /**
@@ -106,6 +111,11 @@ public final class PromiseTable {
     List<KnownCommit> commits = new ArrayList<>();
     for (GroupId group : groups) {
       int row = getRow(group);
+      if (group.kind() == GroupId.Kind.LANE
+          && rows.getLong(row + TERM) == 0
+          && rows.getLong(row + COMPLETE) == 0) {
+        continue;
+      }
       if (record.equals(DiskRecord.NONE)) {
         writePosition(row + COMMIT, EntryPosition.NONE);
         writeChecksum(row);
@@ -152,8 +162,13 @@ public final class PromiseTable {
     return wasComplete ? Optional.of(readPromise(row)) : Optional.empty();
   }
 
-  private static int getRow(GroupId group) {
-    return (group.equals(GroupId.CONTROL) ? 1 : group.index() + 2) * ROW_BYTES;
+  private int getRow(GroupId group) {
+    return ROW_BYTES
+        * switch (group.kind()) {
+          case CONTROL -> 1;
+          case SHARD -> 2 + group.index();
+          case LANE -> firstLaneRow + group.index();
+        };
   }
 
   private void writeClaim(Incarnation claim) {

@@ -2,6 +2,8 @@ package dev.headstart.broker.cluster.topology;
 
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.LogState;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * A decision to continue a group without its lost replicas. It enters the topology only after a
@@ -35,6 +37,14 @@ public record Recovery(long id, long term, EntryPosition lastEntry, Origin origi
 
   public Recovery(long id, long term, EntryPosition lastEntry) {
     this(id, term, lastEntry, Origin.OPERATOR);
+  }
+
+  /** Returns the distinct {@code recoveries}, oldest first. */
+  static List<Recovery> sortRecoveries(List<Recovery> recoveries) {
+    return recoveries.stream()
+        .distinct()
+        .sorted(Comparator.comparingLong(Recovery::term).thenComparing(Recovery::toString))
+        .toList();
   }
 
   /** True if a shard's offsets jump at this recovery. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.membership.LaneStatus;
 import dev.headstart.core.net.Incarnation;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
@@ -25,7 +26,9 @@ import java.util.stream.Stream;
  * describes them: each group's own log decides who votes.
  *
  * @param clusterId random, chosen when the cluster formed
+ * @param placements the groups that have replicas: the control group, the shards, then the lanes
  * @param incarnations the latest claim to each broker id
+ * @param lanes every lane that the cluster has had
  * @param restore decides the shard count once a backup has been restored
  * @param legacyMachineIds whether a release up to 0.4 formed the cluster. Its brokers may be
  *     containers on one kernel, which must keep counting as separate machines.
@@ -35,6 +38,7 @@ public record Topology(
     List<Member> members,
     List<Placement> placements,
     List<Incarnation> incarnations,
+    List<Lane> lanes,
     RestoreState restore,
     boolean legacyMachineIds) {
   /** What an operator wants of a broker. */
@@ -55,11 +59,7 @@ public record Topology(
   public record Placement(
       GroupId group, List<Integer> replicaIds, EntryPosition version, List<Recovery> recoveries) {
     public Placement {
-      recoveries =
-          recoveries.stream()
-              .distinct()
-              .sorted(Comparator.comparingLong(Recovery::term).thenComparing(Recovery::toString))
-              .toList();
+      recoveries = Recovery.sortRecoveries(recoveries);
     }
 
     /** Returns a term that a majority of the group has reached. */
@@ -100,23 +100,36 @@ public record Topology(
     }
   }
 
-  /** Describes a cluster to which no backup has been restored. */
+  /** Describes a cluster without lanes, to which no backup has been restored. */
   public Topology(
       String clusterId,
       List<Member> members,
       List<Placement> placements,
       List<Incarnation> incarnations) {
-    this(clusterId, members, placements, incarnations, RestoreState.NONE, false);
+    this(clusterId, members, placements, incarnations, List.of(), RestoreState.NONE, false);
   }
 
   public Topology {
     restore = Objects.requireNonNullElse(restore, RestoreState.NONE); // Up to format version 3.
+    lanes =
+        Objects.requireNonNullElse(lanes, List.<Lane>of()).stream()
+            .sorted(Comparator.comparingInt(Lane::id))
+            .toList();
+    List<GroupId> retiredGroups =
+        lanes.stream()
+            .filter(lane -> lane.status() == LaneStatus.RETIRED)
+            .map(Lane::getGroup)
+            .toList();
     int shardLimit = restore.shardCount() == 0 ? Integer.MAX_VALUE : restore.shardCount();
     members =
         members.stream().sorted(Comparator.comparingInt(member -> member.address().id())).toList();
     placements =
         placements.stream()
-            .filter(placement -> placement.group().index() < shardLimit)
+            .filter(
+                placement ->
+                    placement.group().kind() == GroupId.Kind.LANE
+                        ? !retiredGroups.contains(placement.group())
+                        : placement.group().index() < shardLimit)
             .sorted(
                 Comparator.comparing((Placement placement) -> placement.group().kind())
                     .thenComparingInt(placement -> placement.group().index()))
@@ -132,8 +145,7 @@ public record Topology(
           "the data directories belong to different clusters, %s and %s"
               .formatted(clusterId, other.clusterId));
     }
-    for (Placement own :
-        placements.subList(0, Math.min(placements.size(), other.placements.size()))) {
+    for (Placement own : placements) {
       Placement foreign = other.getPlacement(own.group());
       if (own.hasForkedFrom(foreign) || foreign.hasForkedFrom(own)) {
         throw new InvalidInputException(
@@ -161,13 +173,28 @@ public record Topology(
             other.incarnations,
             Incarnation::brokerId,
             BinaryOperator.maxBy(Incarnation.ORDER)),
+        mergeByKey(lanes, other.lanes, Lane::id, Lane::merge),
         BinaryOperator.maxBy(RestoreState.ORDER).apply(restore, other.restore),
         legacyMachineIds || other.legacyMachineIds);
   }
 
   /** {@code addedShards} place the shards that {@code next} has beyond the current ones. */
   public Topology withRestore(RestoreState next, List<Placement> addedShards) {
-    return merge(new Topology(clusterId, List.of(), addedShards, List.of(), next, false));
+    return merge(
+        new Topology(clusterId, List.of(), addedShards, List.of(), List.of(), next, false));
+  }
+
+  /** Merges {@code lane}. One that has not had replicas before gets its first ones. */
+  public Topology withLane(Lane lane) {
+    List<Placement> added =
+        lane.status().hasReplicas()
+            ? List.of(
+                new Placement(
+                    lane.getGroup(), lane.firstReplicaIds(), EntryPosition.NONE, List.of()))
+            : List.of();
+    return merge(
+        new Topology(
+            clusterId, List.of(), added, List.of(), List.of(lane), RestoreState.NONE, false));
   }
 
   public Topology withMember(BrokerAddress address, MemberState state) {
@@ -190,16 +217,51 @@ public record Topology(
 
   public Topology withRecovery(GroupId group, Recovery recovery) {
     Placement placement = getPlacement(group);
-    return withPlacement(
-        new Placement(group, placement.replicaIds(), placement.version(), List.of(recovery)));
+    Topology changed =
+        withPlacement(
+            new Placement(group, placement.replicaIds(), placement.version(), List.of(recovery)));
+    return findLane(group)
+        .map(lane -> new Lane(lane.id(), lane.status(), lane.firstReplicaIds(), List.of(recovery)))
+        .map(changed::withLane)
+        .orElse(changed);
+  }
+
+  /** Returns nothing for a group of another kind. */
+  public Optional<Lane> findLane(GroupId group) {
+    return group.kind() == GroupId.Kind.LANE
+        ? lanes.stream().filter(lane -> lane.id() == group.index()).findAny()
+        : Optional.empty();
+  }
+
+  public List<Lane> listLanes(LaneStatus status) {
+    return lanes.stream().filter(lane -> lane.status() == status).toList();
+  }
+
+  public boolean isRetired(GroupId group) {
+    return findLane(group).filter(lane -> lane.status() == LaneStatus.RETIRED).isPresent();
+  }
+
+  /** Returns the recoveries of every group of {@code kind}, including the retired lanes. */
+  public Stream<Recovery> streamRecoveries(GroupId.Kind kind) {
+    return kind == GroupId.Kind.LANE
+        ? lanes.stream().flatMap(lane -> lane.recoveries().stream())
+        : placements.stream()
+            .filter(placement -> placement.group().kind() == kind)
+            .flatMap(placement -> placement.recoveries().stream());
   }
 
   public Optional<Member> findMember(int brokerId) {
     return members.stream().filter(member -> member.address().id() == brokerId).findFirst();
   }
 
+  /** A lane that is retired, or that this copy does not know yet, has no replicas. */
   public Placement getPlacement(GroupId group) {
-    return placements.get(group.equals(GroupId.CONTROL) ? 0 : group.index() + 1);
+    for (Placement placement : placements) {
+      if (placement.group().equals(group)) {
+        return placement;
+      }
+    }
+    return new Placement(group, List.of(), EntryPosition.NONE, List.of());
   }
 
   /** Returns the latest claim to {@code brokerId}. */
@@ -229,7 +291,10 @@ public record Topology(
   }
 
   public int getShardCount() {
-    return placements.size() - 1;
+    return (int)
+        placements.stream()
+            .filter(placement -> placement.group().kind() == GroupId.Kind.SHARD)
+            .count();
   }
 
   private boolean holdsReplica(int brokerId) {

@@ -10,6 +10,7 @@ import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.core.net.Incarnation;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ class ClusterCoreTest {
       topology.members().stream().map(Topology.Member::address).toList();
   private final ClusterCore core =
       new ClusterCore(
-          new ClusterConfig(addresses, 1, false, false),
+          new ClusterConfig(addresses, 1, Optional.empty(), false, false),
           ReplicationConfig.DEFAULTS,
           addresses.get(0),
           topology,

@@ -58,7 +58,7 @@ final class ViewBuilder {
         new Topology(
             "cluster",
             List.of(),
-            InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), shardCount),
+            InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), shardCount, 0),
             List.of());
     for (int id = 0; id < brokerCount; id++) {
       brokers.add(new Broker());

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -515,7 +516,8 @@ final class CoreSimulation {
   }
 
   private void startBroker(int id, int host, Storage storage) {
-    ClusterConfig config = new ClusterConfig(List.copyOf(addresses), 1, false, false);
+    ClusterConfig config =
+        new ClusterConfig(List.copyOf(addresses), 1, Optional.empty(), false, false);
     brokers[id] = new SimulatedBroker(this, config, addresses.get(id), host, storage);
     if (id != downId) {
       network.processes.add(brokers[id]);

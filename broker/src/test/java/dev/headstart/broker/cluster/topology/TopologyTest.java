@@ -47,7 +47,7 @@ class TopologyTest {
             .boxed()
             .collect(Collectors.toMap(id -> id, id -> "machine-" + id % machineCount));
 
-    assertThat(InitialPlacement.placeGroups(machineIds, shardCount))
+    assertThat(InitialPlacement.placeGroups(machineIds, shardCount, 0))
         .hasSize(shardCount + 1)
         .allSatisfy(
             placement ->
@@ -57,7 +57,7 @@ class TopologyTest {
 
   @Test
   void refusesToFormOnTwoMachines() {
-    assertThatThrownBy(() -> InitialPlacement.placeGroups(Map.of(0, "a", 1, "a", 2, "b"), 3))
+    assertThatThrownBy(() -> InitialPlacement.placeGroups(Map.of(0, "a", 1, "a", 2, "b"), 3, 0))
         .hasMessageContaining("at least 3 machines");
   }
 
@@ -127,6 +127,7 @@ class TopologyTest {
                             new EntryPosition(1, 5),
                             Recovery.Origin.EARLIER_RELEASE)))),
             List.of(new Incarnation(0, 4, -5)),
+            List.of(),
             RestoreState.NONE,
             true);
 
@@ -139,7 +140,7 @@ class TopologyTest {
     return new Topology(
         "cluster",
         List.of(),
-        InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), 1),
+        InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), 1, 0),
         List.of());
   }
 

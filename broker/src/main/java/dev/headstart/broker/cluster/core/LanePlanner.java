@@ -1,0 +1,95 @@
+package dev.headstart.broker.cluster.core;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.headstart.broker.cluster.topology.InitialPlacement;
+import dev.headstart.broker.cluster.topology.Lane;
+import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.membership.LaneStatus;
+import dev.headstart.replication.GroupId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds and seals lanes until as many are active as {@code cluster.lanes} asks for. Pure.
+ *
+ * <p>Two brokers can propose one id with different voters, and two groups with one id would store
+ * different chunks at the same positions. A merge keeps the greater proposal, and a broker
+ * activates its own copy only once every member has saved it. A member's answer carries any greater
+ * proposal or earlier activation, so only one proposal is ever activated.
+ */
+final class LanePlanner {
+  private static final Logger LOG = LoggerFactory.getLogger(LanePlanner.class);
+
+  private LanePlanner() {}
+
+  /** Returns the topology after the next step, if this broker must take one. */
+  static Optional<Topology> planChange(
+      ClusterView view, ClusterConfig config, Duration minStableTime) {
+    Topology topology = view.topology;
+    if (topology == null || !topology.restore().isServing()) {
+      return Optional.empty();
+    }
+    List<Topology.Member> members = topology.getCurrentMembers();
+    List<Integer> memberIds = members.stream().map(member -> member.address().id()).toList();
+    List<Lane> active = topology.listLanes(LaneStatus.ACTIVE);
+    int targetCount = config.getLaneCount(members.size());
+    if (active.size() == targetCount
+        || memberIds.get(0) != view.getSelfId()
+        || !members.stream().allMatch(member -> isSettled(view, member, minStableTime))) {
+      return Optional.empty();
+    }
+    if (active.size() > targetCount) {
+      Lane last = active.get(active.size() - 1);
+      LOG.info("Sealing {}: the cluster needs {} lanes", last.getGroup(), targetCount);
+      return Optional.of(topology.withLane(last.withStatus(LaneStatus.SEALED)));
+    }
+    // A proposal that names a removed broker stays unused.
+    Optional<Lane> proposal =
+        topology.listLanes(LaneStatus.PROPOSED).stream()
+            .filter(lane -> memberIds.containsAll(lane.firstReplicaIds()))
+            .findFirst();
+    if (proposal.isEmpty()) {
+      return proposeLane(view, topology, memberIds).map(topology::withLane);
+    }
+    Lane lane = proposal.get();
+    Topology expected =
+        new Topology(topology.clusterId(), List.of(), List.of(), List.of()).withLane(lane);
+    if (!memberIds.stream().allMatch(id -> view.hasSaved(id, expected, view.startedAtNs))) {
+      return Optional.empty();
+    }
+    LOG.info("Adding {} on brokers {}", lane.getGroup(), lane.firstReplicaIds());
+    return Optional.of(topology.withLane(lane.withStatus(LaneStatus.ACTIVE)));
+  }
+
+  /** A replacement first adds a broker and then drains one, which must not change the lanes. */
+  private static boolean isSettled(
+      ClusterView view, Topology.Member member, Duration minStableTime) {
+    int brokerId = member.address().id();
+    return member.state() == Topology.MemberState.ACTIVE
+        && view.findSample(brokerId).filter(sample -> !sample.health().burstExpected()).isPresent()
+        && view.nowNs - requireNonNull(view.peers.get(brokerId)).reachableSinceNs()
+            >= minStableTime.toNanos();
+  }
+
+  private static Optional<Lane> proposeLane(
+      ClusterView view, Topology topology, List<Integer> memberIds) {
+    Map<Integer, String> machineIds = new TreeMap<>();
+    for (int brokerId : memberIds) {
+      view.findSample(brokerId)
+          .filter(sample -> sample.health().disk() == BrokerHealth.DiskState.WRITABLE)
+          .ifPresent(sample -> machineIds.put(brokerId, sample.machineId()));
+    }
+    List<Integer> replicaIds = InitialPlacement.chooseReplicas(machineIds, topology.placements());
+    int id = topology.lanes().stream().mapToInt(Lane::id).max().orElse(-1) + 1;
+    return replicaIds.size() == ClusterConfig.REPLICA_COUNT && id < GroupId.LANE_ID_LIMIT
+        ? Optional.of(new Lane(id, LaneStatus.PROPOSED, replicaIds))
+        : Optional.empty();
+  }
+}
