@@ -24,7 +24,12 @@ import java.util.concurrent.TimeUnit;
  * delay the heartbeats of the internal transport.
  */
 public final class HttpServer implements AutoCloseable {
-  private static final int MAX_THREAD_COUNT = 4;
+  /** Parsing is most of a busy broker's work. Above 8 cores, half are left to everything else. */
+  private static final int THREAD_COUNT =
+      computeThreadCount(Runtime.getRuntime().availableProcessors());
+
+  /** Each arena may hold a partly used chunk. */
+  private static final int ARENA_COUNT = 4;
 
   /**
    * A stream can hand over only this much per turn of the event loop, which bounds its rate when
@@ -40,8 +45,8 @@ public final class HttpServer implements AutoCloseable {
   private static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(
           /* preferDirect= */ true,
-          /* nHeapArena= */ MAX_THREAD_COUNT,
-          /* nDirectArena= */ MAX_THREAD_COUNT,
+          /* nHeapArena= */ ARENA_COUNT,
+          /* nDirectArena= */ ARENA_COUNT,
           /* pageSize= */ 8192,
           /* maxOrder= */ 8,
           /* smallCacheSize= */ 0,
@@ -65,9 +70,7 @@ public final class HttpServer implements AutoCloseable {
     ConnectionInitializer initializer = new ConnectionInitializer(config, router, pauses, meters);
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
-            Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
-            new DefaultThreadFactory("http", true),
-            NioIoHandler.newFactory());
+            THREAD_COUNT, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
     pauses.startTicking(eventLoops);
     String host = config.node().bindHost();
     ChannelFuture bound =
@@ -89,6 +92,10 @@ public final class HttpServer implements AutoCloseable {
     }
     return new HttpServer(
         eventLoops, initializer, ((InetSocketAddress) bound.channel().localAddress()).getPort());
+  }
+
+  private static int computeThreadCount(int coreCount) {
+    return Math.max(Math.min(4, coreCount), coreCount / 2);
   }
 
   public int getPort() {

@@ -7,13 +7,24 @@ import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardService;
+import dev.headstart.broker.shard.SmallBlock;
 import dev.headstart.core.message.KeyRules;
+import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.ShardHash;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Registers a batch on its producer's home shard, and then appends its blocks. Thread-safe. */
 final class BatchAppender {
+  /** A first attempt is younger, and clients retry later. */
+  private static final long MAX_COMBINED_AGE_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final MessageBlockWriter NO_MESSAGES = new MessageBlockWriter(0);
+
   private final ShardService shards;
   private final IngressGate gate;
   private final PacedAppender pacedAppender;
@@ -43,21 +54,77 @@ final class BatchAppender {
             .orElseGet(() -> shards.register(attempt)),
         attempt,
         batch,
-        blocks.stream().filter(block -> block.shard() != homeShard).toList(),
+        receipt ->
+            appendBlocks(
+                attempt,
+                receipt,
+                blocks.stream().filter(block -> block.shard() != homeShard).toList(),
+                false),
+        /* isLarge= */ false);
+  }
+
+  /**
+   * Returns the blocks for {@link #saveCombined}, or none if the batch must go alone. A retry must,
+   * because it may be saved or counted as refused, and its command would then apply no batch.
+   */
+  static List<SmallBlock> listCombinableBlocks(
+      BatchAttempt attempt, ParsedBatch batch, long arrivalNs, long attemptNs) {
+    return attempt.summary().refusedMs() != 0 || attemptNs - arrivalNs > MAX_COMBINED_AGE_NS
+        ? List.of()
+        : batch.listSmallBlocks(arrivalNs, attemptNs);
+  }
+
+  /** Like {@link #saveWithHomeBlock}, in commands that other small batches share. */
+  CompletableFuture<Receipt> saveCombined(
+      BatchAttempt attempt, ParsedBatch batch, List<SmallBlock> blocks) {
+    int homeShard = ShardHash.getHomeShard(attempt.id().producer(), shards.getShardCount());
+    SmallBlock homeBlock =
+        new SmallBlock(
+            homeShard, NO_MESSAGES, blocks.get(0).arrivalNs(), blocks.get(0).attemptNs());
+    List<SmallBlock> otherBlocks = new ArrayList<>();
+    for (SmallBlock block : blocks) {
+      if (block.shard() == homeShard) {
+        homeBlock = block;
+      } else {
+        otherBlocks.add(block);
+      }
+    }
+    return appendAfter(
+        shards.registerCombined(attempt, homeBlock),
+        attempt,
+        batch,
+        receipt -> {
+          CompletableFuture<?>[] appends = new CompletableFuture<?>[otherBlocks.size()];
+          Arrays.setAll(
+              appends,
+              index ->
+                  receipt.refusedMs() == 0
+                      ? shards.appendCombined(attempt.id(), receipt, otherBlocks.get(index))
+                      : shards.append(
+                          attempt.id(), receipt, otherBlocks.get(index).compressBlock()));
+          return CompletableFuture.allOf(appends);
+        },
         /* isLarge= */ false);
   }
 
   CompletableFuture<Receipt> registerAndAppend(
       BatchAttempt attempt, ParsedBatch batch, List<ShardBlock> blocks, boolean isLarge) {
-    return appendAfter(shards.register(attempt), attempt, batch, blocks, isLarge);
+    return appendAfter(
+        shards.register(attempt),
+        attempt,
+        batch,
+        receipt -> appendBlocks(attempt, receipt, blocks, isLarge),
+        isLarge);
   }
 
-  /** Appends {@code blocks}, or the whole batch if it was registered with other key rules. */
+  /**
+   * Calls {@code appender}, or appends the whole batch if it was registered with other key rules.
+   */
   private CompletableFuture<Receipt> appendAfter(
       CompletableFuture<Registration> registration,
       BatchAttempt attempt,
       ParsedBatch batch,
-      List<ShardBlock> blocks,
+      Function<Receipt, CompletableFuture<Void>> appender,
       boolean isLarge) {
     CompletableFuture<Void> save =
         registration.thenCompose(
@@ -68,7 +135,7 @@ final class BatchAppender {
                 gate.recordReadmission(batch.getMessageCountsByMatch());
               }
               return receipt.keyRules() == attempt.keyRules()
-                  ? appendBlocks(attempt, receipt, blocks, isLarge)
+                  ? appender.apply(receipt)
                   : CompletableFuture.supplyAsync(() -> splitAgain(batch, receipt.keyRules()))
                       .thenCompose(
                           split -> appendBlocks(attempt, receipt, split.compressBlocks(), isLarge));

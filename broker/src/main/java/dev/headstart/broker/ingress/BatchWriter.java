@@ -6,6 +6,7 @@ import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardService;
+import dev.headstart.broker.shard.SmallBlock;
 import dev.headstart.broker.shard.state.ProducerActivity;
 import dev.headstart.core.control.Refusal;
 import java.util.List;
@@ -147,7 +148,18 @@ final class BatchWriter {
 
   private CompletableFuture<Receipt> saveAdmittedBatch(
       BatchAttempt attempt, ParsedBatch batch, boolean isLarge) {
-    List<ShardBlock> blocks = compressBlocks(attempt, batch);
+    long nowNs = System.nanoTime();
+    List<SmallBlock> smallBlocks =
+        isLarge
+            ? List.of()
+            : BatchAppender.listCombinableBlocks(
+                attempt, batch, findArrivalNs(attempt, nowNs), nowNs);
+    List<ShardBlock> blocks =
+        smallBlocks.isEmpty()
+            ? compressBlocks(attempt, batch)
+            : smallBlocks.stream()
+                .map(block -> ShardBlock.listKeysOnly(block.shard(), block.messages()))
+                .toList();
     return shards
         .checkLimits(new KeySource(attempt.id().producer(), batch.getClient()), blocks)
         .thenCompose(
@@ -159,6 +171,8 @@ final class BatchWriter {
             unused ->
                 isLarge
                     ? appender.registerAndAppend(attempt, batch, blocks, true)
-                    : appender.saveWithHomeBlock(attempt, batch, blocks));
+                    : smallBlocks.isEmpty()
+                        ? appender.saveWithHomeBlock(attempt, batch, blocks)
+                        : appender.saveCombined(attempt, batch, smallBlocks));
   }
 }

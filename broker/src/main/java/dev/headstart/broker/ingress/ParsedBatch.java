@@ -3,6 +3,7 @@ package dev.headstart.broker.ingress;
 import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.ShardBlock;
+import dev.headstart.broker.shard.SmallBlock;
 import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.message.KeyRules;
 import dev.headstart.core.message.MessageBlockWriter;
@@ -171,6 +172,21 @@ public final class ParsedBatch implements OfferedBatch {
    */
   public List<ShardBlock> compressBlocks() {
     return split.groups().stream().map(ShardMessages::compressBlock).toList();
+  }
+
+  /** Returns the uncompressed block of each shard with messages, or none if they are not small. */
+  List<SmallBlock> listSmallBlocks(long arrivalNs, long attemptNs) {
+    int byteCount = 0;
+    for (ShardMessages group : split.groups()) {
+      byteCount += group.getByteCount();
+    }
+    List<SmallBlock> blocks = new ArrayList<>();
+    if (byteCount <= SmallBlock.MAX_BATCH_BYTES) {
+      for (ShardMessages group : split.groups()) {
+        blocks.add(new SmallBlock(group.shard(), group.messages(), arrivalNs, attemptNs));
+      }
+    }
+    return blocks;
   }
 
   /** Returns the ascending numbers of the lines that have one of {@code keys}. */

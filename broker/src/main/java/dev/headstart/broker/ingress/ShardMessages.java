@@ -10,16 +10,27 @@ sealed interface ShardMessages {
 
   int messageCount();
 
+  /** Returns the uncompressed size. */
+  int getByteCount();
+
   /** Returns the uncompressed messages. Do not modify them. */
   List<byte[]> blocks();
 
   ShardBlock compressBlock();
+
+  /** Returns the uncompressed messages as one block. Do not modify it. */
+  MessageBlockWriter messages();
 
   /** Messages that the broker has encoded. */
   record Uncompressed(int shard, MessageBlockWriter messages) implements ShardMessages {
     @Override
     public int messageCount() {
       return messages.getCount();
+    }
+
+    @Override
+    public int getByteCount() {
+      return messages.getSize();
     }
 
     @Override
@@ -36,6 +47,21 @@ sealed interface ShardMessages {
   /** Messages that the client has compressed, with one of {@code frames} for each block. */
   record Compressed(int shard, int messageCount, List<byte[]> blocks, List<byte[]> frames)
       implements ShardMessages {
+    @Override
+    public MessageBlockWriter messages() {
+      MessageBlockWriter messages = new MessageBlockWriter(blocks.get(0).length + 64);
+      for (int index = 0; index < blocks.size(); index++) {
+        byte[] block = blocks.get(index);
+        messages.appendEncoded(block, 0, block.length, index == 0 ? messageCount : 0);
+      }
+      return messages;
+    }
+
+    @Override
+    public int getByteCount() {
+      return blocks.stream().mapToInt(block -> block.length).sum();
+    }
+
     @Override
     public ShardBlock compressBlock() {
       return ShardBlock.wrapFrames(shard, blocks, frames);

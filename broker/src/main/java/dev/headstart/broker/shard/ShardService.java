@@ -79,6 +79,22 @@ public interface ShardService {
   CompletableFuture<Void> append(BatchId batch, Receipt receipt, ShardBlock block);
 
   /**
+   * Like {@link #registerAndAppend}, or {@link #register} if {@code homeBlock} is empty. It may
+   * wait a few milliseconds, to share a command with other batches.
+   */
+  default CompletableFuture<Registration> registerCombined(
+      BatchAttempt attempt, SmallBlock homeBlock) {
+    return homeBlock.messages().getCount() == 0
+        ? register(attempt)
+        : registerAndAppend(attempt, homeBlock.compressBlock());
+  }
+
+  /** Like {@link #append}, and may share a command as {@link #registerCombined} does. */
+  default CompletableFuture<Void> appendCombined(BatchId batch, Receipt receipt, SmallBlock block) {
+    return append(batch, receipt, block.compressBlock());
+  }
+
+  /**
    * Like {@link #append}, for the messages from {@code firstIndex} up to {@code endIndex}. They are
    * saved only if exactly {@code firstIndex} messages were saved before.
    */

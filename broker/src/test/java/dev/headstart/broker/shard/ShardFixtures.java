@@ -24,12 +24,16 @@ public final class ShardFixtures {
       long offset, Message message, Float score, long keySequence, Double keyScore) {}
 
   public static ShardBlock encodeBlock(int shard, List<Message> messages) {
+    return ShardBlock.encode(shard, writeMessages(messages));
+  }
+
+  public static MessageBlockWriter writeMessages(List<Message> messages) {
     MessageBlockWriter writer = new MessageBlockWriter();
     for (Message message : messages) {
       writer.append(
           message.match(), message.player(), null, message.text(), MessageBlockWriter.NO_TIME);
     }
-    return ShardBlock.encode(shard, writer);
+    return writer;
   }
 
   /**

@@ -31,6 +31,7 @@ import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.broker.shard.SmallBlock;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.TimeLookup;
 import dev.headstart.broker.shard.replica.LocalReplicas;
@@ -73,6 +74,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private final ShardClient leaders;
   private final ShardReports reports;
   private final ReadRouter reads;
+  private final BlockCombiners combiners;
 
   private ShardRouter(
       BrokerContext context, Replication replication, ShardReports reports, Dispatcher dispatcher) {
@@ -99,6 +101,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
                 clock,
                 reports));
     leaders = resources.add(new ShardClient(context, replication));
+    combiners = resources.add(new BlockCombiners(shardCount, this::callAppend));
     series = new SeriesRouter(leaders, clock, shardCount);
     this.reports = reports;
     reads = new ReadRouter(replicas, leaders, reports);
@@ -284,6 +287,28 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   public CompletableFuture<Void> append(BatchId batch, Receipt receipt, ShardBlock block) {
     return submitAppend(batch, block, new ShardCommand.Append(batch, block.chunks(), receipt))
         .thenCompose(result -> appendRemainder(batch, receipt, block, result.savedCount()));
+  }
+
+  @Override
+  public CompletableFuture<Registration> registerCombined(BatchAttempt attempt, SmallBlock block) {
+    return combiners.addBlock(
+        attempt.id(),
+        attempt,
+        Receipt.NONE,
+        block,
+        result -> result,
+        () -> ShardService.super.registerCombined(attempt, block));
+  }
+
+  @Override
+  public CompletableFuture<Void> appendCombined(BatchId batch, Receipt receipt, SmallBlock block) {
+    return combiners.addBlock(
+        batch,
+        null,
+        receipt,
+        block,
+        result -> null,
+        () -> ShardService.super.appendCombined(batch, receipt, block));
   }
 
   @Override

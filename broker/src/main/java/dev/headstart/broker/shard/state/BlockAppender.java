@@ -1,6 +1,7 @@
 package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.core.codec.BinaryReader;
@@ -94,6 +95,23 @@ final class BlockAppender {
       sink.appendChunk(chunk);
     }
     return result;
+  }
+
+  /**
+   * Returns {@code NEW} or {@code RETRY} if appending the whole block would certainly give that,
+   * and otherwise {@code INCOMPLETE}. It changes nothing.
+   */
+  Registration.Outcome predictAppend(BatchId batch, Receipt receipt) throws IOException {
+    ProducerTable.Row latest = completeBatches.readLatestRow(batch.producer()).orElse(null);
+    if (rowsByProducer.containsKey(batch.producer())
+        || (latest != null && latest.conflictsWith(batch))) {
+      return Registration.Outcome.INCOMPLETE;
+    } else if (latest != null && latest.batch().equals(batch)) {
+      return Registration.Outcome.RETRY;
+    }
+    return receipt.timeMs() > completeBatches.getEvictedThroughMs()
+        ? Registration.Outcome.NEW
+        : Registration.Outcome.INCOMPLETE;
   }
 
   void putRow(Row row) {

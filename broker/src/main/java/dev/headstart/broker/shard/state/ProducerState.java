@@ -165,6 +165,11 @@ public final class ProducerState {
         entry);
   }
 
+  /** See {@link BlockAppender#predictAppend}. */
+  Registration.Outcome predictAppend(ShardCommand.Append append) throws IOException {
+    return appender.predictAppend(append.batch(), append.receipt());
+  }
+
   Registration appendPart(ShardCommand.AppendPart part, LogEntry entry) throws IOException {
     LogEntry.Settings settings = entry.settings();
     SegmentLog.RollPolicy policy =

@@ -54,6 +54,8 @@ public sealed interface ShardCommand {
               BatchCodec.readBatch(reader),
               Append.readChunks(reader),
               type == AppendPart.TYPE ? BatchCodec.readReceipt(reader) : Receipt.NONE);
+      case CombinedAppend.TYPE ->
+          new CombinedAppend(reader.readList(CombinedMember::readFrom), Append.readChunks(reader));
       case Scores.TYPE_WITHOUT_MODELS -> new Scores(reader.readLong(), reader.readFloats());
       case Scores.TYPE -> Scores.readFields(reader);
       case Refuse.TYPE -> Refuse.readFields(reader);
@@ -212,6 +214,35 @@ public sealed interface ShardCommand {
     @Override
     public int getEncodedBytes() {
       return 2 * Integer.BYTES + new Append(batch, chunks, receipt).getEncodedBytes();
+    }
+  }
+
+  /**
+   * Registers and appends the batches of several producers, whose messages are in {@code chunks} in
+   * the order of {@code members}. It saves all of them or none; see {@link CombinedApplier}.
+   */
+  record CombinedAppend(List<CombinedMember> members, List<ShardBlock.Chunk> chunks)
+      implements ChunkCarrier {
+    private static final int TYPE = 44;
+
+    @Override
+    public CombinedAppend withChunks(List<ShardBlock.Chunk> newChunks) {
+      return new CombinedAppend(members, newChunks);
+    }
+
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeList(members, CombinedMember::writeTo);
+      writer.writeList(chunks, Append::writeChunk);
+    }
+
+    @Override
+    public int getEncodedBytes() {
+      return Byte.BYTES
+          + Integer.BYTES
+          + members.stream().mapToInt(CombinedMember::getEncodedBytes).sum()
+          + Append.getChunkBytes(chunks);
     }
   }
 

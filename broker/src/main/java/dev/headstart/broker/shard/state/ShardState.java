@@ -41,6 +41,7 @@ public final class ShardState {
   private final ArrivalTimes arrivalTimes = new ArrivalTimes();
   private final IngressLog ingress;
   private final ProducerActivity activity;
+  private final CombinedApplier combinedApplier;
   private final ParkedList parked = new ParkedList();
   private final CorrectionLog corrections;
   private final MessageScanner scanner;
@@ -58,6 +59,7 @@ public final class ShardState {
     activity = new ProducerActivity(ingress);
     retention = new ShardRetention(logs, series, clocks);
     producers = new ProducerState(logs, repairer, clocks, retention);
+    combinedApplier = new CombinedApplier(producers, activity, arrivalTimes);
     corrections = new CorrectionLog(logs.corrections(), parked);
     snapshot.ifPresent(restored -> restoreState(Checkpoint.decode(restored.checkpoint())));
     scanner = new MessageScanner(logs.messages(), repairer, keys.getDictionary(), getScoredCount());
@@ -158,8 +160,15 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.DelayedAppend delayed) {
       long firstOffset = getAdmittedCount();
       Registration registration = applyCommand(delayed.append(), entry);
-      arrivalTimes.addRange(firstOffset, getAdmittedCount(), delayed.arrivalTimeMs());
+      if (delayed.append() instanceof ShardCommand.CombinedAppend combined
+          && getAdmittedCount() > firstOffset) {
+        combinedApplier.addArrivals(combined, firstOffset, delayed.arrivalTimeMs());
+      } else {
+        arrivalTimes.addRange(firstOffset, getAdmittedCount(), delayed.arrivalTimeMs());
+      }
       return registration;
+    } else if (command instanceof ShardCommand.CombinedAppend combined) {
+      return combinedApplier.applyCommand(combined, entry, getTimeMs());
     } else if (command instanceof ShardCommand.RegisterAndAppend both) {
       return producers.registerAndAppend(both, entry);
     } else if (command instanceof ShardCommand.Append append) {

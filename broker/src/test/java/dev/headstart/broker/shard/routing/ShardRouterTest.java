@@ -27,6 +27,7 @@ import dev.headstart.broker.shard.ShardPosition;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.broker.shard.ShardUnavailableException;
+import dev.headstart.broker.shard.SmallBlock;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.message.ShardHash;
@@ -215,6 +216,57 @@ class ShardRouterTest {
           .isEqualTo(Registration.Outcome.CONFLICT);
     }
     assertOutputFollowsModel(cluster.remote);
+  }
+
+  @Test
+  void combinedAttemptsAppearOnceThroughRestartsAndAConflictFailsAlone() throws Exception {
+    List<String> producers =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> "producer" + index)
+            .filter(name -> ShardHash.getHomeShard(name, cluster.leader.getShardCount()) == 0)
+            .limit(21)
+            .toList();
+    cluster.leader.register(new BatchAttempt(new BatchId(producers.get(20), 99, 0), 0)).get();
+    List<ShardFixtures.Message> expected = new ArrayList<>();
+    for (int sequence = 1; sequence <= 15; sequence++) {
+      List<CompletableFuture<Registration>> attempts = new ArrayList<>();
+      boolean hasConflict = random.nextBoolean();
+      boolean hasRetries = random.nextBoolean();
+      for (String producer : producers.subList(0, hasConflict ? 21 : 20)) {
+        BatchAttempt attempt = new BatchAttempt(new BatchId(producer, sequence, sequence), 0);
+        List<ShardFixtures.Message> messages =
+            ShardFixtures.createMessages(random, random.nextInt(4), 5);
+        long nowNs = System.nanoTime();
+        SmallBlock block = new SmallBlock(0, ShardFixtures.writeMessages(messages), nowNs, nowNs);
+        if (producer.equals(producers.get(20))) {
+          assertThat(cluster.remote.registerCombined(attempt, block).get().outcome())
+              .isEqualTo(Registration.Outcome.CONFLICT);
+          continue;
+        }
+        expected.addAll(messages);
+        attempts.add(cluster.remote.registerCombined(attempt, block));
+        if (hasRetries && random.nextBoolean()) {
+          attempts.add(cluster.leader.registerCombined(attempt, block));
+        }
+      }
+      Thread.sleep(random.nextInt(15));
+      if (random.nextBoolean()) {
+        cluster.getGroup(0).restart();
+      }
+      for (CompletableFuture<Registration> attempt : attempts) {
+        assertThat(attempt.get().isAccepted()).isTrue();
+      }
+    }
+    List<ShardFixtures.Output> outputs = new ArrayList<>();
+    while (outputs.size() < expected.size()) {
+      outputs.addAll(
+          ShardFixtures.decodeOutput(
+              cluster.remote.read(0, outputs.size(), 10_000, Duration.ofSeconds(1)).get()));
+    }
+    assertThat(outputs)
+        .map(ShardFixtures.Output::message)
+        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(cluster.remote.getOffsets(0).get().end()).isEqualTo(expected.size());
   }
 
   @Test

@@ -47,6 +47,11 @@ class ShardDecoderFuzzTest {
                       .chunks()),
               new ShardCommand.RegisterAndAppend(new BatchAttempt(BATCH, 9), List.of()),
               new ShardCommand.AppendPart(1, 2, BATCH, List.of(), Receipt.NONE),
+              new ShardCommand.CombinedAppend(
+                  List.of(
+                      new CombinedMember(BATCH, new BatchAttempt(BATCH, 0), Receipt.NONE, 0, 0),
+                      new CombinedMember(BATCH, null, Receipt.NONE, 2, 7)),
+                  List.of()),
               new ShardCommand.Scores(0, new float[] {0.5f, Float.NaN}),
               new ShardCommand.SetRetention(
                   new RetentionOverride(9000, new SettingVersion(1, 2)))));
