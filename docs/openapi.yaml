@@ -106,9 +106,14 @@ paths:
         - {name: shard, in: query, description: Comma-separated shard numbers., schema: {type: string}, example: "0,1,2"}
         - name: stripe
           in: query
-          description: I/N selects the records with (offset / 1024) mod N = I, for N up to 16, so that N connections can share a hot shard.
+          description: I/N selects the records with (offset / stripe_size) mod N = I, for N up to 64, so that N connections can share a hot shard.
           schema: {type: string, default: 0/1}
           example: 0/2
+        - name: stripe_size
+          in: query
+          description: The consecutive offsets of one stripe. From 8,192, the broker does not read the other stripes' records.
+          schema: {type: integer, minimum: 1, maximum: 1048576, default: 1024}
+          example: 16384
         - {name: follow, in: query, schema: {type: boolean, default: true}, example: false}
         - name: positions
           in: query

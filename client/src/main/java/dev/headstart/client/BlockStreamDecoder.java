@@ -3,6 +3,7 @@ package dev.headstart.client;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.record.BlockFrameDecoder;
 import dev.headstart.core.record.ScoredCursor;
 import dev.headstart.core.record.SegmentRecord;
@@ -20,10 +21,27 @@ final class BlockStreamDecoder implements StreamDecoder {
   /** Bounds the decompressed messages of one result, because a frame can expand a thousandfold. */
   private static final int MAX_RESULT_BYTES = 256 << 10;
 
+  /** Consecutive messages often have the same name, and then share its string. */
+  private static final class NameDecoder {
+    private final Utf8Slice previousBytes = Utf8Slice.of("");
+    private String previousName = "";
+
+    String decodeName(Utf8Slice name) {
+      if (!name.hasSameBytes(previousBytes)) {
+        previousBytes.set(name);
+        previousName = name.toString();
+      }
+      return previousName;
+    }
+  }
+
+  private final NameDecoder matches = new NameDecoder();
+  private final NameDecoder players = new NameDecoder();
   private final ByteSource source;
   private final BlockFrameDecoder frames = new BlockFrameDecoder();
   private byte[] buffer = new byte[1024];
-  private BlockFrameDecoder.@Nullable DecodedFrame frame;
+  private BlockFrameDecoder.@Nullable Records frame;
+  private final ScorePosition position = new ScorePosition();
 
   BlockStreamDecoder(ByteSource source) {
     this.source = source;
@@ -36,6 +54,11 @@ final class BlockStreamDecoder implements StreamDecoder {
     } catch (CorruptDataException | IllegalStateException e) {
       throw new IOException("the scores stream is corrupt: " + e.getMessage(), e);
     }
+  }
+
+  @Override
+  public ScorePosition getPosition() {
+    return position;
   }
 
   /** Returns false at the end of the stream. */
@@ -53,7 +76,13 @@ final class BlockStreamDecoder implements StreamDecoder {
       buffer = new byte[length];
     }
     fillBuffer(0, length);
-    frame = length == 0 ? null : frames.decodeFrame(ByteBuffer.wrap(buffer, 0, length));
+    BlockFrameDecoder.Frame decoded =
+        length == 0 ? null : frames.decodeFrame(ByteBuffer.wrap(buffer, 0, length));
+    if (decoded instanceof BlockFrameDecoder.Position named) {
+      position.setEntry(named.shard(), named.nextOffset(), named.timeMs());
+    } else if (decoded instanceof BlockFrameDecoder.Records records) {
+      frame = records;
+    }
     return true;
   }
 
@@ -81,13 +110,13 @@ final class BlockStreamDecoder implements StreamDecoder {
     return messages;
   }
 
-  private static ScoredMessage createMessage(int shard, ScoredCursor record) {
+  private ScoredMessage createMessage(int shard, ScoredCursor record) {
     MessageCursor message = record.getMessage();
     return new ScoredMessage(
         shard,
         record.getOffset(),
-        message.getMatch().toString(),
-        message.getPlayer().decodeOptional(),
+        matches.decodeName(message.getMatch()),
+        message.getPlayer().isPresent() ? players.decodeName(message.getPlayer()) : null,
         message.getId().decodeOptional(),
         message.getTimeMs() == MessageBlockWriter.NO_TIME ? null : message.getTimeMs(),
         message.getText().toString(),

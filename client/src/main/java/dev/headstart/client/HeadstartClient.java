@@ -148,6 +148,17 @@ public final class HeadstartClient implements AutoCloseable {
   }
 
   /**
+   * Opens {@code stripeCount} streams for each shard, on different brokers. When this returns, the
+   * consumer's starting offsets are fixed.
+   *
+   * @param stripeCount up to {@link Stripe#MAX_COUNT}; allow one for every 250,000 messages/s
+   */
+  public ParallelConsumer openParallelConsumer(Subscription subscription, int stripeCount)
+      throws IOException {
+    return ParallelConsumer.open(this::openConsumer, subscription, stripeCount);
+  }
+
+  /**
    * Opens a consumer of the later scores of records with {@link ScoredMessage#retrying}.
    *
    * @throws RequestRejectedException if the subscription is invalid or the token does not permit it

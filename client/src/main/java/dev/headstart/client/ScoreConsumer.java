@@ -1,6 +1,7 @@
 package dev.headstart.client;
 
 import dev.headstart.core.record.MissingRange;
+import dev.headstart.core.record.OffsetStripe;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * silent or falls behind, it resumes on another broker from its own offsets. If a move does not or
  * cannot end the lag, it requests compression. One thread polls; any may close.
  */
-public final class ScoreConsumer implements AutoCloseable {
+public final class ScoreConsumer implements ScoreSource {
   private static final Logger LOG = LoggerFactory.getLogger(ScoreConsumer.class);
 
   private static final String RESUME_HEADER = "Headstart-Resume-From";
@@ -35,7 +36,7 @@ public final class ScoreConsumer implements AutoCloseable {
   private final LagDetector lagDetector;
   private final ScorePosition position = new ScorePosition();
   private final Map<Integer, Long> endOffsets = new TreeMap<>();
-  private List<MissingRange> missingRanges = List.of();
+  private volatile List<MissingRange> missingRanges = List.of();
   private Affinity affinity;
   private long slowStreamCount;
   private boolean compressed;
@@ -67,15 +68,7 @@ public final class ScoreConsumer implements AutoCloseable {
     return consumer;
   }
 
-  /**
-   * Waits for the next records. The result is empty after a keep-alive, which an idle broker sends
-   * about every 200 ms, and once the consumer {@link #isFinished}.
-   *
-   * @throws RequestRejectedException with status 410 if retention has removed the next offset, or
-   *     409 if a recovery or a restore has removed records that this position follows; the detail
-   *     then names the position that skips no new record
-   * @throws IOException if no broker serves the stream within the retry timeout
-   */
+  @Override
   public List<ScoredMessage> pollMessages() throws IOException {
     Failover failover = createFailover();
     while (!finished) {
@@ -115,7 +108,7 @@ public final class ScoreConsumer implements AutoCloseable {
     return List.of();
   }
 
-  /** Returns whether the consumer is closed, or has read everything with {@code follow} off. */
+  @Override
   public boolean isFinished() {
     return finished;
   }
@@ -125,12 +118,12 @@ public final class ScoreConsumer implements AutoCloseable {
     return subscription.hasKeyFilter() || isFilteredByTenant;
   }
 
-  /** Returns each shard's offset after the records returned or filtered out so far. */
+  @Override
   public Map<Integer, Long> getNextOffsets() {
     return position.copyOffsets();
   }
 
-  /** Returns the value of {@code from} that resumes after the records returned so far. */
+  @Override
   public String formatPosition() {
     return position.toString();
   }
@@ -142,9 +135,14 @@ public final class ScoreConsumer implements AutoCloseable {
     return copy;
   }
 
-  /** Returns the times of which retention, a recovery or a restore has removed requested data. */
+  @Override
   public List<MissingRange> getMissingRanges() {
     return missingRanges;
+  }
+
+  /** Returns where each shard ends, or nothing with {@code follow} on. */
+  Map<Integer, Long> getEndOffsets() {
+    return Map.copyOf(endOffsets);
   }
 
   private List<ScoredMessage> advanceOffsets(
@@ -154,8 +152,9 @@ public final class ScoreConsumer implements AutoCloseable {
       messages.removeIf(
           message -> message.offset() >= endOffsets.getOrDefault(message.shard(), 0L));
     }
+    OffsetStripe stripe = subscription.stripe().toOffsets();
     for (ScoredMessage message : messages) {
-      long expected = subscription.stripe().findNextOffset(position.getOffset(message.shard()));
+      long expected = stripe.findNextOffset(position.getOffset(message.shard()));
       if (!isFiltered() ? message.offset() != expected : message.offset() < expected) {
         close();
         throw new OffsetSequenceException(message, expected);

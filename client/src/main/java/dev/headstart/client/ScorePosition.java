@@ -58,6 +58,11 @@ public final class ScorePosition {
     }
   }
 
+  void setEntry(int shard, long offset, long timeMs) {
+    offsets.put(shard, offset);
+    timesMs.put(shard, timeMs);
+  }
+
   /** Raises each entry to that of {@code other}, but no offset above its {@code endOffsets}. */
   void advanceTo(ScorePosition other, Map<Integer, Long> endOffsets) {
     raiseOffsets(other, endOffsets);
@@ -85,15 +90,15 @@ public final class ScorePosition {
     return new TreeMap<>(offsets);
   }
 
+  String formatEntry(int shard) {
+    return shard
+        + ":"
+        + getOffset(shard)
+        + (timesMs.containsKey(shard) ? "@" + timesMs.get(shard) : "");
+  }
+
   @Override
   public String toString() {
-    return offsets.keySet().stream()
-        .map(
-            shard ->
-                shard
-                    + ":"
-                    + getOffset(shard)
-                    + (timesMs.containsKey(shard) ? "@" + timesMs.get(shard) : ""))
-        .collect(Collectors.joining(","));
+    return offsets.keySet().stream().map(this::formatEntry).collect(Collectors.joining(","));
   }
 }

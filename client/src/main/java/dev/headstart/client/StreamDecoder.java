@@ -15,8 +15,6 @@ interface StreamDecoder {
   /** Returns the next records, none after a keep-alive, or null at the end of the stream. */
   @Nullable List<ScoredMessage> readMessages() throws IOException;
 
-  /** Returns the latest position line. The broker has sent every selected record before it. */
-  default ScorePosition getPosition() {
-    return new ScorePosition();
-  }
+  /** Returns the latest position. The broker has sent every selected record before it. */
+  ScorePosition getPosition();
 }

@@ -1,25 +1,27 @@
 package dev.headstart.client;
 
+import dev.headstart.core.record.OffsetStripe;
+
 /**
- * One of {@code count} interleaved parts of a shard's output, in blocks of 1,024 offsets. Stripes
- * let several connections share a shard that is too fast for one.
+ * One of {@code count} interleaved parts of a shard's output, in blocks of {@code size} offsets.
+ * Stripes let several connections share a shard that is too fast for one; {@link ParallelConsumer}
+ * reads all of them.
  */
-public record Stripe(int index, int count) {
-  public static final int BLOCK_SIZE = 1024;
-  public static final int MAX_COUNT = 16;
+public record Stripe(int index, int count, int size) {
+  public static final int BLOCK_SIZE = OffsetStripe.DEFAULT_SIZE;
+  public static final int MAX_COUNT = OffsetStripe.MAX_COUNT;
   public static final Stripe WHOLE_SHARD = new Stripe(0, 1);
 
   public Stripe {
-    if (index < 0 || index >= count || count > MAX_COUNT) {
-      throw new IllegalArgumentException(
-          "a stripe needs 0 <= index < count <= " + MAX_COUNT + ", found " + index + "/" + count);
-    }
+    var unused = new OffsetStripe(index, count, size);
   }
 
-  /** Returns the first offset of this stripe that is at least {@code offset}. */
-  long findNextOffset(long offset) {
-    long block = offset / BLOCK_SIZE;
-    int skippedBlockCount = Math.floorMod(index - block, count);
-    return skippedBlockCount == 0 ? offset : (block + skippedBlockCount) * BLOCK_SIZE;
+  /** Creates a stripe with blocks of {@link #BLOCK_SIZE} offsets. */
+  public Stripe(int index, int count) {
+    this(index, count, BLOCK_SIZE);
+  }
+
+  OffsetStripe toOffsets() {
+    return new OffsetStripe(index, count, size);
   }
 }

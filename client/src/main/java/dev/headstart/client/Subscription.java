@@ -37,6 +37,10 @@ public record Subscription(
     return startFrom(shard + ":" + offset).withShards(List.of(shard));
   }
 
+  public Subscription withFrom(String newFrom) {
+    return new Subscription(newFrom, shards, match, follow, stripe, player);
+  }
+
   public Subscription withShards(List<Integer> newShards) {
     return new Subscription(from, List.copyOf(newShards), match, follow, stripe, player);
   }
@@ -85,6 +89,9 @@ public record Subscription(
     }
     if (stripe.count() > 1) {
       target.append("&stripe=").append(stripe.index()).append('/').append(stripe.count());
+      if (stripe.size() != Stripe.BLOCK_SIZE) {
+        target.append("&stripe_size=").append(stripe.size());
+      }
     }
     if (requestsPositions) {
       target.append("&positions=true");

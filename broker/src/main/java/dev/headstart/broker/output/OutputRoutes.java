@@ -34,7 +34,7 @@ public final class OutputRoutes {
     OutputRoutes routes = new OutputRoutes(shards, limits.maxConsumers());
     router.addTenantRoute(
         "GET",
-        "/v1/scores?from&match&player&shard&stripe&follow&positions",
+        "/v1/scores?from&match&player&shard&stripe&stripe_size&follow&positions",
         AccessRole.CONSUME,
         routes::getScores);
     Gauge.builder("headstart.output.consumers", routes.consumerPermits::getUsedCount)

@@ -5,6 +5,7 @@ import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.core.config.TenantScope;
 import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.Utf8Slice;
+import dev.headstart.core.record.OffsetStripe;
 import dev.headstart.core.record.ScoredCursor;
 import java.util.Arrays;
 import java.util.regex.Matcher;
@@ -12,52 +13,43 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@code match}, {@code player} and {@code stripe} parameters. Stripes divide a shard's offsets
- * into runs, so that several connections can share a shard whose output is more than one can carry.
+ * The {@code match}, {@code player} and {@code stripe} parameters.
  *
  * @param match in NFC; absent to select every match
  * @param player likewise
  * @param scope null unless the token is a tenant's, which selects only that tenant's matches
  */
 record RecordFilter(
-    Utf8Slice match,
-    Utf8Slice player,
-    int stripeIndex,
-    int stripeCount,
-    @Nullable TenantScope scope) {
-  private static final int STRIPE_LENGTH = 1024;
-  private static final int MAX_STRIPE_COUNT = 16;
+    Utf8Slice match, Utf8Slice player, OffsetStripe stripe, @Nullable TenantScope scope) {
   private static final Pattern STRIPE = Pattern.compile("([0-9]{1,2})/([0-9]{1,2})");
 
   static RecordFilter parse(ApiRequest request) {
-    String stripe = request.getQueryParameter("stripe").orElse("0/1");
-    Matcher parts = STRIPE.matcher(stripe);
-    if (parts.matches()) {
-      int index = Integer.parseInt(parts.group(1));
-      int count = Integer.parseInt(parts.group(2));
-      if (index < count && count <= MAX_STRIPE_COUNT) {
-        return new RecordFilter(
-            Utf8Slice.of(
-                request.getQueryParameter("match").map(Identifiers::normalize).orElse(null)),
-            Utf8Slice.of(
-                request.getQueryParameter("player").map(Identifiers::normalize).orElse(null)),
-            index,
-            count,
-            request.findTenantScope().orElse(null));
-      }
-    }
-    throw new ApiException(
-        400,
-        "stripe must be INDEX/COUNT with INDEX < COUNT <= "
-            + MAX_STRIPE_COUNT
-            + ", found \""
-            + stripe
-            + "\"");
+    return new RecordFilter(
+        Utf8Slice.of(request.getQueryParameter("match").map(Identifiers::normalize).orElse(null)),
+        Utf8Slice.of(request.getQueryParameter("player").map(Identifiers::normalize).orElse(null)),
+        parseStripe(request),
+        request.findTenantScope().orElse(null));
   }
 
-  /** If true, streams do not call {@link #acceptsRecord}. */
-  boolean acceptsAll() {
-    return stripeCount == 1 && !selectsKeys();
+  private static OffsetStripe parseStripe(ApiRequest request) {
+    String stripe = request.getQueryParameter("stripe").orElse("0/1");
+    Matcher parts = STRIPE.matcher(stripe);
+    if (!parts.matches()) {
+      throw new ApiException(400, "stripe must be INDEX/COUNT, found \"" + stripe + "\"");
+    }
+    long size =
+        request
+            .getQueryParameter("stripe_size")
+            .map(text -> ApiRequest.parseWholeNumber("stripe_size", text))
+            .orElse((long) OffsetStripe.DEFAULT_SIZE);
+    try {
+      return new OffsetStripe(
+          Integer.parseInt(parts.group(1)),
+          Integer.parseInt(parts.group(2)),
+          (int) Math.min(size, Integer.MAX_VALUE));
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(400, String.valueOf(e.getMessage()));
+    }
   }
 
   boolean selectsKeys() {
@@ -69,7 +61,7 @@ record RecordFilter(
   }
 
   boolean acceptsRecord(ScoredCursor record) {
-    return (stripeCount == 1 || record.getOffset() / STRIPE_LENGTH % stripeCount == stripeIndex)
+    return stripe.findNextOffset(record.getOffset()) == record.getOffset()
         && (scope == null || scope.includesMatch(record.getMessage().getMatch()))
         && (!match.isPresent() || isRequested(match, record.getMessage().getMatch()))
         && (!player.isPresent() || isRequested(player, record.getMessage().getPlayer()));

@@ -2,8 +2,10 @@ package dev.headstart.broker.output;
 
 import dev.headstart.broker.http.BodySink;
 import dev.headstart.broker.http.BodyStream;
+import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.core.Failures;
 import dev.headstart.core.record.MissingRange;
+import dev.headstart.core.record.OffsetStripe;
 import dev.headstart.core.record.ScoredCursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,6 +44,9 @@ final class ScoreStream implements BodyStream {
   private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int RECORDS_PER_TIME_CHECK = 256;
+
+  /** Shorter blocks are a few chunks each, so reading through the others costs less. */
+  private static final int MIN_SEEKING_STRIPE_SIZE = 8192;
 
   private record Output(BodySink sink, ScoreWriter writer) {}
 
@@ -141,12 +146,18 @@ final class ScoreStream implements BodyStream {
     }
     readStartNsByShard.put(shard, System.nanoTime());
     long readOffset = gaps.findReadOffset(shard, offset, endOffsets.getOffset(shard));
-    int readBytes = budget.reserveRead(preferLarge);
+    int readBytes = budget.reserveRead(preferLarge || seeksStripe());
     scheduleStallCheck(sink);
     var unused =
         resources
             .shards()
-            .read(shard, readOffset, readBytes, MAX_READ_WAIT)
+            .read(
+                shard,
+                new ReadRequest(
+                    readOffset,
+                    readBytes,
+                    MAX_READ_WAIT.toMillis(),
+                    seeksStripe() ? filter.stripe() : OffsetStripe.WHOLE_SHARD))
             .whenCompleteAsync(
                 (records, failure) -> {
                   readStartNsByShard.remove(shard);
@@ -162,6 +173,10 @@ final class ScoreStream implements BodyStream {
                   }
                 },
                 executor);
+  }
+
+  private boolean seeksStripe() {
+    return filter.stripe().count() > 1 && filter.stripe().size() >= MIN_SEEKING_STRIPE_SIZE;
   }
 
   private void scheduleStallCheck(BodySink sink) {
@@ -229,7 +244,8 @@ final class ScoreStream implements BodyStream {
 
   private boolean endsBefore(ReadResult result) {
     return gapPolicy != GapPolicy.CONTINUE
-        && result.records.getFirstOffset() > nextOffsets.getOffset(result.shard);
+        && result.records.getFirstOffset()
+            > filter.stripe().findNextOffset(nextOffsets.getOffset(result.shard));
   }
 
   private void finishStream(Output current) throws IOException {
@@ -269,7 +285,7 @@ final class ScoreStream implements BodyStream {
     if (format.framing() != StreamFormat.Framing.BLOCKS) {
       executor.setBacklog(catchUp.recordRead(result.shard, result.records.ageMs()));
     }
-    // The result starts later if its read skipped a loss's gap, or records of other matches.
+    // The result starts later if its read skipped a loss's gap, or records that the filter drops.
     long firstOffset =
         Math.min(result.records.getFirstOffset(), endOffsets.getOffset(result.shard));
     if (firstOffset > nextOffsets.getOffset(result.shard)) {
@@ -297,13 +313,21 @@ final class ScoreStream implements BodyStream {
     if (isWritten(result)) {
       return false;
     }
-    if (!filter.acceptsAll()) {
+    if (filter.selectsKeys()) {
       return writeFilteredRecords(result, current) > 0;
     }
     int shard = result.shard;
-    long limitOffset = getLimitOffset(result);
+    boolean hasWritten = false;
     do {
-      long offset = nextOffsets.getOffset(shard);
+      long offset = filter.stripe().findNextOffset(nextOffsets.getOffset(shard));
+      long limitOffset = Math.min(getLimitOffset(result), filter.stripe().findBlockEnd(offset));
+      if (offset >= limitOffset) {
+        nextOffsets.setOffset(shard, limitOffset);
+        isPositionDue = writesPositions;
+        break;
+      }
+      nextOffsets.setOffset(shard, offset);
+      hasWritten = true;
       if (format.framing() == StreamFormat.Framing.BLOCKS) {
         nextOffsets.setOffset(
             shard, current.writer().writeBlocks(shard, result.records, offset, limitOffset));
@@ -324,7 +348,7 @@ final class ScoreStream implements BodyStream {
         }
       }
     } while (!isWritten(result) && mayWrite(current.sink()));
-    return true;
+    return hasWritten;
   }
 
   private int writeFilteredRecords(ReadResult result, Output current) throws IOException {

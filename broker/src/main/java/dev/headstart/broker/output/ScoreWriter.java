@@ -26,6 +26,7 @@ public final class ScoreWriter implements Closeable {
   private static final byte[] POSITION_END = "\"}\n".getBytes(UTF_8);
 
   private final boolean serverSentEvents;
+  private final boolean writesBlocks;
   private final byte[] keepAlive;
   private final BlockFrameEncoder frames = new BlockFrameEncoder();
   private final OutputStream output;
@@ -33,10 +34,8 @@ public final class ScoreWriter implements Closeable {
 
   public ScoreWriter(OutputStream output, StreamFormat format) throws IOException {
     this.serverSentEvents = format.isEventStream();
-    this.keepAlive =
-        format.framing() == StreamFormat.Framing.BLOCKS
-            ? BlockFrameEncoder.encodeKeepAlive()
-            : new byte[] {'\n'};
+    this.writesBlocks = format.framing() == StreamFormat.Framing.BLOCKS;
+    this.keepAlive = writesBlocks ? BlockFrameEncoder.encodeKeepAlive() : new byte[] {'\n'};
     this.output = format.coding().wrapStream(output);
   }
 
@@ -49,8 +48,16 @@ public final class ScoreWriter implements Closeable {
     }
   }
 
-  /** Writes where to resume: an event without data, or a line that is not a record. */
+  /** Writes where to resume: a frame, an event without data, or a line that is not a record. */
   void writePosition(OffsetList nextOffsets) {
+    if (writesBlocks) {
+      for (int shard : nextOffsets.getShards()) {
+        json.appendRaw(
+            BlockFrameEncoder.encodePosition(
+                shard, nextOffsets.getOffset(shard), nextOffsets.getTimeMs(shard)));
+      }
+      return;
+    }
     if (!serverSentEvents) {
       nextOffsets.appendTo(json.appendRaw(POSITION_START), /* includesTimes= */ false);
     }

@@ -20,9 +20,9 @@ public record StreamFormat(Framing framing, ContentCoding coding) {
     }
   }
 
-  /** A stored block is sent whole, so a response with a filter is always JSON. */
+  /** A stored block is sent whole, so a response with a key filter is always JSON. */
   static StreamFormat negotiateFormat(ApiRequest request, RecordFilter filter) {
-    if (filter.acceptsAll() && request.isAccepted("Accept", Framing.BLOCKS.mediaType)) {
+    if (!filter.selectsKeys() && request.isAccepted("Accept", Framing.BLOCKS.mediaType)) {
       return new StreamFormat(Framing.BLOCKS, ContentCoding.IDENTITY);
     }
     ContentCoding coding =

@@ -103,11 +103,16 @@ public interface ShardService {
 
   /**
    * Returns scored records from {@code offset}, up to about {@code maxBytes} of stored data, as
-   * soon as one exists. The result is empty only if none was scored within {@code maxWait} and the
-   * shard's leader confirms that. Fails with {@link OffsetExpiredException} if retention has
+   * soon as one exists. The result is empty only if none was scored within {@code maxWaitMs} and
+   * the shard's leader confirms that. Fails with {@link OffsetExpiredException} if retention has
    * removed {@code offset}, or a {@link LossGap} encloses it.
    */
-  CompletableFuture<ScoredRecords> read(int shard, long offset, int maxBytes, Duration maxWait);
+  CompletableFuture<ScoredRecords> read(int shard, ReadRequest request);
+
+  default CompletableFuture<ScoredRecords> read(
+      int shard, long offset, int maxBytes, Duration maxWait) {
+    return read(shard, new ReadRequest(offset, maxBytes, maxWait.toMillis()));
+  }
 
   /** Returns a range that includes every retained record scored before this call. */
   default CompletableFuture<OffsetRange> getOffsets(int shard) {

@@ -16,6 +16,7 @@ import dev.headstart.broker.shard.OffsetTimeline;
 import dev.headstart.broker.shard.PartResult;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.PositionCheck;
+import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.Registration.Outcome;
@@ -29,7 +30,6 @@ import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.TimeLookup;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.record.ScoredRecords;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -178,12 +178,12 @@ public final class InMemoryShards implements ShardService {
   }
 
   @Override
-  public CompletableFuture<ScoredRecords> read(
-      int shard, long offset, int maxBytes, Duration maxWait) {
+  public CompletableFuture<ScoredRecords> read(int shard, ReadRequest request) {
+    long offset = request.offset();
     highestReadOffset.accumulateAndGet(offset, Math::max);
-    largestReadBytes.accumulateAndGet(maxBytes, Math::max);
+    largestReadBytes.accumulateAndGet(request.maxBytes(), Math::max);
     long delayMs =
-        getTimeline(shard).toIndex(offset) < endOffsets.get(shard) ? 0 : maxWait.toMillis() / 10;
+        getTimeline(shard).toIndex(offset) < endOffsets.get(shard) ? 0 : request.maxWaitMs() / 10;
     return (shard == 1 ? shardOneAvailable : completedFuture(null))
         .thenApplyAsync(
             unused -> readRun(shard, offset),

@@ -47,6 +47,10 @@ public final class TestServer implements AutoCloseable {
         BodyHandlers.ofString());
   }
 
+  public URI getUrl() {
+    return URI.create("http://127.0.0.1:" + server.getPort());
+  }
+
   public RawConnection openConnection() throws IOException {
     return new RawConnection(server.getPort());
   }
@@ -96,8 +100,7 @@ public final class TestServer implements AutoCloseable {
 
   private HttpRequest.Builder buildRequest(String path, String... headers) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getPort() + path))
-            .timeout(TIMEOUT);
+        HttpRequest.newBuilder(URI.create(getUrl() + path)).timeout(TIMEOUT);
     return headers.length == 0 ? request : request.headers(headers);
   }
 }

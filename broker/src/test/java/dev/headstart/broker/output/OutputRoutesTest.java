@@ -109,6 +109,7 @@ class OutputRoutesTest {
       shard=2           | 400 | does not exist
       follow=no         | 400 | true or false
           stripe=2/2        | 400 | INDEX/COUNT
+          stripe_size=0     | 400 | stripe_size must be between
       folow=false       | 400 | unknown query parameter
       match=a&match=b   | 400 | more than once
       """)
@@ -242,18 +243,16 @@ class OutputRoutesTest {
     assertThat(response.body()).contains("\"position\":\"0:1000\"");
   }
 
-  @ParameterizedTest
-  @CsvSource({"v2, 409", "v3, 200"})
-  void endsTheJavaClientsResponseAtAGap(String version, int nextStatus) throws Exception {
+  @Test
+  void endsAnOldJavaClientsResponseAtAGapAndRefusesItsNextRequest() throws Exception {
     commitGap(3);
-    String accept = "application/vnd.headstart.blocks." + version;
+    String accept = "application/vnd.headstart.blocks.v2";
     String target = "/v1/scores?follow=false&shard=0&stripe=0/2&from=";
     assertThat(listOffsets(server.sendGet(target + "0:2", "Accept", accept))).containsExactly(2L);
 
     HttpResponse<String> next = server.sendGet(target + "0:3", "Accept", accept);
-    assertThat(next.statusCode()).isEqualTo(nextStatus);
-    assertThat(next.headers().firstValue("Headstart-Resume-From").orElse(next.body()))
-        .contains("0:1000@7");
+    assertThat(next.statusCode()).isEqualTo(409);
+    assertThat(next.body()).contains("0:1000@7");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.headstart.broker.http.BodySink;
 import dev.headstart.broker.http.InMemoryShards;
 import dev.headstart.core.message.Utf8Slice;
+import dev.headstart.core.record.OffsetStripe;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.List;
@@ -48,7 +49,8 @@ class ScoreStreamTest {
             /* startsAtEnd= */ false,
             OptionalLong.empty(),
             new OffsetList(1),
-            new RecordFilter(Utf8Slice.of(match), Utf8Slice.of(null), 0, 1, null),
+            new RecordFilter(
+                Utf8Slice.of(match), Utf8Slice.of(null), OffsetStripe.WHOLE_SHARD, null),
             /* follow= */ false,
             /* positions= */ false,
             GapPolicy.CONTINUE);

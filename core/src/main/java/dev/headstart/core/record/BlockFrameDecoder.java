@@ -14,15 +14,24 @@ public final class BlockFrameDecoder {
   private final Map<Integer, SegmentRecord> lastMessageRecordByShard = new HashMap<>();
   private final Map<Integer, SegmentRecord> lastScoreRecordByShard = new HashMap<>();
 
+  /** The content of a frame that is no keep-alive. */
+  public sealed interface Frame {}
+
   /** A shard, and a cursor before the first record of its frame. */
-  public record DecodedFrame(int shard, ScoredCursor cursor) {}
+  public record Records(int shard, ScoredCursor cursor) implements Frame {}
+
+  /** The stream has sent all of its records of {@code shard} before {@code nextOffset}. */
+  public record Position(int shard, long nextOffset, long timeMs) implements Frame {}
 
   /** Decodes a frame without its length prefix, or throws {@link CorruptDataException}. */
-  public DecodedFrame decodeFrame(ByteBuffer content) {
+  public Frame decodeFrame(ByteBuffer content) {
     BinaryReader reader = new BinaryReader(content);
     int shard = reader.readInt();
     long firstOffset = reader.readLong();
     long nextOffset = reader.readLong();
+    if (firstOffset == nextOffset) {
+      return new Position(shard, nextOffset, reader.readLong());
+    }
     long shift = reader.readLong();
     List<SegmentRecord> messages =
         readRecords(reader, lastMessageRecordByShard.get(shard), firstOffset, nextOffset);
@@ -30,7 +39,7 @@ public final class BlockFrameDecoder {
         readRecords(reader, lastScoreRecordByShard.get(shard), firstOffset, nextOffset);
     lastMessageRecordByShard.put(shard, messages.get(messages.size() - 1));
     lastScoreRecordByShard.put(shard, scores.get(scores.size() - 1));
-    return new DecodedFrame(
+    return new Records(
         shard,
         new StoredRecordCursor(firstOffset + shift, nextOffset + shift, shift, messages, scores));
   }

@@ -33,12 +33,13 @@ public record AuditResult(
         countViolations(Violation.REFUSED_APPEARED, Violation.ALTERED, Violation.OFFSET));
   }
 
-  /** Combines the audits of disjoint sets of shards. */
+  /** Combines the audits of different messages. */
   public AuditResult mergeWith(AuditResult other) {
     Map<Violation, Long> mergedViolations = new TreeMap<>(violations);
     other.violations.forEach((kind, count) -> mergedViolations.merge(kind, count, Long::sum));
     Map<Integer, Long> mergedStallsMs = new TreeMap<>(longestStallsMs);
-    mergedStallsMs.putAll(other.longestStallsMs);
+    other.longestStallsMs.forEach(
+        (shard, stallMs) -> mergedStallsMs.merge(shard, stallMs, Math::max));
     return new AuditResult(
         acknowledged + other.acknowledged,
         unknownOutcome + other.unknownOutcome,

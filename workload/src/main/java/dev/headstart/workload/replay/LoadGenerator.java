@@ -30,17 +30,18 @@ final class LoadGenerator {
   private final TraceExpander expander;
   private final TextPool texts;
   private final BatchQueue queue;
-  private final SendDelays delays;
+  private final OwnDelays delays;
 
   LoadGenerator(ReplayContext context, TraceExpander expander, TextPool texts) {
     this.context = context;
     this.expander = expander;
     this.texts = texts;
     queue = new BatchQueue(context.clock()::getTimeUs);
-    delays = new SendDelays(context.initialStatus().parameters().deadlineMs());
+    delays =
+        new OwnDelays(Measurement.Side.PRODUCER, context.initialStatus().parameters().deadlineMs());
   }
 
-  SendDelays getDelays() {
+  OwnDelays getDelays() {
     return delays;
   }
 
@@ -90,10 +91,9 @@ final class LoadGenerator {
           @Override
           public void acceptMessages(MessageSpan span, long fromIndex, long toIndex) {
             int shardCount = context.initialStatus().shards().size();
-            if (context
-                .settings()
-                .includesShard(
-                    ShardHash.getShard(span.line().match(), span.line().player(), shardCount))) {
+            int shard = ShardHash.getShard(span.line().match(), span.line().player(), shardCount);
+            long turn = timeUs / TICK_US + span.line().match().hashCode();
+            if (context.settings().sendsMessages(shard, shardCount, turn)) {
               MessageRun run = new MessageRun(span, fromIndex, toIndex);
               context.recorder().addRun(Measurement.Outcome.OFFERED, run);
               consumer.accept(run);
@@ -112,7 +112,7 @@ final class LoadGenerator {
     SendLedger ledger = context.auditor().getLedger();
     BatchEncoder encoder = new BatchEncoder(texts);
     MessageBatch messages = new MessageBatch();
-    SendDelays.ProducerMeter meter = delays.createMeter();
+    ProducerMeter meter = new ProducerMeter(delays);
     for (BatchQueue.Batch batch = queue.takeBatch(); batch != null; batch = queue.takeBatch()) {
       long takenUs = context.clock().getTimeUs();
       // A buffer for each of thousands of producers would keep the size of its largest batch.
@@ -126,7 +126,7 @@ final class LoadGenerator {
           sender.sendBatch(messages, BatchSender.RefusalPolicy.ABANDON_FIRST_ATTEMPT);
       long encodingUs = fillingUs + sender.getEncodingTime().toNanos() / 1000;
       meter.recordBatch(
-          batch, new SendDelays.Timing(takenUs, encodingUs, context.clock().getTimeUs()));
+          batch, new ProducerMeter.Timing(takenUs, encodingUs, context.clock().getTimeUs()));
       if (outcome.refusalReason() == null) {
         ledger.recordAcknowledgement(sent);
       } else {

@@ -11,6 +11,7 @@ import dev.headstart.workload.report.Report;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +73,23 @@ sealed interface Measurement {
   /** The time that {@code count} messages spent in each {@link LatencyStage}. */
   record Stages(int second, List<Long> sumsMs, long count) implements Measurement {}
 
-  /** The messages that the replayer's own sending delayed by over a tenth of the deadline. */
-  record ProducerDelays(long delayedCount, long maxDelayMs) implements Measurement {}
+  /** The half of the replayer that sends, or the half that reads and audits. */
+  enum Side {
+    PRODUCER,
+    CONSUMER;
+
+    String getName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** The messages that the replayer itself delayed by over a tenth of the deadline. */
+  record ReplayerDelays(Side side, long delayedCount, long maxDelayMs) implements Measurement {
+    ReplayerDelays plus(ReplayerDelays other) {
+      return new ReplayerDelays(
+          side, delayedCount + other.delayedCount, Math.max(maxDelayMs, other.maxDelayMs));
+    }
+  }
 
   record Event(EventLine line) implements Measurement {}
 

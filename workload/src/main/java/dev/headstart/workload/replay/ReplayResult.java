@@ -15,8 +15,14 @@ import java.util.TreeMap;
  */
 public record ReplayResult(Report report, AuditResult audit, List<String> failures) {
   static final String LATE_SCORES_PARAMETER = "scored_late_by_cluster";
-  static final String DELAYED_PARAMETER = "delayed_by_replay_producers";
-  static final String MAX_DELAY_PARAMETER = "longest_replay_producer_delay_ms";
+
+  static String getDelayedParameter(Measurement.Side side) {
+    return "delayed_by_replay_" + side.getName() + "s";
+  }
+
+  static String getMaxDelayParameter(Measurement.Side side) {
+    return "longest_replay_" + side.getName() + "_delay_ms";
+  }
 
   public boolean isSuccess() {
     return report.contractHeld() && failures.isEmpty();
@@ -42,13 +48,16 @@ public record ReplayResult(Report report, AuditResult audit, List<String> failur
               "Scored late inside the cluster, without the time in producers and consumers: %,d",
               lateScores));
     }
-    if (report.parameters().get(DELAYED_PARAMETER) instanceof Long count && count > 0) {
-      lines.add(
-          String.format(
-              Locale.ROOT,
-              "The replayer's own producers, not the cluster, delayed %,d messages by over a tenth of the deadline, and by up to %s ms. Give the replayer more CPU.",
-              count,
-              report.parameters().get(MAX_DELAY_PARAMETER)));
+    for (Measurement.Side side : Measurement.Side.values()) {
+      if (report.parameters().get(getDelayedParameter(side)) instanceof Long count && count > 0) {
+        lines.add(
+            String.format(
+                Locale.ROOT,
+                "The replayer's own %ss, not the cluster, delayed %,d messages by over a tenth of the deadline, and by up to %s ms. Give the replayer more CPU.",
+                side.getName(),
+                count,
+                report.parameters().get(getMaxDelayParameter(side))));
+      }
     }
     lines.add(ReportSummary.formatSummary(report));
     return String.join("\n", lines);

@@ -28,7 +28,8 @@ public record ReplaySettings(
   private static final int MAX_PRODUCER_COUNT = 4000;
 
   /**
-   * Sends, reads and audits the shards whose id modulo {@code count} is {@code index}.
+   * Sends, reads and audits the shards whose id modulo {@code count} is {@code index}. With more
+   * parts than shards, several share the sending for one shard, and each reads all of it.
    *
    * @param startTime the wall-clock time of the trace's time 0, the same for all parts
    * @param measurementsFile where to write the input of {@link MeasurementLog#mergeLogs}
@@ -50,8 +51,17 @@ public record ReplaySettings(
         trace, scale, DEFAULT_PRODUCER_COUNT, null, 0, DEFAULT_DRAIN_TIMEOUT, null);
   }
 
-  boolean includesShard(int shard) {
-    return part == null || shard % part.count() == part.index();
+  boolean includesShard(int shard, int shardCount) {
+    return part == null || shard % part.count() == part.index() % shardCount;
+  }
+
+  /** Of the parts that include {@code shard}, exactly one sends the messages of each turn. */
+  boolean sendsMessages(int shard, int shardCount, long turn) {
+    if (part == null || part.count() <= shardCount) {
+      return includesShard(shard, shardCount);
+    }
+    int sharingCount = (part.count() - shard + shardCount - 1) / shardCount;
+    return part.index() == shard + shardCount * Math.floorMod(turn, sharingCount);
   }
 
   /** Only one part posts the events and samples the fleet. */

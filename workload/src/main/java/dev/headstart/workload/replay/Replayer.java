@@ -14,7 +14,6 @@ import dev.headstart.workload.report.Contract;
 import dev.headstart.workload.report.RangeReport;
 import dev.headstart.workload.report.RemoteHistory;
 import dev.headstart.workload.report.Report;
-import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.GroundTruth;
 import dev.headstart.workload.trace.TraceExpander;
 import dev.headstart.workload.trace.TraceReader;
@@ -44,6 +43,7 @@ public final class Replayer {
   private final TaskGroup tasks = new TaskGroup();
   private final ClusterSampler sampler;
   private final LoadGenerator generator;
+  private final OwnDelays receiveDelays;
   private long progressTimeS;
 
   private Replayer(
@@ -52,6 +52,8 @@ public final class Replayer {
     this.generator = generator;
     this.progressListener = progressListener;
     sampler = new ClusterSampler(context);
+    receiveDelays =
+        new OwnDelays(Measurement.Side.CONSUMER, context.initialStatus().parameters().deadlineMs());
   }
 
   /**
@@ -71,7 +73,9 @@ public final class Replayer {
         HeadstartClient client = HeadstartClient.connect(config)) {
       ClusterStatus status = ClusterSampler.awaitCurrentStatus(client);
       Map<Integer, Long> startOffsets = client.fetchEndOffsets();
-      startOffsets.keySet().removeIf(shard -> !settings.includesShard(shard));
+      startOffsets
+          .keySet()
+          .removeIf(shard -> !settings.includesShard(shard, status.shards().size()));
       if (status.parameters().shadow()) {
         if (settings.part() != null) {
           throw new InvalidInputException("a shadow cluster takes a replay in one part only");
@@ -92,7 +96,7 @@ public final class Replayer {
                 new Auditor(status.shards().size(), startOffsets),
                 recorder);
         return new Replayer(context, new LoadGenerator(context, expander, texts), progressListener)
-            .runReplay(summary.events(), startOffsets);
+            .runReplay(summary, startOffsets);
       }
     }
   }
@@ -131,13 +135,20 @@ public final class Replayer {
         truth.orElse(null));
   }
 
-  private ReplayResult runReplay(List<EventLine> events, Map<Integer, Long> startOffsets)
+  private ReplayResult runReplay(TraceSummary summary, Map<Integer, Long> startOffsets)
       throws IOException, InterruptedException {
+    ReceiveSettings receiving =
+        ReceiveSettings.choose(
+            summary.peakRate() * context.settings().scale(),
+            summary.matches().size(),
+            context.initialStatus().parameters().deadlineMs());
     try {
       startOffsets.forEach(
-          (shard, offset) -> ShardReceiver.startReceiving(context, tasks, shard, offset));
+          (shard, offset) ->
+              new ShardReceiver(context, receiving, receiveDelays, shard)
+                  .startReceiving(tasks, offset));
       CompletableFuture<Void> sampling = tasks.startTask("status", sampler::sampleUntilEnd);
-      CompletableFuture<Void> sending = generator.startSending(tasks, events);
+      CompletableFuture<Void> sending = generator.startSending(tasks, summary.events());
       waitUntil(() -> sending.isDone() && sampling.isDone());
       if (context.initialStatus().parameters().shadow() && tasks.getFailure() == null) {
         return reportShadowRun();
@@ -157,6 +168,7 @@ public final class Replayer {
     }
     generator.countUnsentMessages();
     context.recorder().addMeasurement(generator.getDelays().getTotals());
+    context.recorder().addMeasurement(receiveDelays.getTotals());
     return context
         .recorder()
         .buildResult(
@@ -236,7 +248,8 @@ public final class Replayer {
                 status.workers().starting(),
                 status.workers().warm(),
                 status.phase())
-            + generator.getDelays().takeProgressNote());
+            + generator.getDelays().takeProgressNote()
+            + receiveDelays.takeProgressNote());
   }
 
   private AuditResult finishAudit() throws IOException {

@@ -7,6 +7,7 @@ import dev.headstart.workload.report.ReportBuilder;
 import dev.headstart.workload.trace.GroundTruth;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -17,8 +18,7 @@ final class ResultAssembler {
   private final Optional<GroundTruth> truth;
   private final List<Measurement.LateStage> lateStages = new ArrayList<>();
   private final List<Measurement.End> ends = new ArrayList<>();
-  private long delayedCount;
-  private long maxProducerDelayMs;
+  private final Map<Measurement.Side, Measurement.ReplayerDelays> delaysBySide = new TreeMap<>();
 
   ResultAssembler(Measurement.Start start) {
     report = new ReportBuilder("live", start.policy(), start.contract(), start.durationS());
@@ -46,11 +46,11 @@ final class ResultAssembler {
       report.addEvent(event.line());
     } else if (measurement instanceof Measurement.Decision decision) {
       report.addDecision(decision.decision());
-    } else if (measurement instanceof Measurement.ProducerDelays delays) {
-      delayedCount += delays.delayedCount();
-      maxProducerDelayMs = Math.max(maxProducerDelayMs, delays.maxDelayMs());
-      report.setParameter(ReplayResult.DELAYED_PARAMETER, delayedCount);
-      report.setParameter(ReplayResult.MAX_DELAY_PARAMETER, maxProducerDelayMs);
+    } else if (measurement instanceof Measurement.ReplayerDelays delays) {
+      Measurement.ReplayerDelays total =
+          delaysBySide.merge(delays.side(), delays, Measurement.ReplayerDelays::plus);
+      report.setParameter(ReplayResult.getDelayedParameter(total.side()), total.delayedCount());
+      report.setParameter(ReplayResult.getMaxDelayParameter(total.side()), total.maxDelayMs());
     } else if (measurement instanceof Measurement.End end) {
       ends.add(end);
     }

@@ -1,7 +1,7 @@
 package dev.headstart.workload.replay;
 
 import dev.headstart.client.OffsetSequenceException;
-import dev.headstart.client.ScoreConsumer;
+import dev.headstart.client.ScoreSource;
 import dev.headstart.client.ScoredMessage;
 import dev.headstart.client.Subscription;
 import dev.headstart.core.control.ClusterStatus;
@@ -24,21 +24,25 @@ final class ShardReceiver {
   private static final int MAX_QUEUED_CHUNKS = 32;
 
   private final ReplayContext context;
+  private final ReceiveSettings settings;
+  private final OwnDelays delays;
+  private final int shard;
   private final ShardAuditor auditor;
   private final BlockingQueue<List<ScoredMessage>> queue =
       new ArrayBlockingQueue<>(MAX_QUEUED_CHUNKS);
 
-  private ShardReceiver(ReplayContext context, int shard) {
+  ShardReceiver(ReplayContext context, ReceiveSettings settings, OwnDelays delays, int shard) {
     this.context = context;
+    this.settings = settings;
+    this.delays = delays;
+    this.shard = shard;
     auditor = context.auditor().getShardAuditor(shard);
   }
 
-  static void startReceiving(ReplayContext context, TaskGroup tasks, int shard, long startOffset) {
-    ShardReceiver receiver = new ShardReceiver(context, shard);
-    Subscription subscription = Subscription.startShardAt(shard, startOffset);
-    List<URI> urls = listReplicaUrls(context.initialStatus(), shard);
-    tasks.startLoop("read-" + shard, () -> receiver.readChunks(subscription, urls));
-    tasks.startLoop("audit-" + shard, receiver::auditChunks);
+  void startReceiving(TaskGroup tasks, long startOffset) {
+    tasks.startLoop(
+        "read-" + shard, () -> readChunks(Subscription.startShardAt(shard, startOffset)));
+    tasks.startLoop("audit-" + shard, this::auditChunks);
   }
 
   /** A replica reads locally. Followers come first, since the leader is the busiest. */
@@ -52,9 +56,13 @@ final class ShardReceiver {
         .toList();
   }
 
-  private void readChunks(Subscription subscription, List<URI> urls)
-      throws IOException, InterruptedException {
-    try (ScoreConsumer consumer = context.client().openConsumer(subscription, urls)) {
+  private void readChunks(Subscription subscription) throws IOException, InterruptedException {
+    try (ScoreSource consumer =
+        settings.stripeCount() > 1
+            ? context.client().openParallelConsumer(subscription, settings.stripeCount())
+            : context
+                .client()
+                .openConsumer(subscription, listReplicaUrls(context.initialStatus(), shard))) {
       while (!consumer.isFinished()) {
         queue.put(consumer.pollMessages());
       }
@@ -64,13 +72,23 @@ final class ShardReceiver {
     }
   }
 
+  /** The audit has delayed a record by no more than the time since its queue was last empty. */
   private void auditChunks() throws InterruptedException {
-    while (true) {
-      auditChunk(queue.take(), context.clock().getTimeUs());
+    for (long busySinceUs = 0; ; ) {
+      boolean isIdle = queue.isEmpty();
+      List<ScoredMessage> chunk = queue.take();
+      long arrivalUs = context.clock().getTimeUs();
+      busySinceUs = isIdle ? arrivalUs : busySinceUs;
+      long lastScheduledUs = auditChunk(chunk, arrivalUs);
+      if (lastScheduledUs != ShardAuditor.NOT_COUNTED) {
+        delays.addDelay(chunk.size(), arrivalUs - Math.max(busySinceUs, lastScheduledUs));
+      }
     }
   }
 
-  private void auditChunk(List<ScoredMessage> chunk, long arrivalUs) {
+  /** Returns the latest scheduled time in {@code chunk}, or {@link ShardAuditor#NOT_COUNTED}. */
+  private long auditChunk(List<ScoredMessage> chunk, long arrivalUs) {
+    long lastScheduledUs = ShardAuditor.NOT_COUNTED;
     Measurement.Bucket bucket = null;
     long count = 0;
     for (ScoredMessage message : chunk) {
@@ -79,7 +97,8 @@ final class ShardReceiver {
         continue;
       }
       int second = (int) (scheduledUs / 1_000_000);
-      long latencyMs = Math.max(0, (arrivalUs - scheduledUs + 999) / 1000);
+      long latencyMs = settings.roundLatencyMs(arrivalUs - scheduledUs);
+      lastScheduledUs = Math.max(lastScheduledUs, scheduledUs);
       if (bucket == null
           || bucket.latencyMs() != latencyMs
           || bucket.second() != second
@@ -96,5 +115,6 @@ final class ShardReceiver {
     if (bucket != null) {
       context.recorder().addScored(bucket, count);
     }
+    return lastScheduledUs;
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
  *
  * @param durationS the number of timeline rows: the last line's second plus one
  * @param messageCount the sum of all weights
+ * @param peakRate the largest sum of the weights in one second
  * @param matches match identifiers in order of first appearance
  * @param gapEndsMs the end of every interval longer than {@link #LOOKAHEAD_MS} between two message
  *     lines of one match, which lets {@link TraceExpander} stream with a bounded lookahead
@@ -21,6 +22,7 @@ public record TraceSummary(
     int durationS,
     long lineCount,
     double messageCount,
+    double peakRate,
     List<String> matches,
     List<EventLine> events,
     Map<GapStart, Long> gapEndsMs) {
@@ -37,12 +39,17 @@ public record TraceSummary(
     long lineCount = 0;
     long endMs = 0;
     double messageCount = 0;
+    double secondCount = 0;
+    double peakRate = 0;
     try (TraceReader reader = TraceReader.open(file)) {
       for (TraceLine line = reader.readLine(); line != null; line = reader.readLine()) {
         lineCount++;
+        secondCount = line.timeMs() / 1000 == endMs / 1000 ? secondCount : 0;
         endMs = line.timeMs();
         if (line instanceof MessageLine message) {
           messageCount += message.weight();
+          secondCount += message.weight();
+          peakRate = Math.max(peakRate, secondCount);
           Long previousMs = lastTimesMs.put(line.match(), line.timeMs());
           if (previousMs != null && line.timeMs() - previousMs > LOOKAHEAD_MS) {
             gapEndsMs.put(new GapStart(line.match(), previousMs), line.timeMs());
@@ -59,6 +66,7 @@ public record TraceSummary(
         (int) (endMs / 1000) + 1,
         lineCount,
         messageCount,
+        peakRate,
         List.copyOf(lastTimesMs.keySet()),
         events,
         gapEndsMs);

@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.broker.shard.state.FileRepairer;
@@ -36,7 +37,10 @@ public final class ReplicaReader {
     this.executors = executors;
   }
 
-  /** Waits until the offset is scored or the wait ends, then reads. Fails on a damaged file. */
+  /**
+   * Waits until the stripe's next offset is scored or the wait ends, then reads. Fails on a damaged
+   * file.
+   */
   public CompletableFuture<StoredRecords> read(ReadRequest request) {
     return readBefore(
         request, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs()));
@@ -55,12 +59,12 @@ public final class ReplicaReader {
   @SuppressWarnings("CollectionUndefinedEquality") // Waiters are compared by identity.
   private CompletableFuture<StoredRecords> readBefore(ReadRequest request, long deadlineNs) {
     long remainingNs = deadlineNs - System.nanoTime();
-    if (isScored(request) || remainingNs <= 0) {
+    if (isScored(request.stripe().findNextOffset(request.offset())) || remainingNs <= 0) {
       return readNow(request);
     }
     CompletableFuture<Boolean> waiter = new CompletableFuture<>();
     waiters.add(waiter);
-    if (isScored(request)) {
+    if (isScored(request.stripe().findNextOffset(request.offset()))) {
       waiter.complete(true);
     }
     return waiter
@@ -72,15 +76,14 @@ public final class ReplicaReader {
             });
   }
 
-  private boolean isScored(ReadRequest request) {
+  private boolean isScored(long offset) {
     long scoredCount = state.getScoredCount();
-    return state.getTimeline().toIndex(request.offset()) < scoredCount;
+    return state.getTimeline().toIndex(offset) < scoredCount;
   }
 
   private CompletableFuture<StoredRecords> readNow(ReadRequest request) {
-    boolean isScored = isScored(request);
-    StoredRecords cached =
-        StoredRecordReader.read(state, request.offset(), request.maxBytes(), SegmentLog::readTail);
+    boolean isScored = isScored(request.offset());
+    StoredRecords cached = StoredRecordReader.read(state, request, SegmentLog::readTail);
     if (!isScored || !cached.isEmpty() || cached.isExpired()) {
       return completedFuture(cached);
     }
@@ -94,7 +97,7 @@ public final class ReplicaReader {
 
   private StoredRecords readFromDisk(ReadRequest request) {
     try {
-      return StoredRecordReader.read(state, request.offset(), request.maxBytes(), SegmentLog::read);
+      return StoredRecordReader.read(state, request, SegmentLog::read);
     } catch (DamagedFileException e) {
       repairer.startRepair(e);
       throw new UncheckedIOException(e);

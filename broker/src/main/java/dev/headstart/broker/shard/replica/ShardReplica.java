@@ -9,6 +9,7 @@ import dev.headstart.broker.shard.LossSource;
 import dev.headstart.broker.shard.OffsetGap;
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.OffsetTimeline;
+import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.leader.LatencyMeters;

@@ -3,9 +3,9 @@ package dev.headstart.broker.shard.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.shard.OffsetExpiredException;
+import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.replica.LocalReplicas;
-import dev.headstart.broker.shard.replica.ReadRequest;
 import dev.headstart.broker.shard.replica.ShardReplica;
 import dev.headstart.core.record.ScoredRecords;
 import dev.headstart.core.record.StoredRecords;
@@ -58,7 +58,7 @@ final class ReadRouter {
     long localWaitMs = Math.min(request.maxWaitMs(), MAX_LOCAL_WAIT_MS);
     return replica
         .getReader()
-        .read(new ReadRequest(request.offset(), request.maxBytes(), localWaitMs))
+        .read(request.withMaxWaitMs(localWaitMs))
         .handle(
             (records, failure) ->
                 Optional.ofNullable(records).filter(local -> !local.isEmpty() || local.isExpired()))
@@ -71,10 +71,6 @@ final class ReadRouter {
 
   private CompletableFuture<StoredRecords> readFromLeader(
       int shard, ReadRequest request, long waitMs) {
-    return leaders.call(
-        LeaderOperation.READ,
-        shard,
-        new ReadRequest(request.offset(), request.maxBytes(), waitMs),
-        waitMs);
+    return leaders.call(LeaderOperation.READ, shard, request.withMaxWaitMs(waitMs), waitMs);
   }
 }

@@ -21,6 +21,7 @@ import dev.headstart.broker.shard.PartResult;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.PositionCheck;
 import dev.headstart.broker.shard.ProducerEvictedException;
+import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.RetentionOverride;
@@ -35,7 +36,6 @@ import dev.headstart.broker.shard.SmallBlock;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.TimeLookup;
 import dev.headstart.broker.shard.replica.LocalReplicas;
-import dev.headstart.broker.shard.replica.ReadRequest;
 import dev.headstart.broker.shard.scoring.ChunkScorer;
 import dev.headstart.broker.shard.scoring.ShardPeers;
 import dev.headstart.broker.shard.state.ShardCommand;
@@ -49,7 +49,6 @@ import dev.headstart.core.task.PauseDetector;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -371,9 +370,8 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<ScoredRecords> read(
-      int shard, long offset, int maxBytes, Duration maxWait) {
-    return reads.read(shard, new ReadRequest(offset, maxBytes, maxWait.toMillis()));
+  public CompletableFuture<ScoredRecords> read(int shard, ReadRequest request) {
+    return reads.read(shard, request);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.state;
 
 import dev.headstart.broker.shard.OffsetRange;
 import dev.headstart.broker.shard.OffsetTimeline;
+import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.record.ScoredCursor;
@@ -26,6 +27,17 @@ public final class StoredRecordReader {
    */
   public static <E extends Exception> StoredRecords read(
       ShardState state, long offset, int maxBytes, LogReader<E> reader) throws E {
+    return read(state, new ReadRequest(offset, maxBytes, 0), reader);
+  }
+
+  /**
+   * Reads one block of the request's stripe at most. If none follows without a gap, the result is
+   * the last record before that block, which advances the reader's position.
+   */
+  public static <E extends Exception> StoredRecords read(
+      ShardState state, ReadRequest request, LogReader<E> reader) throws E {
+    long offset = request.offset();
+    int maxBytes = request.maxBytes();
     OffsetRange range = state.getOffsets();
     OffsetTimeline timeline = state.getTimeline();
     long index = timeline.toIndex(offset);
@@ -35,6 +47,11 @@ public final class StoredRecordReader {
     }
     if (index >= range.earliest() && index < range.end()) {
       long limitIndex = Math.min(range.end(), timeline.findRunEndIndex(index));
+      long shift = firstOffset - index;
+      limitIndex = Math.min(limitIndex, request.stripe().findBlockEnd(firstOffset) - shift);
+      if (firstOffset == offset) {
+        index = Math.min(request.stripe().findNextOffset(offset) - shift, limitIndex - 1);
+      }
       List<SegmentRecord> messages =
           reader.read(state.getMessageLog(), index, limitIndex, maxBytes);
       long messagesEnd = Math.min(limitIndex, getEndOffset(messages, index));
@@ -43,9 +60,9 @@ public final class StoredRecordReader {
       if (count > 0) {
         return new StoredRecords(
             timeline.toOffset(range.earliest()),
-            firstOffset,
-            firstOffset + count,
-            firstOffset - index,
+            index + shift,
+            index + shift + count,
+            shift,
             state.getClockMs() - scores.get(0).getClockMs(),
             messages,
             scores);

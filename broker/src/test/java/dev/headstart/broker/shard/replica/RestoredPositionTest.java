@@ -238,7 +238,9 @@ class RestoredPositionTest {
       byte[] frame =
           new BlockFrameEncoder().encodeFrame(0, run, run.firstOffset(), run.nextOffset()).bytes();
       RestorableShard.addOutputs(
-          new BlockFrameDecoder().decodeFrame(ByteBuffer.wrap(frame).position(4)).cursor(),
+          ((BlockFrameDecoder.Records)
+                  new BlockFrameDecoder().decodeFrame(ByteBuffer.wrap(frame).position(4)))
+              .cursor(),
           decoded);
     }
 

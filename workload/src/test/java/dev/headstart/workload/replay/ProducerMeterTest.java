@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class SendDelaysTest {
+class ProducerMeterTest {
   /** One producer takes 100 batches that are all due at once. The deadline is 2 s. */
   @ParameterizedTest
   @CsvSource({
@@ -23,12 +23,12 @@ class SendDelaysTest {
       queue.addRun(BatchQueueTest.createRun("m" + match, 1), 100);
     }
     queue.finishInput();
-    SendDelays delays = new SendDelays(2000);
-    SendDelays.ProducerMeter meter = delays.createMeter();
+    OwnDelays delays = new OwnDelays(Measurement.Side.PRODUCER, 2000);
+    ProducerMeter meter = new ProducerMeter(delays);
 
     for (BatchQueue.Batch batch = queue.takeBatch(); batch != null; batch = queue.takeBatch()) {
       long takenUs = clockUs.getAndAdd((encodingMs + clusterMs) * 1000);
-      meter.recordBatch(batch, new SendDelays.Timing(takenUs, encodingMs * 1000, clockUs.get()));
+      meter.recordBatch(batch, new ProducerMeter.Timing(takenUs, encodingMs * 1000, clockUs.get()));
     }
 
     assertThat(delays.getTotals().delayedCount() > 0).as(cause).isEqualTo(expected);
