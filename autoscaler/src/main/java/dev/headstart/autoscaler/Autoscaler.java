@@ -9,6 +9,7 @@ import dev.headstart.autoscaler.feedback.WorkerRateEstimator;
 import dev.headstart.autoscaler.forecast.ClusterForecast;
 import dev.headstart.autoscaler.forecast.Forecaster;
 import dev.headstart.autoscaler.forecast.Phase;
+import dev.headstart.autoscaler.function.FunctionDecision;
 import dev.headstart.autoscaler.plan.CapacityPlanner;
 import dev.headstart.autoscaler.pool.Fleet;
 import dev.headstart.autoscaler.pool.PoolAction;
@@ -22,6 +23,7 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.WarmTier;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The scaling policy that both the live controller and the simulator run.
@@ -48,6 +50,7 @@ public final class Autoscaler {
   private final ReserveHolds holds;
   private final CapacityPolicy policy;
   private final PoolPlanner planner;
+  private final @Nullable FunctionPolicy functions;
   private DelayEstimator delays;
   private TrafficHistory history = new TrafficHistory();
   private long wallClockMs;
@@ -73,6 +76,7 @@ public final class Autoscaler {
     holds = new ReserveHolds(config.idleTimeout().toMillis());
     policy = new CapacityPolicy(headstart, holds);
     planner = new PoolPlanner(headstart);
+    functions = headstart.functions().isEnabled() ? new FunctionPolicy(headstart) : null;
   }
 
   /**
@@ -91,6 +95,9 @@ public final class Autoscaler {
     boolean reset = observation.settings().resetId() != resetId;
     if (reset) {
       resetLearnedValues(observation.settings().resetId());
+      if (functions != null) {
+        functions.getTier().resetMeasurements(nowMs);
+      }
     }
     ageLearnedValues(observation.wallClockMs());
     workerRates.addReports(observation.throughput(), observation.workers());
@@ -114,10 +121,29 @@ public final class Autoscaler {
             learned::getResumeMs,
             learned::isHanging,
             workerRates::getRate);
-    PendingCapacity pending =
-        PendingCapacity.estimate(fleet, learned, delays, workerRates.getShortTextSpeedup(), nowMs);
-    PoolTarget target =
-        policy.chooseTarget(observation, forecast, learned, fleet, nowMs - lastDecisionMs, nowMs);
+    double textSpeedup = workerRates.getShortTextSpeedup();
+    PendingCapacity pending = PendingCapacity.estimate(fleet, learned, delays, textSpeedup, nowMs);
+    double functionCapacity =
+        functions == null
+            ? 0
+            : functions
+                .getTier()
+                .addReading(observation.functions(), learned.workerRate(), textSpeedup, nowMs);
+    CapacityPolicy.Inputs policyInputs =
+        new CapacityPolicy.Inputs(
+            observation,
+            forecast,
+            learned,
+            fleet,
+            ceiling,
+            functionCapacity,
+            nowMs - lastDecisionMs);
+    PoolTarget poolTarget = policy.chooseTarget(policyInputs, nowMs);
+    FunctionDecision functionDecision =
+        functions == null
+            ? null
+            : functions.decide(policyInputs, poolTarget, holds.isReserveNeeded(), nowMs);
+    PoolTarget target = functionDecision == null ? poolTarget : functionDecision.machineTarget();
     PoolPlan plan =
         planner.planActions(target.raiseLevels(pending.overdueCapacity()), fleet, nowMs);
     for (WarmTier tier : delays.listTiersToProbe()) {
@@ -132,7 +158,7 @@ public final class Autoscaler {
     if (forecast.forecastRate() >= ceiling) {
       limits.add("ceiling");
     }
-    if (holds.isReserveNeeded() && target.getTotalCapacity() < ceiling) {
+    if (holds.isReserveNeeded() && poolTarget.getTotalCapacity() < ceiling) {
       limits.add(policy.getPeakRate() < ceiling ? "max_peak" : "max_warm_workers");
     }
     if (target.shrink() == PoolTarget.Shrink.NONE) {
@@ -162,13 +188,21 @@ public final class Autoscaler {
         target.minHotWorkers(),
         Math.max(
             target.minHotWorkers(),
-            (int) Math.ceil(policy.getCapacityWithoutAlerts() / learned.workerRate())),
+            (int)
+                Math.ceil(
+                    Math.min(
+                            policy.getCapacityWithoutAlerts(),
+                            functions == null ? Double.MAX_VALUE : target.getHotCapacity())
+                        / learned.workerRate())),
         limits,
         forecast.matches(),
-        pending.outlook(),
+        functionDecision == null
+            ? pending.outlook()
+            : pending.addFunctions(functionDecision, textSpeedup),
         learned,
         !holds.isReserveNeeded(),
-        pollSaveDue(forecast, nowMs) || reset);
+        pollSaveDue(forecast, nowMs) || reset,
+        functionDecision);
   }
 
   /** Returns the measured messages per second of a worker, or else those of a new one. */
@@ -208,6 +242,15 @@ public final class Autoscaler {
     if (state.resetId() != resetId) {
       resetLearnedValues(state.resetId());
     }
+    if (functions != null) {
+      functions.adoptState(
+          state,
+          handledEvents.stream()
+              .filter(
+                  past -> !headstart.autoscaler().signals().isEventIgnored(past.event().event()))
+              .toList(),
+          nowMs);
+    }
     statistics.restoreOutcomes(state.signalOutcomes());
     wallClockMs = state.wallClockMs();
     LearnedValues learned = state.learned();
@@ -231,7 +274,8 @@ public final class Autoscaler {
             getLearnedValues(),
             statistics.getOutcomes(),
             wallClockMs,
-            resetId);
+            resetId,
+            functions == null ? null : functions.getTier().getState());
   }
 
   private void resetLearnedValues(long newResetId) {

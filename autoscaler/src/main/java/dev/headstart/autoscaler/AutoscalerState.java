@@ -3,6 +3,7 @@ package dev.headstart.autoscaler;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.feedback.SignalOutcome;
 import dev.headstart.autoscaler.forecast.Warning;
+import dev.headstart.autoscaler.function.FunctionTierState;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param learned the measured values, or null to start from the configuration
  * @param wallClockMs Unix time of the saving, from which {@code learned} ages; 0 in release 0.2
  * @param resetId the {@link RuntimeSettings#resetId} since which {@code learned} was measured
+ * @param functions null without a function tier
  */
 public record AutoscalerState(
     Map<String, List<Warning>> warnings,
@@ -29,7 +31,8 @@ public record AutoscalerState(
     @Nullable LearnedValues learned,
     List<SignalOutcome> signalOutcomes,
     long wallClockMs,
-    long resetId) {
+    long resetId,
+    @Nullable FunctionTierState functions) {
   public static final AutoscalerState INITIAL =
-      new AutoscalerState(Map.of(), false, 0, 0, null, List.of(), 0, 0);
+      new AutoscalerState(Map.of(), false, 0, 0, null, List.of(), 0, 0, null);
 }

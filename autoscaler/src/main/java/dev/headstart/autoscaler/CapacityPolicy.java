@@ -35,6 +35,21 @@ final class CapacityPolicy {
   // A new controller has no rate history, so it cannot see a ramp that is in progress.
   private static final long START_UP_HOLD_MS = 15_000;
 
+  /**
+   * What a target is chosen from.
+   *
+   * @param functionCapacity messages per second of the ready function instances
+   * @param elapsedMs the time since the previous decision
+   */
+  record Inputs(
+      Observation observation,
+      ClusterForecast forecast,
+      LearnedValues learned,
+      Fleet fleet,
+      double ceiling,
+      double functionCapacity,
+      long elapsedMs) {}
+
   private static final class Demand {
     final double[] levels;
     String reason = "load plus headroom";
@@ -90,21 +105,20 @@ final class CapacityPolicy {
     this.targets = new double[headstart.listWarmTiers().size() + 1];
   }
 
-  PoolTarget chooseTarget(
-      Observation observation,
-      ClusterForecast forecast,
-      LearnedValues learned,
-      Fleet fleet,
-      long elapsedMs,
-      long nowMs) {
+  PoolTarget chooseTarget(Inputs inputs, long nowMs) {
+    Observation observation = inputs.observation();
+    ClusterForecast forecast = inputs.forecast();
+    LearnedValues learned = inputs.learned();
+    Fleet fleet = inputs.fleet();
+    long elapsedMs = inputs.elapsedMs();
     uptimeMs += elapsedMs;
     RuntimeSettings settings = observation.settings();
-    double ceiling = settings.resolveCeiling(headstart.admission());
+    double ceiling = inputs.ceiling();
     Supply supply = Supply.create(headstart, learned, ceiling, observation.maxWaitMs());
     if (forecast.countAlertedMatches() > 1) {
       supply = supply.allowTwoFailovers(config.failoverStall().toMillis());
     }
-    double hotCapacity = fleet.getCapacity(PoolState.HOT);
+    double hotCapacity = fleet.getCapacity(PoolState.HOT) + inputs.functionCapacity();
     feedback.addReading(
         observation.backlog(), observation.capacityRefusedCount(), hotCapacity, nowMs);
     shortage.addRates(
@@ -189,7 +203,7 @@ final class CapacityPolicy {
         SuspensionSpare.computeShare(headstart) > 0 || forecast.alertAgeMs().isPresent()
             ? Math.max(
                 MIN_SUSPENDING_OF_RESERVE * supply.reserveCapacity(),
-                fleet.getTotalCapacity() - ceiling)
+                fleet.getTotalCapacity() + inputs.functionCapacity() - ceiling)
             : Double.POSITIVE_INFINITY,
         chooseShrink(forecast, levels[levels.length - 1] >= supply.getPeakCapacity(limits)),
         forecast.describePhase() + ": " + reason);

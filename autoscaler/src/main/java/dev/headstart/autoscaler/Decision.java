@@ -4,8 +4,10 @@ import dev.headstart.autoscaler.admission.CapacityOutlook;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.forecast.Phase;
+import dev.headstart.autoscaler.function.FunctionDecision;
 import dev.headstart.autoscaler.pool.PoolAction;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of one control interval.
@@ -19,6 +21,7 @@ import java.util.List;
  * @param outlook advice for every broker's admission gate
  * @param idle whether the reserve is reduced because there is no traffic, event or fixture
  * @param stateChanged whether the caller should replicate {@link Autoscaler#getState}
+ * @param functions null without a function tier
  */
 public record Decision(
     List<PoolAction> actions,
@@ -33,4 +36,5 @@ public record Decision(
     CapacityOutlook outlook,
     LearnedValues learned,
     boolean idle,
-    boolean stateChanged) {}
+    boolean stateChanged,
+    @Nullable FunctionDecision functions) {}

@@ -1,5 +1,6 @@
 package dev.headstart.autoscaler;
 
+import dev.headstart.autoscaler.function.FunctionSizing;
 import dev.headstart.autoscaler.plan.BurstLimits;
 import dev.headstart.autoscaler.plan.CapacityPlanner;
 import dev.headstart.autoscaler.plan.Supply;
@@ -23,6 +24,7 @@ import java.util.OptionalLong;
  * @param quietCores billed cores without an alert, brokers included
  * @param alertCores billed cores during an alert, brokers included
  * @param peakCores billed cores at the ceiling, brokers included
+ * @param functions the function tier, which the billed cores include
  */
 public record FleetSizing(
     int hotWorkers,
@@ -33,7 +35,8 @@ public record FleetSizing(
     boolean reachesCeiling,
     double quietCores,
     double alertCores,
-    double peakCores) {
+    double peakCores,
+    FunctionSizing functions) {
 
   /** Sizes the fleet for {@code offeredRate} messages per second. */
   public static FleetSizing compute(HeadstartConfig headstart, double offeredRate) {
@@ -45,15 +48,18 @@ public record FleetSizing(
     double reserve =
         SuspensionSpare.extendReserve(
             headstart, config.workerRate().perSecond(), supply.getPeakCapacity(limits));
+    FunctionSizing functions =
+        FunctionSizing.compute(headstart, offeredRate, supply.getPeakCapacity(limits));
     int[] quietCounts =
         distributeWorkers(
-            headstart, planner.planCover(supply, limits, OptionalLong.empty()), reserve);
+            headstart, planner.planCover(supply, limits, OptionalLong.empty()), reserve, functions);
     int[] alertCounts =
         distributeWorkers(
             headstart,
             planner.planCover(supply, limits, OptionalLong.of(config.maxLead().toMillis())),
-            reserve);
-    int peakCount = countWorkers(config, getPeakCapacity(config, ceiling));
+            reserve,
+            functions);
+    int peakCount = countWorkers(config, functions.reduceLevel(getPeakCapacity(config, ceiling)));
     double[] peakLevels = new double[quietCounts.length];
     Arrays.fill(peakLevels, getPeakCapacity(config, ceiling));
     return new FleetSizing(
@@ -62,10 +68,13 @@ public record FleetSizing(
         Arrays.stream(quietCounts).skip(1).boxed().toList(),
         alertCounts[0],
         peakCount,
-        config.maxWorkers() * config.workerRate().perSecond() >= ceiling,
-        computeCores(headstart, quietCounts),
-        computeCores(headstart, alertCounts),
-        computeCores(headstart, distributeWorkers(headstart, peakLevels, reserve)));
+        config.maxWorkers() * config.workerRate().perSecond() + functions.reliedCapacity()
+            >= ceiling,
+        computeCores(headstart, quietCounts) + functions.quietCores(),
+        computeCores(headstart, alertCounts) + functions.alertCores(),
+        computeCores(headstart, distributeWorkers(headstart, peakLevels, reserve, functions))
+            + functions.peakCores(),
+        functions);
   }
 
   /** Returns the messages per second of hot plus warm capacity that {@code ceiling} needs. */
@@ -80,7 +89,12 @@ public record FleetSizing(
 
   /** Returns the hot count and each tier's count. What a tier cannot hold goes to a faster one. */
   private static int[] distributeWorkers(
-      HeadstartConfig headstart, double[] levels, double reserve) {
+      HeadstartConfig headstart,
+      double[] poolLevels,
+      double poolReserve,
+      FunctionSizing functions) {
+    double[] levels = Arrays.stream(poolLevels).map(functions::reduceLevel).toArray();
+    double reserve = functions.reduceLevel(poolReserve);
     AutoscalerConfig config = headstart.autoscaler();
     int remainingCount =
         Math.min(config.maxWorkers(), countWorkers(config, Math.max(reserve, levels[0])));

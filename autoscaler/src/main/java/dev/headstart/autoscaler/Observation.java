@@ -2,6 +2,7 @@ package dev.headstart.autoscaler;
 
 import dev.headstart.autoscaler.feedback.BacklogReading;
 import dev.headstart.autoscaler.feedback.WorkerThroughput;
+import dev.headstart.autoscaler.function.FunctionReading;
 import dev.headstart.autoscaler.pool.PoolWorker;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.core.config.SignalsConfig;
@@ -30,7 +31,34 @@ public record Observation(
     double capacityRefusedCount,
     long maxWaitMs,
     RuntimeSettings settings,
-    long wallClockMs) {
+    long wallClockMs,
+    FunctionReading functions) {
+  /** Creates an observation of a cluster without functions. */
+  public Observation(
+      List<TrafficDigest> digests,
+      List<MatchEvent> events,
+      List<PoolWorker> workers,
+      int coldSlotCount,
+      List<WorkerThroughput> throughput,
+      BacklogReading backlog,
+      double capacityRefusedCount,
+      long maxWaitMs,
+      RuntimeSettings settings,
+      long wallClockMs) {
+    this(
+        digests,
+        events,
+        workers,
+        coldSlotCount,
+        throughput,
+        backlog,
+        capacityRefusedCount,
+        maxWaitMs,
+        settings,
+        wallClockMs,
+        FunctionReading.NONE);
+  }
+
   Observation removeIgnoredEvents(SignalsConfig config) {
     return new Observation(
         digests,
@@ -42,6 +70,7 @@ public record Observation(
         capacityRefusedCount,
         maxWaitMs,
         settings,
-        wallClockMs);
+        wallClockMs,
+        functions);
   }
 }

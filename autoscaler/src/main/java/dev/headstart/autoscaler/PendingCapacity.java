@@ -3,11 +3,13 @@ package dev.headstart.autoscaler;
 import dev.headstart.autoscaler.admission.CapacityOutlook;
 import dev.headstart.autoscaler.feedback.DelayEstimator;
 import dev.headstart.autoscaler.feedback.LearnedValues;
+import dev.headstart.autoscaler.function.FunctionDecision;
 import dev.headstart.autoscaler.pool.Fleet;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolWorker;
 import dev.headstart.core.config.WarmTier;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +26,21 @@ record PendingCapacity(
   private static final long ARRIVAL_RESOLUTION_MS = 50;
   private static final long ARRIVAL_TOLERANCE_MS = 750;
   private static final long OVERDUE_AFTER_MS = 2000;
+
+  /** Returns the outlook with the instances of {@code functions}. */
+  CapacityOutlook addFunctions(FunctionDecision functions, double textSpeedup) {
+    List<CapacityOutlook.Arrival> arrivals = new ArrayList<>(outlook.arrivals());
+    for (CapacityOutlook.Arrival arrival : functions.arrivals()) {
+      arrivals.add(
+          new CapacityOutlook.Arrival(arrival.delayMs(), textSpeedup * arrival.capacity()));
+    }
+    arrivals.sort(Comparator.comparingLong(CapacityOutlook.Arrival::delayMs));
+    return new CapacityOutlook(
+        outlook.workerRate(),
+        outlook.hotWorkerCount(),
+        arrivals,
+        textSpeedup * functions.status().capacity());
+  }
 
   /** The outlook is for the current texts, which score {@code textSpeedup} times as fast. */
   static PendingCapacity estimate(

@@ -161,6 +161,6 @@ class LearnedStateTest {
     assertThat(autoscaler.getState(0))
         .isEqualTo(
             new AutoscalerState(
-                saved.warnings(), false, 0, 291_000, expected, saved.signalOutcomes(), 0, 0));
+                saved.warnings(), false, 0, 291_000, expected, saved.signalOutcomes(), 0, 0, null));
   }
 }

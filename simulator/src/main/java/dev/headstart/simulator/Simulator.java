@@ -101,6 +101,9 @@ public final class Simulator {
           "warm_tiers",
           machines.tiers().stream().map(WarmTier::describeTier).collect(Collectors.joining("; ")));
     }
+    if (config.functions().isEnabled()) {
+      assumptions.put("functions", config.functions().describeTier());
+    }
     assumptions.put("text_cost_share", machines.textCostShare());
     assumptions.put("resume_failure_share", config.simulation().resumeFailureShare());
     assumptions.put("failover_stall_s", config.simulation().failoverStall().toMillis() / 1000.0);

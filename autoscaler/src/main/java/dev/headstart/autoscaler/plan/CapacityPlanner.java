@@ -4,10 +4,12 @@ import dev.headstart.autoscaler.forecast.Rise;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.DoubleUnaryOperator;
 
 /**
  * The receding-horizon planner: each decision holds the least capacity, in the cheapest tiers, from
@@ -38,7 +40,7 @@ public final class CapacityPlanner {
     Supply supply = Supply.createExpected(headstart);
     for (int index = 1; index < supply.getLevelCount(); index++) {
       Supply reduced = supply.disableSource(index);
-      if (estimateCost(reduced, limits) < estimateCost(supply, limits)) {
+      if (estimateCost(reduced, limits, 0) < estimateCost(supply, limits, 0)) {
         unusedSourceIndexes.add(index);
         supply = reduced;
       }
@@ -120,15 +122,19 @@ public final class CapacityPlanner {
     return used;
   }
 
-  private double estimateCost(Supply supply, BurstLimits limits) {
+  /** Returns the pools' mean price on a typical night, if functions hold {@code otherCapacity}. */
+  public double estimateCost(Supply fullSupply, BurstLimits limits, double otherCapacity) {
+    Supply supply = removeUnused(fullSupply);
     PossibleBursts bursts = new PossibleBursts(config, supply, limits);
     double[] quiet = bursts.planQuiet();
     double[] alert = bursts.planAlert(quiet, bursts.getSteepestOnsetMs());
     int last = quiet.length - 1;
     // A reserve that no tier can hold counts as hot, so that dropping a tier never shrinks it.
     double missingCost = (supply.reserveCapacity() - quiet[last]) * supply.sources().get(0).price();
-    return (1 - TYPICAL_ALERT_SHARE) * supply.computeCost(quiet)
-        + TYPICAL_ALERT_SHARE * supply.computeCost(alert)
+    DoubleUnaryOperator reduce = level -> Math.max(limits.load(), level - otherCapacity);
+    return (1 - TYPICAL_ALERT_SHARE)
+            * supply.computeCost(Arrays.stream(quiet).map(reduce).toArray())
+        + TYPICAL_ALERT_SHARE * supply.computeCost(Arrays.stream(alert).map(reduce).toArray())
         + missingCost;
   }
 }

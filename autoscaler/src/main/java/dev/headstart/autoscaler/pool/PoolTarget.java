@@ -38,6 +38,21 @@ public record PoolTarget(
     return levels.get(levels.size() - 1);
   }
 
+  /**
+   * Returns what remains if functions hold {@code capacity}, and at least {@code base} stays hot.
+   */
+  public PoolTarget subtractCapacity(double capacity, double base) {
+    return new PoolTarget(
+        levels.stream().map(level -> Math.max(base, level - capacity)).toList(),
+        Math.max(0, survivingCapacity - capacity),
+        minHotWorkers,
+        maxSuspendingCapacity,
+        shrink,
+        getTotalCapacity() - capacity <= base
+            ? "the base load, beyond which functions score"
+            : reason);
+  }
+
   /** Returns a copy in which every level is higher by {@code capacity}, up to the total. */
   public PoolTarget raiseLevels(double capacity) {
     return new PoolTarget(

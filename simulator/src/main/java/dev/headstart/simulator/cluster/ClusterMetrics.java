@@ -1,6 +1,7 @@
 package dev.headstart.simulator.cluster;
 
 import dev.headstart.autoscaler.feedback.BacklogReading;
+import dev.headstart.autoscaler.function.FunctionReading;
 
 /**
  * What the cluster measured during one control interval.
@@ -14,4 +15,5 @@ public record ClusterMetrics(
     double scoredTextBytes,
     BacklogReading backlog,
     double capacityRefusedCount,
-    long maxWaitMs) {}
+    long maxWaitMs,
+    FunctionReading functions) {}

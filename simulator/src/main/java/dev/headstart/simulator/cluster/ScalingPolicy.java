@@ -2,6 +2,7 @@ package dev.headstart.simulator.cluster;
 
 import dev.headstart.autoscaler.admission.CapacityOutlook;
 import dev.headstart.autoscaler.forecast.MatchForecast;
+import dev.headstart.autoscaler.function.FunctionDirective;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.simulator.traffic.Interval;
 import java.util.List;
@@ -10,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** A controller under simulation. An instance serves one run. */
 public interface ScalingPolicy {
   /** The workers that the policy holds at the trace's opening rate; warm ones by tier. */
-  record OpeningFleet(int hotCount, List<Integer> warmCounts) {}
+  record OpeningFleet(int hotCount, List<Integer> warmCounts, int instanceCount) {
+    public OpeningFleet(int hotCount, List<Integer> warmCounts) {
+      this(hotCount, warmCounts, 0);
+    }
+  }
 
   /**
    * The result of one control interval.
@@ -23,7 +28,8 @@ public interface ScalingPolicy {
       List<PoolAction> actions,
       @Nullable CapacityOutlook outlook,
       List<MatchForecast> matches,
-      @Nullable Integer workersWithoutAlerts) {}
+      @Nullable Integer workersWithoutAlerts,
+      FunctionDirective functions) {}
 
   OpeningFleet getOpeningFleet();
 

@@ -49,9 +49,14 @@ final class ScoringQueue {
 
   /** Does up to {@code maxWork} of scoring, records the latencies and adds to {@code totals}. */
   void scoreMessages(double maxWork, ScoredTotals totals, long nowMs) {
+    scoreMessages(maxWork, 0, totals, nowMs);
+  }
+
+  /** The same for the messages that have waited for at least {@code minWaitMs}. */
+  void scoreMessages(double maxWork, long minWaitMs, ScoredTotals totals, long nowMs) {
     double budget = maxWork + carriedWork;
     carriedWork = 0;
-    while (!cohorts.isEmpty()) {
+    while (!cohorts.isEmpty() && getWaitMs(nowMs) >= minWaitMs) {
       Cohort cohort = cohorts.getFirst();
       double messageWork = machines.computeWork(cohort.meanTextBytes);
       long count = Math.min(cohort.remainingCount, (long) (budget / messageWork));

@@ -2,9 +2,12 @@ package dev.headstart.simulator.cluster;
 
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.admission.AdmissionReport;
+import dev.headstart.autoscaler.admission.CapacityOutlook;
 import dev.headstart.autoscaler.admission.PipelineReading;
 import dev.headstart.autoscaler.feedback.BacklogReading;
 import dev.headstart.autoscaler.forecast.MatchForecast;
+import dev.headstart.autoscaler.function.FunctionDirective;
+import dev.headstart.autoscaler.function.FunctionSizing;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.core.config.AdmissionConfig;
@@ -37,6 +40,8 @@ public final class SimulatedCluster {
   private final ReportBuilder report;
   private final SimulatedFleet fleet;
   private final MachineModel machines;
+  private final SimulatedProvider provider;
+  private final long overflowWaitMs;
   private final ScoringQueue queue;
   private final FailoverSchedule failovers;
   private final AdmissionGate gate;
@@ -50,6 +55,8 @@ public final class SimulatedCluster {
     this.report = report;
     admission = config.admission();
     fleet = new SimulatedFleet(config, policy.getOpeningFleet());
+    provider = new SimulatedProvider(config, policy.getOpeningFleet().instanceCount());
+    overflowWaitMs = FunctionDirective.getOverflowWaitMs(config.functions());
     report.setOpeningCost(fleet.getOpeningCost());
     machines = MachineModel.fromConfig(config);
     queue = new ScoringQueue(report, machines);
@@ -57,12 +64,22 @@ public final class SimulatedCluster {
     failovers = new FailoverSchedule(stallMs > 0 ? workload.listBursts() : List.of(), stallMs);
     gate =
         new AdmissionGate("1", config.admission(), config.autoscaler().workerRate().perSecond(), 0);
+    if (policy.getOpeningFleet().instanceCount() > 0) {
+      gate.acceptOutlook(
+          new CapacityOutlook(
+              config.autoscaler().workerRate().perSecond(),
+              policy.getOpeningFleet().hotCount(),
+              List.of(),
+              policy.getOpeningFleet().instanceCount() * FunctionSizing.getInstanceRate(config)),
+          0);
+    }
   }
 
   /** Runs the data plane through {@code interval}, and then the policy at its end. */
   public void runInterval(Interval interval) {
     ScoringQueue.ScoredTotals scored = new ScoringQueue.ScoredTotals();
     double maxWork = 0;
+    long overflowCount = 0;
     double offeredRate = 1000.0 * interval.countMessages() / Interval.DURATION_MS;
     // The gate takes a third of a baseline's run time, so it is bypassed while it cannot refuse.
     if (admission.refuseOverCapacity() || offeredRate > admission.ceiling().perSecond()) {
@@ -71,19 +88,23 @@ public final class SimulatedCluster {
     for (int step = 0; step < Interval.STEP_COUNT; step++) {
       long nowMs = interval.startMs() + step * Interval.STEP_MS;
       fleet.advanceTime(nowMs);
+      provider.advanceTime(nowMs);
       double offeredWork = 0;
       for (Map.Entry<String, long[]> entry : interval.countsByMatch().entrySet()) {
         offeredWork += entry.getValue()[step] * machines.computeWork(interval.meanTextBytes());
         offerBatch(entry.getKey(), entry.getValue()[step], interval.meanTextBytes(), nowMs);
       }
       maxWork += getStepCapacity();
-      if (!failovers.isStalled(offeredWork > getStepCapacity(), queue, nowMs)) {
+      if (!failovers.isStalled(
+          offeredWork > getStepCapacity() + provider.getStepCapacity(), queue, nowMs)) {
         queue.scoreMessages(getStepCapacity(), scored, nowMs);
+        overflowCount += scoreOverflow(nowMs);
       }
     }
     long endMs = interval.startMs() + Interval.DURATION_MS;
     BacklogReading backlog =
-        queue.readBacklog(1000.0 * scored.messageCount / Interval.DURATION_MS, endMs);
+        queue.readBacklog(
+            1000.0 * (scored.messageCount + overflowCount) / Interval.DURATION_MS, endMs);
     double capacityRefusedCount = 0;
     if (endMs <= gatedUntilMs) {
       AdmissionReport admission =
@@ -103,7 +124,8 @@ public final class SimulatedCluster {
             scored.textByteCount,
             backlog,
             capacityRefusedCount,
-            gate.getMaxWaitMs()),
+            gate.getMaxWaitMs(),
+            provider.takeReading(endMs)),
         endMs);
   }
 
@@ -113,13 +135,27 @@ public final class SimulatedCluster {
     for (long nowMs = endMs;
         !queue.isEmpty() && nowMs < endMs + DRAIN_TIMEOUT_MS;
         nowMs += Interval.STEP_MS) {
-      queue.scoreMessages(getStepCapacity(), new ScoringQueue.ScoredTotals(), nowMs);
+      queue.scoreMessages(
+          getStepCapacity() + provider.getStepCapacity(), new ScoringQueue.ScoredTotals(), nowMs);
     }
-    return report.build(fleet.closeBill(workload.getDurationS()), null, workload.getTruth());
+    return report.build(
+        fleet.closeBill(workload.getDurationS()).addFunctions(provider.getCost()),
+        null,
+        workload.getTruth());
   }
 
   public long getResumeCount() {
     return fleet.getResumeCount();
+  }
+
+  /** Returns the count of the messages that functions score in the step at {@code nowMs}. */
+  private long scoreOverflow(long nowMs) {
+    ScoringQueue.ScoredTotals scored = new ScoringQueue.ScoredTotals();
+    if (provider.getStepCapacity() > 0) {
+      queue.scoreMessages(provider.getStepCapacity(), overflowWaitMs, scored, nowMs);
+    }
+    provider.recordScoring(scored, queue.getWaitMs(nowMs) > overflowWaitMs, nowMs);
+    return scored.messageCount;
   }
 
   private double getStepCapacity() {
@@ -156,6 +192,7 @@ public final class SimulatedCluster {
     if (response.outlook() != null) {
       gate.acceptOutlook(response.outlook(), nowMs);
     }
+    provider.acceptDirective(response.functions());
     interval.events().forEach(report::addEvent);
     for (MatchForecast match : response.matches()) {
       if (!match.alertSignals().isEmpty()) {

@@ -7,6 +7,7 @@ import dev.headstart.autoscaler.FleetSizing;
 import dev.headstart.autoscaler.Observation;
 import dev.headstart.autoscaler.RuntimeSettings;
 import dev.headstart.autoscaler.feedback.WorkerThroughput;
+import dev.headstart.autoscaler.function.FunctionDirective;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.simulator.cluster.ClusterMetrics;
@@ -77,7 +78,8 @@ final class ProductionPolicy implements ScalingPolicy {
 
   @Override
   public OpeningFleet getOpeningFleet() {
-    return new OpeningFleet(sizing.hotWorkers(), sizing.warmWorkersByTier());
+    return new OpeningFleet(
+        sizing.hotWorkers(), sizing.warmWorkersByTier(), sizing.functions().quietInstances());
   }
 
   @Override
@@ -106,12 +108,14 @@ final class ProductionPolicy implements ScalingPolicy {
             metrics.capacityRefusedCount(),
             metrics.maxWaitMs(),
             RuntimeSettings.NONE,
-            nowMs);
+            nowMs,
+            metrics.functions());
     Decision decision = autoscaler.decide(observation, nowMs);
     return new Response(
         decision.actions(),
         decision.outlook(),
         decision.matches(),
-        decision.workersWithoutAlerts());
+        decision.workersWithoutAlerts(),
+        decision.functions() == null ? FunctionDirective.NONE : decision.functions().directive());
   }
 }

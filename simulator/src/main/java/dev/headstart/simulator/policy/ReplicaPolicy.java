@@ -1,5 +1,6 @@
 package dev.headstart.simulator.policy;
 
+import dev.headstart.autoscaler.function.FunctionDirective;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.core.config.WarmTier;
@@ -96,7 +97,7 @@ final class ReplicaPolicy implements ScalingPolicy {
       Set<String> suspendedIds = suspendWorkers(actions, pools, suspendCount, slotCounts, nowMs);
       terminateWorkers(actions, pools, -missingCount - Math.max(0, missingWarmCount), suspendedIds);
     }
-    return new Response(actions, null, List.of(), null);
+    return new Response(actions, null, List.of(), null, FunctionDirective.NONE);
   }
 
   private List<String> selectResumable(WorkerPools pools, int count) {

@@ -88,7 +88,8 @@ class ControlCodecTest {
             null,
             List.of(),
             0,
-            0),
+            0,
+            null),
         CostStatus.ZERO,
         0,
         0);
