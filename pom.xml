@@ -17,6 +17,7 @@
     <module>client</module>
     <module>kafka-connect</module>
     <module>worker</module>
+    <module>lambda</module>
     <module>broker</module>
     <module>workload</module>
     <module>simulator</module>

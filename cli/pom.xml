@@ -32,6 +32,13 @@
       <artifactId>headstart-workload</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Brokers find it through ServiceLoader if functions.kind is lambda. -->
+    <dependency>
+      <groupId>dev.headstart</groupId>
+      <artifactId>headstart-lambda</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
     <!-- Only orders the build: the archive has the plugin's directory. -->
     <dependency>
       <groupId>dev.headstart</groupId>

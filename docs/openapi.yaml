@@ -929,6 +929,20 @@ components:
             last_launch_error: {type: string}
             planned_peak: {type: number, description: The highest total rate for which the reserve is sized.}
             learned: {type: object, additionalProperties: {type: number}, description: "The values that the autoscaler has measured."}
+            functions:
+              type: object
+              description: The function tier. Absent if it is not configured.
+              required: [ready, starting, target, capacity, relied_capacity, start_ms, budget_used]
+              properties:
+                ready: {type: integer, description: The instances that answered when they were last counted.}
+                starting: {type: integer}
+                target: {type: integer}
+                capacity: {type: number, description: The messages per second of the ready instances.}
+                relied_capacity: {type: number, description: The most messages per second for which no machine is held.}
+                start_ms: {type: integer, description: "The measured start time, or 0."}
+                budget_used: {type: number, description: The last hour's cost as a share of functions.hourly_budget.}
+                problem: {type: string, enum: [unavailable, slow_starts, reclaims, budget]}
+                last_error: {type: string}
             tiers:
               type: array
               description: The warm tiers, fastest first.

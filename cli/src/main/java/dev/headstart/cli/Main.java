@@ -63,6 +63,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       BrokerCommand.class,
       AgentNodeCommand.class,
       WorkerNodeCommand.class,
+      FunctionCommand.class,
 
       // Clients.
       ProduceCommand.class,

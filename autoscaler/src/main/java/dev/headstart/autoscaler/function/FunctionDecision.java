@@ -10,9 +10,11 @@ import java.util.List;
  *
  * @param machineTarget the pools' target without the capacity that functions hold
  * @param arrivals instances that are starting, in ascending order of delay
+ * @param complete whether the instances on which the planner relies are ready
  */
 public record FunctionDecision(
     FunctionDirective directive,
     PoolTarget machineTarget,
     List<CapacityOutlook.Arrival> arrivals,
-    FunctionStatus status) {}
+    FunctionStatus status,
+    boolean complete) {}

@@ -198,7 +198,8 @@ public final class FunctionTier {
             provider.getMeasuredStartMs(),
             budget.getSpentShare(),
             findProblem(),
-            provider.getLastError()));
+            provider.getLastError()),
+        pool.hasAbout(Math.min(heldCount, countInstances(relied))));
   }
 
   /** Returns the capacity that functions should hold, by their price and their configured limit. */

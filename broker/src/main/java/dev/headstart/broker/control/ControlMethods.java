@@ -6,6 +6,7 @@ import dev.headstart.autoscaler.admission.AdmissionNotice;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.LoadReport;
 import dev.headstart.broker.control.state.ControlEntry.VersionedRequest;
+import dev.headstart.broker.dispatch.FunctionReport;
 import dev.headstart.broker.rpc.RpcMethod;
 
 /** The control plane's calls between brokers. */
@@ -32,6 +33,9 @@ final class ControlMethods {
   static final RpcMethod<ReportRelay.ForwardedReport, Boolean> FORWARD_REPORT =
       RpcMethod.ofJson(
           415, "forward report", CONTROL, ReportRelay.ForwardedReport.class, Boolean.class);
+
+  static final RpcMethod<FunctionReport, Boolean> REPORT_FUNCTIONS =
+      RpcMethod.ofJson(430, "report functions", CONTROL, FunctionReport.class, Boolean.class);
 
   private ControlMethods() {}
 }

@@ -13,6 +13,9 @@ import dev.headstart.broker.control.controller.LoadReport;
 import dev.headstart.broker.control.shadow.ShadowQueue;
 import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.dispatch.FunctionAllowance;
+import dev.headstart.broker.dispatch.FunctionCalls;
+import dev.headstart.broker.dispatch.FunctionReport;
 import dev.headstart.broker.dispatch.WorkerStatistics;
 import dev.headstart.broker.history.HistoryRecorder;
 import dev.headstart.broker.history.HistoryRoutes;
@@ -72,6 +75,7 @@ public final class ControlService implements AutoCloseable {
   private final ControlClient client;
   private final RetentionReconciler retention;
   private volatile @Nullable ControllerRunner runner;
+  private volatile @Nullable FunctionCalls functionCalls;
   private volatile boolean workerConnected;
   private volatile boolean startUpFinished;
   private long intervalCount;
@@ -174,6 +178,11 @@ public final class ControlService implements AutoCloseable {
     return tenants.getSettings();
   }
 
+  /** Has {@code calls} follow the controller, and report to it. */
+  public void connectFunctions(FunctionCalls calls) {
+    functionCalls = calls;
+  }
+
   public IngressGate getIngressGate() {
     return gate;
   }
@@ -269,6 +278,9 @@ public final class ControlService implements AutoCloseable {
     rpc.registerReceiver(
         ControlMethods.ANNOUNCE_ADMISSION,
         notice -> admission.acceptPeerNotice(notice, IntervalTimer.getNowMs()));
+    rpc.registerReceiver(
+        ControlMethods.REPORT_FUNCTIONS,
+        report -> getRunner().ifPresent(local -> local.acceptFunctionReport(report)));
     rpc.registerReceiver(ControlMethods.PUBLISH_UPDATE, this::acceptUpdate);
     rpc.registerHandler(
         ControlMethods.APPEND_REQUEST,
@@ -307,6 +319,11 @@ public final class ControlService implements AutoCloseable {
       tenants.acceptUpdate(update.tenants());
       admission.acceptOutlook(update.outlook(), nowMs);
       status.acceptUpdate(update, nowMs);
+      FunctionCalls calls = functionCalls;
+      FunctionAllowance allowance = update.functionAllowances().get(context.address().id());
+      if (calls != null && allowance != null) {
+        calls.acceptAllowance(allowance);
+      }
       shadowQueue.ifPresent(queue -> queue.setWorkerCount(update.workers().hot()));
       if (update.fleet().reserveComplete()
           || update.fleet().reserveReleased()
@@ -363,6 +380,12 @@ public final class ControlService implements AutoCloseable {
               broker.id(),
               ControlMethods.REPORT_LOAD,
               replicaIds.contains(broker.id()) ? controlReport : admissionOnly);
+    }
+    FunctionCalls calls = functionCalls;
+    if (calls != null) {
+      FunctionReport functionReport = calls.takeReport();
+      replicaIds.forEach(
+          id -> context.rpc().send(id, ControlMethods.REPORT_FUNCTIONS, functionReport));
     }
     requestMissingReports(nowMs);
     getRunner()

@@ -9,6 +9,7 @@ import dev.headstart.broker.control.shadow.ShadowFleet;
 import dev.headstart.broker.control.state.ControlCodec;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.control.state.ControlState;
+import dev.headstart.broker.dispatch.FunctionReport;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardStatistics;
@@ -66,6 +67,8 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
   private final IntervalTimer timer = new IntervalTimer("controller");
   private final Map<String, AgentReport> agentReports = new ConcurrentHashMap<>();
   private final BlockingQueue<LoadReport> brokerReports =
+      new ArrayBlockingQueue<>(MAX_QUEUED_BROKER_REPORTS);
+  private final BlockingQueue<FunctionReport> functionReports =
       new ArrayBlockingQueue<>(MAX_QUEUED_BROKER_REPORTS);
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final AtomicLong viewCount = new AtomicLong();
@@ -166,6 +169,12 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
   void acceptBrokerReport(LoadReport report) {
     while (!brokerReports.offer(report)) {
       brokerReports.poll();
+    }
+  }
+
+  void acceptFunctionReport(FunctionReport report) {
+    while (!functionReports.offer(report)) {
+      functionReports.poll();
     }
   }
 
@@ -275,6 +284,11 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
     List<LoadReport> reports = new ArrayList<>();
     brokerReports.drainTo(reports);
     reports.forEach(report -> controller.acceptBrokerReport(report, nowMs));
+    for (FunctionReport report = functionReports.poll();
+        report != null;
+        report = functionReports.poll()) {
+      controller.acceptFunctionReport(report, nowMs);
+    }
     controller.acceptReplica(view.state(), view.epoch(), nowMs);
   }
 

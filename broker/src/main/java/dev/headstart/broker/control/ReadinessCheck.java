@@ -7,6 +7,7 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.FleetStatus;
+import dev.headstart.core.control.FunctionStatus;
 import dev.headstart.core.control.LoadStatus;
 import dev.headstart.core.control.Readiness;
 import dev.headstart.core.control.Readiness.Code;
@@ -69,12 +70,54 @@ final class ReadinessCheck {
           Code.RESERVE_RELEASED,
           "The reserve is released, because no match is live. Load a schedule or send a kickoff event one cold start before the next match.");
     }
+    if (fleet.functions() != null) {
+      checkFunctions(fleet.functions());
+    }
     if (fleet.recentLaunchFailures() > 0) {
       addReason(
           Code.LAUNCHES_FAILING,
           fleet.recentLaunchFailures()
               + " launches, resumes or suspensions have failed. The latest error: "
               + fleet.lastLaunchError());
+    }
+  }
+
+  private void checkFunctions(FunctionStatus functions) {
+    if (functions.problem() == null) {
+      return;
+    }
+    String fallback =
+        functions.reliedCapacity() > 0
+            ? " Machines hold what exceeds %s."
+                .formatted(new Rate(Math.rint(functions.reliedCapacity())))
+            : " Machines hold the whole reserve.";
+    switch (functions.problem()) {
+      case UNAVAILABLE ->
+          addReason(
+              Code.FUNCTIONS_UNAVAILABLE,
+              "The provider has not started all function instances: %d of %d are ready.%s%s"
+                  .formatted(
+                      functions.ready(),
+                      functions.target(),
+                      fallback,
+                      functions.lastError() == null
+                          ? ""
+                          : " The latest error: " + functions.lastError()));
+      case RECLAIMS ->
+          addReason(
+              Code.FUNCTIONS_UNAVAILABLE,
+              "The provider stops many function instances between two keep-alive calls. Shorten functions.keep_alive, or have it keep idle instances for longer."
+                  + fallback);
+      case SLOW_STARTS ->
+          addReason(
+              Code.FUNCTIONS_SLOW,
+              "Function instances start in %d ms, and functions.start is %d ms.%s"
+                  .formatted(functions.startMs(), config.functions().start().toMillis(), fallback));
+      case BUDGET ->
+          addReason(
+              Code.FUNCTIONS_BUDGET,
+              "Functions have used %d%% of functions.hourly_budget, and are not called beyond it.%s"
+                  .formatted(Math.round(100 * functions.budgetUsed()), fallback));
     }
   }
 

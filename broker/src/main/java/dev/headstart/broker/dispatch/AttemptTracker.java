@@ -80,6 +80,18 @@ final class AttemptTracker {
     TextBatch texts = task.segment().texts.selectTexts(task.indexes());
     TaskAttempt attempt =
         new TaskAttempt(++lastAttemptId, task, worker, texts.getTextBytes(), nowMs);
+    task.segment().attempts.add(attempt);
+    worker.attempts.add(attempt);
+    if (!worker.isFunction) { // The FunctionCaller times its own attempts.
+      trackWorkerAttempt(attempt);
+    }
+    worker.link.sendTask(new TaskRequest(attempt.id, task.kind(), task.segment().ageMs, texts));
+    return attempt;
+  }
+
+  private void trackWorkerAttempt(TaskAttempt attempt) {
+    Task task = attempt.task;
+    WorkerSession worker = attempt.worker;
     if (task.segment().isBackground()) {
       attempt.overdue = true; // No new message waits behind it.
     } else if (worker.slow && task.kind() == TaskKind.BATCH) {
@@ -92,12 +104,7 @@ final class AttemptTracker {
         Math.min(
             stragglerBudget + (worker.scoredMessages == 0 ? 1 : MAX_STRAGGLER_SHARE),
             Math.min(MAX_STRAGGLER_BUDGET, TaskProtocol.MAX_CREDITS * workers.getWorkerCount()));
-    task.segment().attempts.add(attempt);
-    worker.attempts.add(attempt);
     workers.updateAvailability(worker);
-
-    worker.link.sendTask(new TaskRequest(attempt.id, task.kind(), task.segment().ageMs, texts));
-    return attempt;
   }
 
   void completeAttempt(TaskAttempt attempt, TaskResult result, long nowMs) {
@@ -119,6 +126,11 @@ final class AttemptTracker {
     } else {
       recordOutcomes(attempt, codes, nowMs);
     }
+  }
+
+  void completeFunctionAttempt(TaskAttempt attempt, float[] codes, long nowMs) {
+    removeAttempt(attempt);
+    recordOutcomes(attempt, codes, nowMs);
   }
 
   private void recordOutcomes(TaskAttempt attempt, float[] codes, long nowMs) {
@@ -223,16 +235,24 @@ final class AttemptTracker {
     return count > 0;
   }
 
-  /** The {@link FailureTracker} repeats probes itself. */
   private void reissueOnce(TaskAttempt attempt) {
+    reissueOnce(attempt, /* isolated= */ true);
+  }
+
+  /** The {@link FailureTracker} repeats probes itself. */
+  void reissueOnce(TaskAttempt attempt, boolean isolated) {
     if (!attempt.overdue && attempt.task.kind() != TaskKind.PROBE && !attempt.task.isResolved()) {
-      retries.reissueTask(attempt.task);
+      if (isolated) {
+        retries.reissueTask(attempt.task);
+      } else {
+        retries.addTask(attempt.task.filterUnresolved());
+      }
       reissuedTasks++;
     }
     attempt.overdue = true;
   }
 
-  private void removeAttempt(TaskAttempt attempt) {
+  void removeAttempt(TaskAttempt attempt) {
     timedAttempts.remove(attempt);
     attempt.task.segment().attempts.remove(attempt);
     attempt.worker.attempts.remove(attempt);

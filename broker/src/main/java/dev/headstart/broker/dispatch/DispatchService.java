@@ -8,6 +8,7 @@ import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.TrafficClass;
 import dev.headstart.core.task.BrokerList;
 import dev.headstart.core.task.EventThread;
+import dev.headstart.core.task.FunctionResponse;
 import dev.headstart.core.task.TaskProgress;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
@@ -15,6 +16,7 @@ import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.TextBatch;
 import dev.headstart.core.task.WorkerHello;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,10 +49,39 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
     }
   }
 
+  /** Passes the events of function calls to the scheduler's thread. */
+  private final class FunctionBridge implements FunctionCalls, FunctionClient.ResultListener {
+    private final FunctionCallLog log = new FunctionCallLog();
+    private final FunctionClient client =
+        new FunctionClient(FunctionClient.createEndpoint(context.config()), this);
+    private final FunctionCaller caller = scheduler.enableFunctions(context.config(), client, log);
+
+    @Override
+    public void acceptAllowance(FunctionAllowance allowance) {
+      events.submit(nowMs -> caller.acceptAllowance(allowance, advanceClock(nowMs)));
+    }
+
+    @Override
+    public FunctionReport takeReport() {
+      return log.takeReport(context.address().id());
+    }
+
+    @Override
+    public void onResponse(long callId, FunctionResponse response, long durationMs) {
+      events.submit(nowMs -> caller.onResponse(callId, response, durationMs, advanceClock(nowMs)));
+    }
+
+    @Override
+    public void onFailure(long callId, String error, long billedMs) {
+      events.submit(nowMs -> caller.onFailure(callId, error, billedMs, advanceClock(nowMs)));
+    }
+  }
+
   private final BrokerContext context;
   private final Supplier<List<BrokerAddress>> membership;
   private final EventThread events = new EventThread();
   private final TaskScheduler scheduler;
+  private final Optional<FunctionBridge> functions;
   private final Set<Connection> workerConnections = ConcurrentHashMap.newKeySet();
   private volatile DispatchStatistics statistics = DispatchStatistics.EMPTY;
   private BrokerList published = new BrokerList(List.of());
@@ -64,6 +95,10 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
     scheduler =
         new TaskScheduler(context.config().admission().deadline(), this::broadcastQuarantine);
     this.membership = membership;
+    functions =
+        context.config().functions().isEnabled()
+            ? Optional.of(new FunctionBridge())
+            : Optional.empty();
   }
 
   /** {@code membership} returns the current brokers, and must not block. */
@@ -95,9 +130,15 @@ public final class DispatchService implements Dispatcher, AutoCloseable {
     return statistics;
   }
 
+  /** Returns this broker's function calls, if the tier is configured. */
+  public Optional<FunctionCalls> getFunctionCalls() {
+    return functions.map(FunctionCalls.class::cast);
+  }
+
   @Override
   public void close() {
     events.close();
+    functions.ifPresent(bridge -> bridge.client.close());
     workerConnections.forEach(Connection::close);
   }
 

@@ -29,6 +29,9 @@ final class FeedSegment {
   /** When the segment was cut for its first task. */
   long sentMs;
 
+  /** The function calls with these messages that were overdue, or failed while they ran. */
+  int failedFunctionCallCount;
+
   private final boolean[] resolved;
   private int resolvedCount;
 

@@ -12,11 +12,16 @@ final class RetryQueue {
   /** A reissue blocks the output and may reach a slower worker, so it is split over several. */
   private static final int MAX_ISOLATED_MESSAGES = 25;
 
-  private final Queue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(task -> task.segment().sequence));
+  private static final Comparator<Task> BY_SEQUENCE =
+      Comparator.comparingLong(task -> task.segment().sequence);
+
+  private final Queue<Task> tasks = new PriorityQueue<>(BY_SEQUENCE);
+
+  /** The whole batches, which a function can take too. */
+  private final Queue<Task> batches = new PriorityQueue<>(BY_SEQUENCE);
 
   void addTask(Task task) {
-    tasks.add(task);
+    (task.kind() == TaskKind.BATCH ? batches : tasks).add(task);
   }
 
   /** Queues the unresolved messages of {@code task} for isolated scoring. */
@@ -31,10 +36,23 @@ final class RetryQueue {
 
   /** Removes and returns the first task that still has an unresolved message. */
   @Nullable Task pollTask() {
-    Task task = tasks.poll();
-    while (task != null && task.isResolved()) {
-      task = tasks.poll();
+    Task task = peekUnresolved(tasks);
+    Task batch = peekUnresolved(batches);
+    return (batch != null && (task == null || BY_SEQUENCE.compare(batch, task) < 0)
+            ? batches
+            : tasks)
+        .poll();
+  }
+
+  /** The same among the whole batches. */
+  @Nullable Task pollBatch() {
+    return peekUnresolved(batches) == null ? null : batches.poll();
+  }
+
+  private static @Nullable Task peekUnresolved(Queue<Task> queue) {
+    while (!queue.isEmpty() && queue.element().isResolved()) {
+      queue.remove();
     }
-    return task;
+    return queue.peek();
   }
 }

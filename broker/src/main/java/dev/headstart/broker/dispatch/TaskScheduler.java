@@ -1,6 +1,8 @@
 package dev.headstart.broker.dispatch;
 
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.task.CallCost;
 import dev.headstart.core.task.ScorerState;
 import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.task.TaskProgress;
@@ -35,6 +37,7 @@ public final class TaskScheduler {
   private final BackgroundRetries background;
   private final AttemptTracker attempts;
   private DispatchStatistics statistics = DispatchStatistics.EMPTY;
+  private @Nullable FunctionCaller functions;
   private long lastBlockSequence;
   private long lastCycleMs;
   private long nextAssessmentMs = Long.MIN_VALUE;
@@ -50,6 +53,16 @@ public final class TaskScheduler {
     failures = new FailureTracker(workers, retries, quarantine, deadline.toMillis());
     background = new BackgroundRetries(workers, quarantine);
     attempts = new AttemptTracker(workers, retries, failures, background);
+  }
+
+  /** Turns on the overflow to functions, and returns the receiver of their events. */
+  FunctionCaller enableFunctions(
+      HeadstartConfig config, FunctionCaller.Link link, FunctionCallLog log) {
+    FunctionCaller caller = new FunctionCaller(config.functions(), link, log, attempts);
+    caller.setTaskSize(
+        TaskSizer.getFunctionTaskSize(config.autoscaler().workerRate().perSecond(), CallCost.NONE));
+    functions = caller;
+    return caller;
   }
 
   public void addFeed(FeedQueue feed) {
@@ -157,10 +170,16 @@ public final class TaskScheduler {
       assessFleet(nowMs);
     }
     attempts.reissueOverdueAttempts(nowMs);
+    if (functions != null) {
+      functions.reviewCalls(countQueuedMessages(), nowMs);
+    }
     failures.reviewSuspects(nowMs);
     assignRetries(nowMs);
     failures.assignProbes(attempts, nowMs);
     assignNewTasks(nowMs);
+    if (functions != null) {
+      assignOverflow(functions, nowMs);
+    }
     if (findOldestFeed() == null) {
       if (attempts.reissueStragglers(nowMs)) {
         assignRetries(nowMs);
@@ -218,6 +237,21 @@ public final class TaskScheduler {
     }
   }
 
+  /** Sends to the function what no worker has a credit for. */
+  private void assignOverflow(FunctionCaller caller, long nowMs) {
+    while (caller.hasFreeSlot(nowMs)) {
+      Task task = retries.pollBatch();
+      if (task == null) {
+        FeedQueue feed = findOldestFeed();
+        if (feed == null || !caller.isOverflow(feed.getHeadAgeMs(nowMs))) {
+          return;
+        }
+        task = Task.coverSegment(feed.cutSegment(caller.getTaskSize(), nowMs));
+      }
+      caller.sendTask(task, nowMs);
+    }
+  }
+
   private int getTaskSize(WorkerSession worker) {
     return sizer.getTaskSize(
         worker, attempts.getTimedAttemptCount(), countQueuedMessages(), workers.getWorkerCount());
@@ -250,6 +284,12 @@ public final class TaskScheduler {
     workers.findExpired(nowMs).forEach(this::disconnectWorker);
     // However high scorer_timeout is, one text must not make the messages behind it late.
     workers.findStalled().forEach(worker -> recordTimeout(worker, maxCallMs, nowMs));
+    if (functions != null) {
+      WorkerSession median = workers.findMedianWorker();
+      if (median != null) {
+        functions.setTaskSize(TaskSizer.getFunctionTaskSize(median.ratePerSecond, median.callCost));
+      }
+    }
     quarantine.evictTexts(nowMs);
     failures.evictRejectedTexts(nowMs);
     statistics =

@@ -1,5 +1,6 @@
 package dev.headstart.broker.dispatch;
 
+import dev.headstart.core.task.CallCost;
 import dev.headstart.core.task.TaskProtocol;
 
 /**
@@ -83,8 +84,17 @@ final class TaskSizer {
             ? FIRST_TASK_DURATION_MS
             : getTaskDurationMs(outstandingTaskCount, Math.min(backlogMs, saturatedDurationMs));
     long count = Math.round(worker.ratePerSecond * durationMs / 1000);
-    return (int)
-        Math.max(1, Math.min(Math.max(count, worker.callCost.fullTaskSize()), MAX_TASK_MESSAGES));
+    return limitTaskSize(count, worker.callCost);
+  }
+
+  /** Returns the message count of a function's task, if it scores like such a worker. */
+  static int getFunctionTaskSize(double ratePerSecond, CallCost callCost) {
+    return limitTaskSize(
+        Math.round(ratePerSecond * FunctionCaller.TASK_DURATION_MS / 1000), callCost);
+  }
+
+  private static int limitTaskSize(long count, CallCost callCost) {
+    return (int) Math.max(1, Math.min(Math.max(count, callCost.fullTaskSize()), MAX_TASK_MESSAGES));
   }
 
   private double getTaskDurationMs(int outstandingTaskCount, double backlogMs) {

@@ -2,6 +2,7 @@ package dev.headstart.broker.dispatch;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -138,6 +139,15 @@ final class WorkerRegistry {
       }
     }
     return null;
+  }
+
+  /** Returns the worker with the median rate, or null if there is none. */
+  @Nullable WorkerSession findMedianWorker() {
+    return sessionsById.values().stream()
+        .sorted(Comparator.comparingDouble(worker -> worker.ratePerSecond))
+        .skip(getWorkerCount() / 2)
+        .findFirst()
+        .orElse(null);
   }
 
   List<WorkerSession> findStalled() {

@@ -4,10 +4,12 @@ import dev.headstart.core.task.CallCost;
 import dev.headstart.core.task.ScorerState;
 import dev.headstart.core.task.TaskKind;
 import dev.headstart.core.task.TaskProtocol;
+import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.WorkerHello;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the scheduler knows about one worker, from its hello until it drains or disconnects. */
@@ -46,6 +48,7 @@ final class WorkerSession {
   private long lastTaskDurationMs;
   long lastNormalRateMs;
   boolean draining;
+  boolean isFunction;
 
   /** Whether the worker is far slower than its peers, and one of those can do its work. */
   boolean slow;
@@ -71,6 +74,23 @@ final class WorkerSession {
     scorerState = hello.scorerState();
     lastReadyMs = nowMs;
     lastBlamelessMs = nowMs;
+  }
+
+  /** Returns the session of one function call. It is in no registry, and takes no further task. */
+  static WorkerSession createForFunction(Consumer<TaskRequest> sender, long nowMs) {
+    WorkerLink link =
+        new WorkerLink() {
+          @Override
+          public void sendTask(TaskRequest task) {
+            sender.accept(task);
+          }
+
+          @Override
+          public void close() {}
+        };
+    WorkerSession session = new WorkerSession(new WorkerHello("", 1), link, nowMs);
+    session.isFunction = true;
+    return session;
   }
 
   boolean isResponsive(long nowMs) {

@@ -129,6 +129,7 @@ public final class Broker implements AutoCloseable {
                 dispatcher,
                 router));
     resources.add(replication); // State machines close before the services that they call.
+    dispatcher.getFunctionCalls().ifPresent(control::connectFunctions);
     IngressRoutes.registerRoutes(router, config, shards, control.getIngressGate(), meters);
     OutputRoutes.registerRoutes(router, config.limits(), shards, meters)
         .addCorrectionsRoute(router, shards.getCorrections());

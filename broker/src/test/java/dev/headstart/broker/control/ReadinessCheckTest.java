@@ -36,7 +36,7 @@ class ReadinessCheckTest {
     check.checkFleet(
         new FleetStatus(
             21, 1000, 1000, 210_000, false, true, true, 0, 0, 0, 0, 0, null, 200_000, Map.of(),
-            List.of()),
+            List.of(), null),
         CEILING);
     assertReadiness(Verdict.READY, Code.RESERVE_CAPPED);
   }
@@ -107,7 +107,8 @@ class ReadinessCheckTest {
         "quota exceeded",
         CEILING,
         Map.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   private static ShardStatistics createStatistics(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.FunctionStatus;
 import dev.headstart.core.control.LoadStatus;
 import dev.headstart.core.control.MatchStatus;
 import dev.headstart.core.control.TierStatus;
@@ -75,6 +76,18 @@ public final class StatusCommand implements Callable<Integer> {
           "Warm tier",
           "%s: %d warm, %d suspending, %d resuming"
               .formatted(tier.name(), tier.warm(), tier.suspending(), tier.resuming()));
+    }
+    FunctionStatus functions = status.fleet().functions();
+    if (functions != null) {
+      printRow(
+          "Functions",
+          "%d of %d instances ready, %d starting; start %d ms; %d%% of the hourly budget used"
+              .formatted(
+                  functions.ready(),
+                  functions.target(),
+                  functions.starting(),
+                  functions.startMs(),
+                  Math.round(100 * functions.budgetUsed())));
     }
     if (!status.fleet().learned().isEmpty()) {
       printRow(

@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param agents agents that report and have accepted the controller's epoch
  * @param slots the most workers that those agents can run
  * @param workerRate the learned mean rate of one worker, in messages per second
- * @param reserveCapacity the messages per second of all workers that need no cold start
+ * @param reserveCapacity the messages per second of all workers that need no cold start, and of the
+ *     ready functions
  * @param reserveReleased whether the reserve is released because no match is live
  * @param reserveComplete whether the reserve is held and the hot and warm pools have reached their
  *     planned sizes, or every slot is in use, with no worker still starting
- * @param ceilingReachable whether a worker in every usable slot would score the ceiling
+ * @param ceilingReachable whether a worker in every usable slot would score the ceiling, with the
+ *     functions on which the planner relies
  * @param coldStarts launches since the cluster was created
  * @param resumes resumes since the cluster was created
  * @param failedWorkers workers that exited, froze or lost their agent since the cluster was created
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param plannedPeak the highest total rate for which the reserve is sized
  * @param learned the measured values that replace configured ones, by name
  * @param tiers the warm tiers, fastest first
+ * @param functions null without a function tier
  */
 public record FleetStatus(
     int agents,
@@ -42,7 +45,9 @@ public record FleetStatus(
     @Nullable String lastLaunchError,
     double plannedPeak,
     Map<String, Double> learned,
-    List<TierStatus> tiers) {
+    List<TierStatus> tiers,
+    @Nullable FunctionStatus functions) {
   public static final FleetStatus EMPTY =
-      new FleetStatus(0, 0, 0, 0, false, false, false, 0, 0, 0, 0, 0, null, 0, Map.of(), List.of());
+      new FleetStatus(
+          0, 0, 0, 0, false, false, false, 0, 0, 0, 0, 0, null, 0, Map.of(), List.of(), null);
 }

@@ -19,25 +19,26 @@ import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
- * A value that is loaded from a directory, and again about a second after a file in it has changed.
- * If that fails, the previous value stays in force. Thread-safe; {@link #get} never blocks.
+ * A value that is loaded from a file or a directory, and again about a second after a file has
+ * changed. If that fails, the previous value stays in force. Thread-safe; {@link #get} never
+ * blocks.
  */
-final class ReloadingValue<T> implements Supplier<T> {
+public final class ReloadingValue<T> implements Supplier<T> {
   private static final long POLL_INTERVAL_MS = 500;
   private static final ScheduledExecutorService POLLER =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("credentials", true));
 
   private final String name;
-  private final Path directory;
+  private final Path source;
   private final Supplier<T> loader;
   private volatile T value;
   private List<String> loadedState;
   private List<String> previousState;
   private String previousFailure = "";
 
-  private ReloadingValue(String name, Path directory, Supplier<T> loader) {
+  private ReloadingValue(String name, Path source, Supplier<T> loader) {
     this.name = name;
-    this.directory = directory;
+    this.source = source;
     this.loader = loader;
     loadedState = describeFiles();
     previousState = loadedState;
@@ -45,8 +46,8 @@ final class ReloadingValue<T> implements Supplier<T> {
   }
 
   /** Loads the value, or throws. Polling ends when the result is garbage-collected. */
-  static <T> Supplier<T> load(String name, Path directory, Supplier<T> loader) {
-    ReloadingValue<T> value = new ReloadingValue<>(name, directory, loader);
+  public static <T> Supplier<T> load(String name, Path source, Supplier<T> loader) {
+    ReloadingValue<T> value = new ReloadingValue<>(name, source, loader);
     schedulePoll(new WeakReference<>(value));
     return value;
   }
@@ -82,8 +83,7 @@ final class ReloadingValue<T> implements Supplier<T> {
         value = loader.get();
         loadedState = state;
         previousFailure = "";
-        LoggerFactory.getLogger(ReloadingValue.class)
-            .info("Reloaded the {} from {}", name, directory);
+        LoggerFactory.getLogger(ReloadingValue.class).info("Reloaded the {} from {}", name, source);
       }
     } catch (RuntimeException e) {
       String failure = Failures.describeFailure(e);
@@ -96,7 +96,8 @@ final class ReloadingValue<T> implements Supplier<T> {
   }
 
   private List<String> describeFiles() {
-    try (Stream<Path> files = Files.list(directory)) {
+    try (Stream<Path> files =
+        Files.isRegularFile(source) ? Stream.of(source) : Files.list(source)) {
       List<String> descriptions = new ArrayList<>();
       for (Path file : files.sorted().toList()) {
         try {
@@ -115,7 +116,7 @@ final class ReloadingValue<T> implements Supplier<T> {
       }
       return descriptions;
     } catch (IOException e) {
-      throw UserFiles.createReadError(directory, e);
+      throw UserFiles.createReadError(source, e);
     }
   }
 }

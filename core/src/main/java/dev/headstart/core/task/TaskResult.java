@@ -66,7 +66,7 @@ public record TaskResult(
     return Math.abs(score) <= 1;
   }
 
-  private static float[] readScores(ByteBuffer buffer) {
+  static float[] readScores(ByteBuffer buffer) {
     float[] scores = new float[Payloads.readLength(buffer, Float.BYTES)];
     for (int index = 0; index < scores.length; index++) {
       scores[index] = buffer.getFloat();

@@ -95,6 +95,24 @@ final class TaskRunner {
     }
   }
 
+  /** Makes the next call of {@code evaluation}, and returns the nanoseconds that it took. */
+  static long runNextCall(
+      TaskEvaluation evaluation,
+      TextBatch taskTexts,
+      GuardedScorer scorer,
+      CircuitBreaker breaker) {
+    int[] indexes = evaluation.getNextCall();
+    TextBatch texts = taskTexts.selectTexts(indexes);
+    long startNs = System.nanoTime();
+    float[] codes =
+        indexes.length == 0
+            ? new float[] {breaker.scoreControlText()}
+            : scorer.callScorer(texts.decodeTexts(), texts.decodeLanguages());
+    long durationNs = System.nanoTime() - startNs;
+    evaluation.recordCall(codes, TimeUnit.NANOSECONDS.toMillis(durationNs));
+    return durationNs;
+  }
+
   /** Makes the calls of {@code evaluation}, and returns the nanoseconds that they took. */
   private long evaluateTask(TaskQueue.Entry entry, TaskEvaluation evaluation) {
     TaskRequest task = entry.task();
@@ -109,15 +127,7 @@ final class TaskRunner {
             .connection()
             .send(TaskProtocol.PROGRESS, new TaskProgress(task.attemptId(), textIndex).encode());
       }
-      TextBatch texts = task.texts().selectTexts(indexes);
-      long startNs = System.nanoTime();
-      float[] codes =
-          indexes.length == 0
-              ? new float[] {breaker.scoreControlText()}
-              : scorer.callScorer(texts.decodeTexts(), texts.decodeLanguages());
-      long durationNs = System.nanoTime() - startNs;
-      busyNs += durationNs;
-      evaluation.recordCall(codes, TimeUnit.NANOSECONDS.toMillis(durationNs));
+      busyNs += runNextCall(evaluation, task.texts(), scorer, breaker);
     }
     monitor.endTask();
     if (evaluation.isOutage()) {

@@ -5,8 +5,11 @@ import dev.headstart.autoscaler.AutoscalerState;
 import dev.headstart.autoscaler.Decision;
 import dev.headstart.autoscaler.Observation;
 import dev.headstart.autoscaler.admission.AdmissionGate;
+import dev.headstart.autoscaler.function.FunctionReading;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.ControllerCheckpoint;
+import dev.headstart.broker.dispatch.FunctionAllowance;
+import dev.headstart.broker.dispatch.FunctionReport;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
@@ -19,6 +22,7 @@ import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.message.MatchEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -49,6 +53,7 @@ public final class Controller {
   private final ControllerOutput output;
   private final HeadstartConfig config;
   private final CostMeter cost;
+  private final FunctionCensus functions;
   private final AgentTable agents = new AgentTable();
   private final FleetTracker fleetTracker;
   private final WorkerHealth workerHealth = new WorkerHealth();
@@ -92,6 +97,7 @@ public final class Controller {
     eventCursor = new EventCursor(config.autoscaler().signals());
     policy = config.autoscaler().policy();
     cost = new CostMeter(config.prices());
+    functions = new FunctionCensus(config.functions());
     status = new StatusCalculator(config);
     lastDecisionMs = nowMs;
     listeningSinceMs = nowMs;
@@ -163,6 +169,10 @@ public final class Controller {
     }
   }
 
+  public void acceptFunctionReport(FunctionReport report, long nowMs) {
+    functions.acceptReport(report, nowMs);
+  }
+
   /** Returns whether a match event awaits a decision, which should then be made at once. */
   public boolean hasUnhandledEvents() {
     return term != null && state.events().totalCount() > eventCursor.getHandledCount();
@@ -186,8 +196,15 @@ public final class Controller {
             state.fleet(),
             tiers);
     billInterval(pools, elapsedMs, wallClockMs, nowMs);
+    FunctionReading reading =
+        functions.takeReading(Math.min(elapsedMs, Autoscaler.MAX_DECISION_GAP_MS), nowMs);
+    cost.addFunctionCost(reading.cost());
     Decision decision =
-        autoscaler.decide(createObservation(fleet, shards, wallClockMs, nowMs), nowMs);
+        autoscaler.decide(createObservation(fleet, shards, reading, wallClockMs, nowMs), nowMs);
+    Map<Integer, FunctionAllowance> allowances =
+        decision.functions() == null
+            ? Map.of()
+            : functions.divideDirective(decision.functions().directive(), brokerId);
     List<String> unhealthyIds = workerHealth.selectReplacements(fleet.workers(), nowMs);
     recordFailures(fleet.exitedIds(), nowMs);
     recordFailures(unhealthyIds, nowMs);
@@ -230,6 +247,7 @@ public final class Controller {
             StatusCalculator.describeMatches(decision),
             StatusCalculator.describeEvents(state),
             StatusCalculator.describeSignals(state),
+            allowances,
             state.settings().tenants()));
   }
 
@@ -287,7 +305,11 @@ public final class Controller {
   }
 
   private Observation createObservation(
-      FleetView fleet, List<ShardStatistics> shards, long wallClockMs, long nowMs) {
+      FleetView fleet,
+      List<ShardStatistics> shards,
+      FunctionReading reading,
+      long wallClockMs,
+      long nowMs) {
     List<MatchEvent> events = hasUnhandledEvents() ? eventCursor.pollEvents(state) : List.of();
     int allowedLaunchCount = Math.max(0, maxWorkers - fleet.existingCount());
     maxWaitMs =
@@ -312,7 +334,8 @@ public final class Controller {
                 .sum(),
             maxWaitMs,
             state.settings(),
-            wallClockMs);
+            wallClockMs,
+            reading);
     newReports.clear();
     return observation;
   }

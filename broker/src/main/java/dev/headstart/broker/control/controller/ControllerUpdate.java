@@ -2,6 +2,7 @@ package dev.headstart.broker.control.controller;
 
 import dev.headstart.autoscaler.admission.CapacityOutlook;
 import dev.headstart.autoscaler.forecast.Phase;
+import dev.headstart.broker.dispatch.FunctionAllowance;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.control.ClusterStatus;
@@ -10,6 +11,7 @@ import dev.headstart.core.control.FleetStatus;
 import dev.headstart.core.control.LoadStatus;
 import dev.headstart.core.control.MatchStatus;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,4 +31,5 @@ public record ControllerUpdate(
     List<MatchStatus> matches,
     List<ClusterStatus.Event> events,
     List<ClusterStatus.SignalRecord> signals,
-    @Nullable TenantSettings tenants) {}
+    @Nullable TenantSettings tenants,
+    Map<Integer, FunctionAllowance> functionAllowances) {}

@@ -88,6 +88,10 @@ final class CostMeter {
     unbilledBrokerMs = endMs - startMs;
   }
 
+  void addFunctionCost(double cost) {
+    total = total.plus(CostStatus.ofFunctions(cost));
+  }
+
   void setTotal(CostStatus committedTotal) {
     total = committedTotal;
     unbilledSinceMsById.clear();

@@ -16,6 +16,7 @@ import dev.headstart.core.config.WarmTier;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.FleetStatus;
+import dev.headstart.core.control.FunctionStatus;
 import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.MatchStatus;
 import java.util.Comparator;
@@ -54,17 +55,24 @@ public final class StatusCalculator {
         fleet.agents().stream()
             .map(AgentReport::launchFailures)
             .reduce(LaunchFailures.NONE, LaunchFailures::plus);
+    FunctionStatus functions = decision.functions() == null ? null : decision.functions().status();
+    double readyCapacity = functions == null ? 0 : functions.capacity();
+    double possibleCapacity =
+        functions == null ? 0 : Math.max(readyCapacity, functions.reliedCapacity());
     return new FleetStatus(
         fleet.agents().size(),
         slotCount,
         inputs.workerRate(),
         (double) (fleet.workers().size() - fleet.countWorkers(PoolState.STARTING))
-            * inputs.workerRate(),
+                * inputs.workerRate()
+            + readyCapacity,
         decision.idle(),
         !decision.idle()
             && isReserveComplete(fleet, pools, decision, nowMs)
-            && !isShortOfUsableWorkers(fleet, slotCount, decision),
-        Math.min(slotCount, config.maxWorkers()) * inputs.workerRate() >= inputs.ceiling(),
+            && !isShortOfUsableWorkers(fleet, slotCount, decision)
+            && (decision.functions() == null || decision.functions().complete()),
+        Math.min(slotCount, config.maxWorkers()) * inputs.workerRate() + possibleCapacity
+            >= inputs.ceiling(),
         intent.coldStarts(),
         intent.resumes(),
         intent.failedWorkers(),
@@ -73,7 +81,8 @@ public final class StatusCalculator {
         failures.lastError(),
         inputs.peakRate(),
         describeLearnedValues(decision.learned()),
-        pools.describeTiers());
+        pools.describeTiers(),
+        functions);
   }
 
   private Map<String, Double> describeLearnedValues(LearnedValues learned) {
