@@ -932,7 +932,7 @@ components:
             functions:
               type: object
               description: The function tier. Absent if it is not configured.
-              required: [ready, starting, target, capacity, relied_capacity, start_ms, budget_used]
+              required: [ready, starting, target, capacity, relied_capacity, start_ms, price, budget_used]
               properties:
                 ready: {type: integer, description: The instances that answered when they were last counted.}
                 starting: {type: integer}
@@ -940,6 +940,7 @@ components:
                 capacity: {type: number, description: The messages per second of the ready instances.}
                 relied_capacity: {type: number, description: The most messages per second for which no machine is held.}
                 start_ms: {type: integer, description: "The measured start time, or 0."}
+                price: {type: number, description: The billed cores of an instance.}
                 budget_used: {type: number, description: The last hour's cost as a share of functions.hourly_budget.}
                 problem: {type: string, enum: [unavailable, slow_starts, reclaims, budget]}
                 last_error: {type: string}

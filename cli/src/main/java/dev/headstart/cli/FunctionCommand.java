@@ -1,6 +1,7 @@
 package dev.headstart.cli;
 
 import dev.headstart.worker.function.FunctionMain;
+import picocli.CommandLine.Command;
 
 @Command(
     name = "function",

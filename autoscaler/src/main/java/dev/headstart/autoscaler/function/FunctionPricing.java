@@ -21,7 +21,7 @@ final class FunctionPricing {
   private static final double TYPICAL_BURST_WORK_OF_CEILING = 0.04;
 
   /** A round cannot replace more, because the replacements would be reclaimed too. */
-  private static final double MAX_RECLAIMED_SHARE = 0.5;
+  static final double MAX_RECLAIMED_SHARE = 0.5;
 
   private static final int STEP_COUNT = 8;
 

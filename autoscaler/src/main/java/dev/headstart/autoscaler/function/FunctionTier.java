@@ -130,7 +130,11 @@ public final class FunctionTier {
     instances
         .addReading(reading, nowMs)
         .ifPresent(share -> provider.addReclaimedShare(share, nowMs));
-    if (instances.isOverdue(nowMs)) {
+    // Such instances could not be replaced between a warning and its burst.
+    if (provider.getMeasuredStartMs() > instances.getStartTimeoutMs()
+        || provider.getReclaimedShare() >= FunctionPricing.MAX_RECLAIMED_SHARE) {
+      provider.recordDeficit(0, nowMs);
+    } else if (instances.isOverdue(nowMs)) {
       provider.recordDeficit(instances.getReadyCount(), nowMs);
     }
     if (reading.calls().startCount() > 0) {
@@ -166,7 +170,8 @@ public final class FunctionTier {
             / 1000,
         inputs.wallClockMs());
     double planned = budget.isLow() ? 0 : choosePlannedCapacity(reserve);
-    double relied = limitByMeasurements(planned, pool);
+    Integer limit = provider.getInstanceLimit();
+    double relied = limit == null ? planned : Math.min(planned, limit * instanceRate);
     double base = getBaseCapacity(inputs.fleet());
     PoolTarget machineTarget =
         relied > 0 ? inputs.poolTarget().subtractCapacity(relied, base) : inputs.poolTarget();
@@ -196,6 +201,7 @@ public final class FunctionTier {
             pool.getReadyCount() * instanceRate,
             relied,
             provider.getMeasuredStartMs(),
+            functions.price(),
             budget.getSpentShare(),
             findProblem(),
             provider.getLastError()),
@@ -209,15 +215,6 @@ public final class FunctionTier {
     return pricing.areFunctionsCheaper(maxCapacity / reserve, getDelayMs(), reclaimedShare)
         ? maxCapacity
         : 0;
-  }
-
-  /** Instances that start too slowly could not be replaced between a warning and its burst. */
-  private double limitByMeasurements(double planned, InstancePool pool) {
-    Integer limit = provider.getInstanceLimit();
-    if (provider.getMeasuredStartMs() > pool.getStartTimeoutMs()) {
-      return 0;
-    }
-    return limit == null ? planned : Math.min(planned, limit * instanceRate);
   }
 
   /** Until the base load is estimated, the running machines stay. */
@@ -297,17 +294,18 @@ public final class FunctionTier {
         > SLOW_START_FACTOR * functions.start().toMillis() + SLOW_START_MARGIN_MS) {
       return FunctionStatus.Problem.SLOW_STARTS;
     }
-    if (provider.getInstanceLimit() != null || provider.areStartsFailing()) {
-      return FunctionStatus.Problem.UNAVAILABLE;
+    if (provider.getReclaimedShare() > config.autoscaler().reserveHeadroom()) {
+      return FunctionStatus.Problem.RECLAIMS;
     }
-    return provider.getReclaimedShare() > config.autoscaler().reserveHeadroom()
-        ? FunctionStatus.Problem.RECLAIMS
+    return provider.getInstanceLimit() != null || provider.areStartsFailing()
+        ? FunctionStatus.Problem.UNAVAILABLE
         : null;
   }
 
   /** Returns the instances of which enough survive until the next census for {@code capacity}. */
   private int countInstances(double capacity) {
-    double survivingShare = Math.max(0.5, 1 - provider.getReclaimedShare());
+    double survivingShare =
+        1 - Math.min(FunctionPricing.MAX_RECLAIMED_SHARE, provider.getReclaimedShare());
     double count = Math.ceil(capacity / instanceRate / survivingShare - 1e-6);
     return (int) Math.max(0, Math.min(functions.maxInstances(), count));
   }

@@ -48,9 +48,10 @@ final class InstancePool {
 
   private long goalSinceMs;
 
-  /** The ready count when the census began; 0 once it is judged, or if the pool grew during it. */
+  /** The ready count when the census began, or 0 once it is judged. */
   private int censusCount;
 
+  /** The starts that ended during the census, less those that no reclaim has caused. */
   private int censusStartCount;
 
   /** Continues with the {@code aliveCount} instances that an earlier controller has kept. */
@@ -85,7 +86,8 @@ final class InstancePool {
     if (!reported || censusCount == 0) {
       return OptionalDouble.empty();
     }
-    double share = Math.min(1, (double) (startingCount + censusStartCount) / censusCount);
+    double share =
+        Math.max(0, Math.min(1, (double) (startingCount + censusStartCount) / censusCount));
     censusCount = 0;
     return OptionalDouble.of(share);
   }
@@ -172,14 +174,14 @@ final class InstancePool {
     }
     if (beginsCensus) {
       censusRequested = false;
-      censusCount = readyCount == requestedCount ? readyCount : 0;
-      censusStartCount = 0;
+      censusCount = readyCount;
+      censusStartCount = readyCount - requestedCount + retriedCount;
     }
     if (startCount > 0) {
       batches.add(new StartBatch(nowMs, startCount));
       startTokens -= startCount;
       requestedCount += startCount - retriedCount;
-      censusCount = 0;
+      censusStartCount -= startCount;
     }
     // If calls overlap too little, two reach one instance, so a retry holds them for longer.
     directive =

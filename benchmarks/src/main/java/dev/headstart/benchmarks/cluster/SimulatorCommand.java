@@ -13,6 +13,7 @@ import dev.headstart.core.io.ResourceStack;
 import dev.headstart.simulator.Simulator;
 import dev.headstart.simulator.Trial;
 import dev.headstart.simulator.traffic.Workload;
+import dev.headstart.system.function.LocalProvider;
 import dev.headstart.workload.Names;
 import dev.headstart.workload.generator.Scenario;
 import dev.headstart.workload.generator.TracePlan;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -94,18 +96,37 @@ public final class SimulatorCommand implements Callable<Integer> {
       Path directory = resources.add(ScratchDirectory.create()).path();
       Path trace = directory.resolve("trace.jsonl");
       plan.writeFiles(trace);
+      Optional<LocalProvider> provider =
+          config.functions().isEnabled()
+              ? Optional.of(resources.add(new LocalProvider(config)))
+              : Optional.empty();
+      HeadstartConfig liveConfig =
+          provider.isEmpty()
+              ? config
+              : provider.get().configureTarget(config.with("functions.kind", "http"), directory);
       LocalCluster cluster =
           resources.add(
               new LocalCluster(
                   LocalCluster.configureFreePorts(
-                      config.with("node.data_directory", directory.toString()),
+                      liveConfig.with("node.data_directory", directory.toString()),
                       ClusterConfig.REPLICA_COUNT)));
       cluster.startStoppedNodes();
       ClusterProbe probe = new ClusterProbe(cluster);
       probe.awaitReady(READY_TIMEOUT, status -> {});
-      return Replayer.replayTrace(
-              probe.getClientConfig(), ReplaySettings.of(trace, scale), System.out::println)
-          .report();
+      provider.ifPresent(local -> local.scheduleFaults(config.simulation().functions()));
+      Report report =
+          Replayer.replayTrace(
+                  probe.getClientConfig(), ReplaySettings.of(trace, scale), System.out::println)
+              .report();
+      provider.ifPresent(
+          local ->
+              System.out.printf(
+                  Locale.ROOT,
+                  "provider: starts=%d billed=%.0f metered=%.0f%n",
+                  local.getStartCount(),
+                  local.getCost(),
+                  probe.fetchStatus().orElseThrow().cost().functions()));
+      return report;
     }
   }
 
@@ -131,10 +152,11 @@ public final class SimulatorCommand implements Callable<Integer> {
   private static String formatRun(Report report) {
     return String.format(
         Locale.ROOT,
-        "%s: contract=%s core_seconds=%.0f late=%d refused=%d burst_p99_ms=%d",
+        "%s: contract=%s core_seconds=%.0f functions=%.0f late=%d refused=%d burst_p99_ms=%d",
         report.mode(),
         report.contractHeld() ? "held" : "missed",
         report.cost().coreSeconds(),
+        report.cost().functions(),
         report.totals().countLateOrRefused(),
         report.totals().refused(),
         report.totals().worstBurstP99Ms());

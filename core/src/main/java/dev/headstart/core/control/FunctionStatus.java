@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param capacity the capacity of the ready instances
  * @param reliedCapacity the most capacity for which no machine is held
  * @param startMs the measured start time, or 0 before the first start
+ * @param price the billed cores of an instance
  * @param budgetUsed the last hour's cost, as a share of {@code functions.hourly_budget}
  * @param problem null if the provider behaves as configured
  * @param lastError the error of the latest call that failed, or null
@@ -22,6 +23,7 @@ public record FunctionStatus(
     double capacity,
     double reliedCapacity,
     long startMs,
+    double price,
     double budgetUsed,
     @Nullable Problem problem,
     @Nullable String lastError) {

@@ -44,6 +44,10 @@ final class SimulatedProvider {
   private final List<Instance> running = new ArrayList<>();
 
   private final List<Instance> starting = new ArrayList<>();
+
+  /** The brokers count these until the next census, because nothing tells them of a reclaim. */
+  private final List<Instance> reclaimed = new ArrayList<>();
+
   private final double openingCost;
   private FunctionDirective directive;
   private long startedRoundId;
@@ -106,7 +110,8 @@ final class SimulatedProvider {
     }
     heldCount = nowMs < holdEndMs ? heldCount : 0;
     boolean perInstance = functions.billing() == FunctionsConfig.Billing.INSTANCE;
-    addCost((starting.size() + (perInstance ? running.size() : heldCount)) * Interval.STEP_MS);
+    addCost(
+        (double) (starting.size() + (perInstance ? running.size() : heldCount)) * Interval.STEP_MS);
   }
 
   /** Returns the reference texts that the instances can score in one step. */
@@ -143,12 +148,14 @@ final class SimulatedProvider {
         && running.get(answeredCount).lastCallMs >= directive.censusStartMs()) {
       answeredCount++;
     }
+    reclaimed.removeIf(instance -> instance.lastCallMs < directive.censusStartMs());
     int startingCount = 0;
     for (Instance instance : starting) {
       startingCount += nowMs - instance.requestMs >= SLOW_CALL_MS ? 1 : 0;
     }
     FunctionReading reading =
-        new FunctionReading(answeredCount, running.size(), startingCount, calls, unreportedCost);
+        new FunctionReading(
+            answeredCount + reclaimed.size(), running.size(), startingCount, calls, unreportedCost);
     calls = CallTotals.ZERO;
     unreportedCost = 0;
     return reading;
@@ -197,6 +204,7 @@ final class SimulatedProvider {
 
   private void stopInstances(long nowMs) {
     if (faults.reclaimTime().map(time -> isInStep(time.toMillis(), nowMs)).orElse(false)) {
+      reclaimed.addAll(running);
       running.clear();
     }
     if (faults.lifetime().isPresent()) {
@@ -205,14 +213,14 @@ final class SimulatedProvider {
       for (int count = (int) (meanCount + random.nextDouble());
           count > 0 && !running.isEmpty();
           count--) {
-        running.remove(random.nextInt(running.size()));
+        reclaimed.add(running.remove(random.nextInt(running.size())));
       }
     }
     long oldestCallMs = nowMs - functions.idleTimeout().toMillis();
     int limit = getInstanceLimit(nowMs);
     while (running.size() > limit
         || (!running.isEmpty() && running.get(running.size() - 1).lastCallMs < oldestCallMs)) {
-      running.remove(running.size() - 1);
+      reclaimed.add(running.remove(running.size() - 1));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.headstart.core.Json;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.DecisionList;
+import dev.headstart.core.control.FunctionStatus;
 import dev.headstart.core.control.MatchStatus;
 import dev.headstart.core.control.ScalingDecision;
 import dev.headstart.core.history.HistorySource;
@@ -123,12 +124,21 @@ final class ClusterSampler {
     }
   }
 
-  /** Returns the cost during the trace, plus one cold start per worker of the opening fleet. */
+  /**
+   * Returns the cost during the trace, plus one start per worker and instance of the opening fleet.
+   */
   CostStatus computeCost() {
     if (!context.settings().isFirstPart()) {
       return CostStatus.ZERO;
     }
-    return latest.cost().minus(opening.cost()).plus(CostStatus.of(0, computeOpeningCost(), 0, 0));
+    FunctionStatus functions = opening.fleet().functions();
+    double instanceCost =
+        functions == null ? 0 : functions.ready() * functions.price() * functions.startMs() / 1000;
+    return latest
+        .cost()
+        .minus(opening.cost())
+        .plus(CostStatus.of(0, computeOpeningCost(), 0, 0))
+        .plus(CostStatus.ofFunctions(instanceCost));
   }
 
   private double computeOpeningCost() {

@@ -247,8 +247,8 @@ public final class Controller {
             StatusCalculator.describeMatches(decision),
             StatusCalculator.describeEvents(state),
             StatusCalculator.describeSignals(state),
-            allowances,
-            state.settings().tenants()));
+            state.settings().tenants(),
+            allowances));
   }
 
   /** A restart or a pause of this broker leaves a gap, unless another one has billed that time. */

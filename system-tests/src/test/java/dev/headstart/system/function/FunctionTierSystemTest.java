@@ -1,0 +1,82 @@
+package dev.headstart.system.function;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.Readiness;
+import dev.headstart.system.BackgroundReplay;
+import dev.headstart.system.TestCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A cluster of real processes whose load needs functions, with an audit of every message. */
+@Tag("long")
+class FunctionTierSystemTest {
+  private static final HeadstartConfig CONFIG =
+      TestCluster.createPacedConfig()
+          .with("autoscaler.min_workers", "1")
+          .with("autoscaler.max_warm_workers", "0")
+          .with("functions", "{kind: http, start: 3s, keep_alive: 4s, idle_timeout: 8s}")
+          .with("functions.hourly_budget", "1000000");
+
+  @Test
+  void scoresTheOverflowThroughReclaimsAndTheLossOfTheController() throws Exception {
+    Path directory = TestCluster.createDirectory("functions");
+    // With one machine, the load can be scored only by functions.
+    HeadstartConfig config = CONFIG.with("autoscaler.max_workers", "1");
+    try (LocalProvider provider = new LocalProvider(config);
+        TestCluster cluster =
+            TestCluster.start(directory, provider.configureTarget(config, directory), 3)) {
+      BackgroundReplay replay = new BackgroundReplay(cluster, 2500, 25);
+      ClusterStatus busy =
+          cluster.waitForStatus("functions score", status -> status.load().scoredRate() > 1500);
+      assertThat(busy.workers().hot()).isEqualTo(1);
+      assertThat(busy.fleet().functions().startMs()).isGreaterThanOrEqualTo(2900);
+
+      long startCount = provider.getStartCount();
+      provider.reclaimInstances();
+      TestCluster.waitUntil("instances start again", () -> provider.getStartCount() > startCount);
+      cluster.getBroker(busy.controller().brokerId()).kill();
+      ClusterStatus adopted =
+          cluster.waitForStatus(
+              "the next controller uses functions",
+              status ->
+                  status.controller() != null
+                      && status.controller().epoch() > busy.controller().epoch()
+                      && status.fleet().functions().ready() >= 3);
+
+      assertThat(replay.assertCleanAudit().report().cost().functions()).isPositive();
+      assertThat(adopted.cost().functions()).isPositive();
+    }
+  }
+
+  @Test
+  void fallsBackToMachinesWhenTheProviderRefusesStarts() throws Exception {
+    Path directory = TestCluster.createDirectory("functions-refused");
+    try (LocalProvider provider = new LocalProvider(CONFIG);
+        TestCluster cluster =
+            TestCluster.start(directory, provider.configureTarget(CONFIG, directory), 3)) {
+      provider.setFaults(
+          CONFIG.with("simulation.functions.refuses_starts", "true").simulation().functions());
+      provider.reclaimInstances();
+      BackgroundReplay replay = new BackgroundReplay(cluster, 500, 20);
+
+      ClusterStatus status =
+          cluster.waitForStatus(
+              "machines hold the reserve",
+              current ->
+                  current.workers().hot() == 4
+                      && current.fleet().functions().reliedCapacity() == 0);
+
+      assertThat(status.readiness().reasons())
+          .filteredOn(reason -> reason.code() == Readiness.Code.FUNCTIONS_UNAVAILABLE)
+          .singleElement()
+          .extracting(Readiness.Reason::message)
+          .asString()
+          .contains("status 429: no instance is available");
+      replay.assertCleanAudit();
+    }
+  }
+}
