@@ -5,6 +5,7 @@ info:
   description: >-
     Every broker serves every operation. http-api.md has the retry rules and the limits. Tokens are
     required only when the cluster has credentials, and the admin token is valid everywhere.
+    tenants.md lists the operations that take a tenant's token, and what each shows to it.
     Rates are messages per second, and an unknown value is omitted.
 servers:
   - url: http://127.0.0.1:7400
@@ -316,6 +317,60 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/LatencyPage"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/history/tenants:
+    get:
+      operationId: getTenantHistory
+      summary: Get which tenant owned which prefix when
+      security: [{consume: []}]
+      responses:
+        "200":
+          description: The tenants in force, and the ownerships in the order of their start.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [current, overridden, ownerships]
+                properties:
+                  current: {$ref: "#/components/schemas/Tenants"}
+                  overridden: {type: boolean, description: Whether the tenants were set at run time.}
+                  ownerships:
+                    type: array
+                    items:
+                      type: object
+                      required: [tenant, match_prefix, first_second]
+                      properties:
+                        tenant: {type: string}
+                        match_prefix: {type: string}
+                        first_second: {type: integer, description: Unix seconds.}
+                        last_second: {type: integer, description: Omitted until the ownership ends.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: Get each tenant's messages and cost, by default for the whole history
+      security: [{consume: []}]
+      parameters:
+        - {name: from_ms, in: query, description: Rounded down to a second., schema: {type: integer, minimum: 0}}
+        - {name: to_ms, in: query, description: Rounded up to a second., schema: {type: integer, minimum: 0}}
+        - {name: tenant, in: query, description: "Only this tenant's line. A tenant's token gets only its own.", schema: {type: string}}
+      responses:
+        "200":
+          description: One line for each tenant. The lines add up to the cluster's figures.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [tenant, accepted, refused, core_seconds, from_ms, to_ms]
+                properties:
+                  tenant: {type: string}
+                  accepted: {type: integer, description: "The messages that were saved, also by a retry."}
+                  refused: {type: integer, description: "The messages that got 429, each once."}
+                  core_seconds: {type: number}
+                  from_ms: {type: integer}
+                  to_ms: {type: integer, description: Earlier than requested if later messages are still unscored.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/report:
     get:
       operationId: getReport
@@ -326,10 +381,12 @@ paths:
         - {name: from_ms, in: query, schema: {type: integer, minimum: 0}}
         - {name: to_ms, in: query, schema: {type: integer, minimum: 0}}
         - {name: match, in: query, description: Only this match's verdict and windows., schema: {type: string}}
+        - {name: tenant, in: query, description: "Only this tenant's verdicts and usage. The default is the token's tenant.", schema: {type: string}}
+        - {name: format, in: query, description: "json needs a tenant and no match, and gives the file of `headstart report --tenant`.", schema: {enum: [html, json], default: html}}
       responses:
         "200":
           description: A self-contained page.
-          content: {text/html: {schema: {type: string}}}
+          content: {text/html: {schema: {type: string}}, application/json: {schema: {}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/decisions:
@@ -893,6 +950,8 @@ components:
       required: [time_ms, brokers, workers, policy, phase, ceiling, load, fleet, cost, matches, events, signal_records, parameters, shards, replicas_share_machine, readiness, warnings]
       properties:
         time_ms: {type: integer}
+        tenant: {type: string, description: "The token's tenant. The status then has only its load, matches and events, and the other figures are zeros that mean nothing."}
+        tenants: {type: array, description: Omitted without a tenants section., items: {$ref: "#/components/schemas/TenantStatus"}}
         age_ms: {type: integer, description: "Age of the controller's figures, normally under 250. If it is omitted, none has arrived and the zeros mean nothing."}
         controller:
           description: Omitted after 3 s of silence.
@@ -1107,6 +1166,7 @@ components:
               cold_starts: {type: integer}
               signal_records: {type: array, items: {type: object, additionalProperties: true}}
               problems: {type: array, items: {type: string}}
+              tenants: {type: array, description: Those that are not idle., items: {$ref: "#/components/schemas/TenantStatus"}}
               matches: {type: array, items: {$ref: "#/components/schemas/MatchStatus"}}
     Decisions:
       type: object
@@ -1140,14 +1200,7 @@ components:
         ceiling: {type: number}
         retention_ms: {type: integer}
         calibration: {type: string}
-        tenants:
-          type: object
-          additionalProperties:
-            type: object
-            required: [match_prefix]
-            properties:
-              match_prefix: {type: string}
-              ceiling: {type: number}
+        tenants: {$ref: "#/components/schemas/Tenants"}
         pin:
           type: object
           required: [workers, until]
@@ -1164,6 +1217,23 @@ components:
               kickoff: {type: string}
               end: {type: string}
               expected_peak: {type: number}
+    Tenants:
+      type: object
+      additionalProperties:
+        type: object
+        required: [match_prefix]
+        properties:
+          match_prefix: {type: string}
+          ceiling: {type: number}
+    TenantStatus:
+      type: object
+      required: [tenant, offered_rate, refused_rate, alert]
+      properties:
+        tenant: {type: string}
+        ceiling: {type: number}
+        offered_rate: {type: number, description: Includes retries.}
+        refused_rate: {type: number}
+        alert: {type: boolean}
     CeilingRequest:
       type: object
       required: [ceiling]

@@ -2,6 +2,9 @@ package dev.headstart.autoscaler;
 
 import dev.headstart.autoscaler.forecast.ClusterForecast;
 import dev.headstart.autoscaler.signal.TrafficSampler;
+import dev.headstart.core.config.FairShare;
+import dev.headstart.core.config.Tenant;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
 import java.util.HashMap;
@@ -22,10 +25,21 @@ final class KickoffCover {
 
   private final Map<String, Long> eventEndMsByMatch = new HashMap<>();
 
+  private Tenants tenants = Tenants.NONE;
+
   void recordEvent(MatchEvent event, long wallClockMs) {
     if (event.event().equals(MatchEventType.KICKOFF.getWireName())) {
       eventEndMsByMatch.values().removeIf(endMs -> endMs <= wallClockMs);
-      if (eventEndMsByMatch.size() < TrafficSampler.MAX_MATCH_COUNT) {
+      Tenant tenant = tenants.getOwner(event.match());
+      long ownCount =
+          tenants.isEmpty()
+              ? 0
+              : eventEndMsByMatch.keySet().stream()
+                  .map(tenants::getOwner)
+                  .filter(tenant::equals)
+                  .count();
+      if (!FairShare.isExhausted(
+          ownCount, eventEndMsByMatch.size(), TrafficSampler.MAX_MATCH_COUNT)) {
         eventEndMsByMatch.put(event.match(), wallClockMs + HOLD_MS / 5);
       }
     }
@@ -38,6 +52,7 @@ final class KickoffCover {
       ClusterForecast forecast,
       double expectedRate) {
     long nowMs = observation.wallClockMs();
+    tenants = forecast.tenantRoom().tenants();
     Predicate<String> isSilent =
         name ->
             forecast.matches().stream()
@@ -57,8 +72,15 @@ final class KickoffCover {
                     .filter(fixture -> nowMs < fixture.startMs() + HOLD_MS)
                     .map(RuntimeSettings.Fixture::match))
             .toList();
+    double tenantCeilings =
+        announced.stream()
+            .map(tenants::getOwner)
+            .distinct()
+            .mapToDouble(Tenant::ceilingPerSecond)
+            .sum();
     return announced.isEmpty()
         ? 0
-        : MARGIN * expectedRate + (announced.stream().anyMatch(isSilent) ? forecast.load() : 0);
+        : Math.min(MARGIN * expectedRate, tenantCeilings)
+            + (announced.stream().anyMatch(isSilent) ? forecast.load() : 0);
   }
 }

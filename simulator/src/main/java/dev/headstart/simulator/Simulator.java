@@ -2,6 +2,7 @@ package dev.headstart.simulator;
 
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.config.WarmTier;
 import dev.headstart.simulator.cluster.MachineModel;
 import dev.headstart.simulator.cluster.SimulatedCluster;
@@ -79,6 +80,7 @@ public final class Simulator {
         new ReportBuilder(
             "simulated", Names.formatName(trial.policy()), contract, workload.getDurationS());
     describeAssumptions(workload, context.config()).forEach(report::setParameter);
+    report.setTenants(Tenants.of(context.config().tenants()));
     report.setParameter("policy_parameters", trial.formatValues());
     return new SimulatedCluster(
         workload, context.config(), trial.policy().createPolicy(context), report);

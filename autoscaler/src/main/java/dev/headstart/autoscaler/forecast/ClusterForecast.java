@@ -36,7 +36,8 @@ public record ClusterForecast(
     OptionalLong alertAgeMs,
     boolean complete,
     boolean paused,
-    List<MatchForecast> matches) {
+    List<MatchForecast> matches,
+    TenantRoom tenantRoom) {
   private static final int MAX_DESCRIBED_MATCH_COUNT = 3;
 
   /** Returns the number of matches with an active warning. */

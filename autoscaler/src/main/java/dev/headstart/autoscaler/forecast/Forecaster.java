@@ -7,7 +7,10 @@ import dev.headstart.autoscaler.signal.DigestMerger.MatchTraffic;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.core.config.AutoscalerConfig;
+import dev.headstart.core.config.FairShare;
 import dev.headstart.core.config.SignalsConfig.EventAction;
+import dev.headstart.core.config.Tenant;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.message.MatchEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,15 +35,22 @@ public final class Forecaster {
   private static final long RESTORED_BURST_MS = 10_000;
   private static final int MAX_PENDING_DIGEST_COUNT = 256;
 
+  /**
+   * Follows a tenant's prefix in the name of the entry for its events beyond its share of the
+   * entries.
+   */
+  private static final String EXCESS_EVENTS_NAME = "(other events)";
+
   private final AutoscalerConfig config;
   private final SignalStatistics statistics;
   private final RampEstimator ramp;
   private final SmallMatchPool pool;
   private final RateMeter meter = new RateMeter();
-  private final EventRouter router = new EventRouter();
+  private final Map<String, EventRouter> routersByTenant = new HashMap<>();
   private final DigestMerger merger = new DigestMerger();
   private final Map<String, MatchForecaster> matches = new TreeMap<>();
   private final List<TrafficDigest> pendingDigests = new ArrayList<>();
+  private Tenants tenants = Tenants.NONE;
   private long restoredBurstEndMs = Long.MIN_VALUE;
   private long nextIntervalMs = Long.MIN_VALUE;
 
@@ -49,6 +59,11 @@ public final class Forecaster {
     this.statistics = statistics;
     this.ramp = ramp;
     pool = new SmallMatchPool(config.minRamp().toMillis());
+  }
+
+  public void setTenants(Tenants tenants) {
+    this.tenants = tenants;
+    routersByTenant.keySet().removeIf(name -> tenants.findByName(name).isEmpty());
   }
 
   /**
@@ -66,8 +81,8 @@ public final class Forecaster {
             Math.min(nextIntervalMs, nowMs) + TrafficDigest.INTERVAL_MS,
             nowMs + TrafficDigest.INTERVAL_MS / 2);
     Map<MatchForecaster, MatchTraffic> trafficByMatch = new HashMap<>();
-    merger
-        .mergeDigests(pendingDigests, nowMs)
+    Map<String, MatchTraffic> offered = merger.mergeDigests(pendingDigests, nowMs);
+    QuotaFilter.capTraffic(offered, merger.getRatesByTenant(nowMs), tenants)
         .forEach(
             (match, traffic) -> {
               evictSmallerMatch(match, traffic.rate(), nowMs);
@@ -75,7 +90,7 @@ public final class Forecaster {
             });
     pendingDigests.clear();
     if (merger.hasFreshDigest(nowMs)) {
-      meter.addRate(trafficByMatch.values().stream().mapToDouble(MatchTraffic::rate).sum());
+      meter.addRate(offered.values().stream().mapToDouble(MatchTraffic::rate).sum());
       double minTextRate = MIN_TEXT_RATE_OF_LARGEST_MATCH * getLargestBaselineRate();
       for (MatchForecaster match : matches.values()) {
         MatchTraffic traffic = trafficByMatch.getOrDefault(match, MatchTraffic.NONE);
@@ -116,7 +131,7 @@ public final class Forecaster {
           match.updateForecast(entry.getKey(), isPooled, ceiling, horizonMs, nowMs);
       forecasts.add(forecast);
       if (match.getBurst().isConfirmedAndRising()) {
-        router.recordBurst(entry.getKey());
+        getRouter(entry.getKey()).recordBurst(entry.getKey());
       }
       phase = forecast.phase().compareTo(phase) > 0 ? forecast.phase() : phase;
       if (!isPooled) {
@@ -157,7 +172,12 @@ public final class Forecaster {
         alertAgeMs < 0 ? OptionalLong.empty() : OptionalLong.of(alertAgeMs),
         merger.isComplete(nowMs),
         sumTrackers(trackers, BurstTracker::getPausedRate) > MIN_PAUSED_SHARE * load,
-        forecasts);
+        forecasts,
+        TenantRoom.compute(
+            tenants,
+            forecasts,
+            match -> getMatch(match, nowMs).getBurst().getLoad(),
+            pooled != null && pooled.getPhase() == Phase.BURST));
   }
 
   private static double sumTrackers(
@@ -209,12 +229,12 @@ public final class Forecaster {
    */
   public void restoreEvent(
       MatchEvent event, long ageMs, Map<String, List<Warning>> saved, long nowMs) {
-    router.recordEvent(event, matches.keySet());
+    getRouter(event.match()).recordEvent(event, matches.keySet());
     if (ageMs <= MatchEvent.MAX_CANCELLATION_DELAY_MS) {
       // The events' matches must not take the entries that the saved warnings need.
       saved.keySet().forEach(match -> getMatch(match, nowMs));
       String compactMatch = Warning.compactIdentifier(event.match());
-      MatchForecaster named = getMatch(event.match(), nowMs);
+      MatchForecaster named = getEventEntry(event.match(), nowMs);
       Set<MatchForecaster> targets = new HashSet<>(Set.of(named));
       saved.forEach(
           (match, warnings) -> {
@@ -243,7 +263,8 @@ public final class Forecaster {
   }
 
   private void routeEvent(MatchEvent event, long nowMs) {
-    MatchForecaster named = getMatch(event.match(), nowMs);
+    MatchForecaster named = getEventEntry(event.match(), nowMs);
+    EventRouter router = getRouter(event.match());
     router.recordEvent(event, matches.keySet());
     named.addEvent(event, nowMs);
     if (!named.hasHadTraffic()) {
@@ -253,7 +274,16 @@ public final class Forecaster {
               .filter(match -> getMatch(match, nowMs).getBurst().getLoad() > minRate)
               .toList();
       boolean isWarning = config.signals().getEventAction(event.event()) == EventAction.WARN;
-      List<String> targets = router.selectTargets(event.match(), isWarning, liveMatches, nowMs);
+      Tenant tenant = tenants.getOwner(event.match());
+      List<String> ownMatches =
+          liveMatches.stream()
+              .filter(
+                  match ->
+                      tenants.isEmpty()
+                          || (tenants.getOwner(match).equals(tenant)
+                              && !match.equals(TrafficSampler.OVERFLOW_MATCH)))
+              .toList();
+      List<String> targets = router.selectTargets(event.match(), isWarning, ownMatches, nowMs);
       targets.forEach(match -> getMatch(match, nowMs).addEvent(event, nowMs));
       // The named match may be one of those that the brokers report together.
       MatchForecaster combined = matches.get(TrafficSampler.OVERFLOW_MATCH);
@@ -262,6 +292,42 @@ public final class Forecaster {
               || (combined != null && combined.getBurst().getLoad() > 0);
       named.getAlert().setMuted(targets.isEmpty() && !liveMatches.isEmpty() && !mayBeLive);
     }
+  }
+
+  private EventRouter getRouter(String match) {
+    return routersByTenant.computeIfAbsent(
+        tenants.getOwner(match).name(), unused -> new EventRouter());
+  }
+
+  /**
+   * Returns the entry for an event of {@code match}. With tenants it is never the overflow entry,
+   * whose alert no ceiling bounds, and the tenants share the entries that events hold.
+   */
+  private MatchForecaster getEventEntry(String match, long nowMs) {
+    MatchForecaster existing = matches.get(match);
+    if (tenants.isEmpty() || (existing != null && isHeldByEvents(existing))) {
+      return getMatch(match, nowMs);
+    }
+    Tenant tenant = tenants.getOwner(match);
+    List<String> heldNames =
+        matches.entrySet().stream()
+            .filter(entry -> isHeldByEvents(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    long ownCount = heldNames.stream().map(tenants::getOwner).filter(tenant::equals).count();
+    boolean isExcess =
+        FairShare.isExhausted(ownCount, heldNames.size(), MAX_MATCH_COUNT)
+            || match.equals(TrafficSampler.OVERFLOW_MATCH);
+    if (!isExcess) {
+      evictSmallerMatch(match, Double.POSITIVE_INFINITY, nowMs + 1);
+    }
+    return matches.computeIfAbsent(
+        isExcess ? tenant.matchPrefix() + EXCESS_EVENTS_NAME : match,
+        unused -> new MatchForecaster(config, statistics, ramp, nowMs));
+  }
+
+  private static boolean isHeldByEvents(MatchForecaster match) {
+    return !match.hasHadTraffic() || !match.getAlert().getActiveWarnings().isEmpty();
   }
 
   private double getLargestBaselineRate() {

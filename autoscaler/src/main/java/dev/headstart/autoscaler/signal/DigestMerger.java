@@ -27,6 +27,7 @@ public final class DigestMerger {
 
   private static final class BrokerTraffic {
     final Map<String, Double> messageCounts = new HashMap<>();
+    final Map<String, Double> countsByTenant = new HashMap<>();
     long durationMs;
     long receivedMs;
   }
@@ -42,6 +43,9 @@ public final class DigestMerger {
           updated.computeIfAbsent(digest.brokerId(), id -> beginInterval(id, digest));
       broker.durationMs += Math.max(1, digest.durationMs());
       broker.receivedMs = nowMs;
+      digest
+          .countsByTenant()
+          .forEach((tenant, count) -> broker.countsByTenant.merge(tenant, count, Double::sum));
       for (MatchDigest match : digest.matches()) {
         broker.messageCounts.merge(match.match(), match.messageCount(), Double::sum);
         merged.merge(match.match(), match, MatchDigest::merge);
@@ -65,6 +69,18 @@ public final class DigestMerger {
       }
     }
     return traffic;
+  }
+
+  /** Returns the offered messages per second by tenant, as of the latest merge. */
+  public Map<String, Double> getRatesByTenant(long nowMs) {
+    Map<String, Double> rates = new TreeMap<>();
+    for (BrokerTraffic broker : brokers.values()) {
+      if (isFresh(broker, nowMs)) {
+        broker.countsByTenant.forEach(
+            (tenant, count) -> rates.merge(tenant, count * 1000 / broker.durationMs, Double::sum));
+      }
+    }
+    return rates;
   }
 
   /** Returns whether any broker has reported recently. Otherwise the traffic is unknown. */

@@ -1,6 +1,8 @@
 package dev.headstart.autoscaler.signal;
 
+import dev.headstart.core.config.Tenants;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,8 @@ final class MatchRanking {
   private Set<String> selectedMatches = Set.of();
 
   /** Adds an interval of {@code durationMs}, and returns the selected matches. */
-  Set<String> selectLargest(Map<String, TextReservoir> reservoirs, long durationMs) {
+  Set<String> selectLargest(
+      Map<String, TextReservoir> reservoirs, Tenants tenants, long durationMs) {
     double decay = Math.exp(-durationMs / WINDOW_MS);
     messageCounts.replaceAll((match, count) -> count * decay);
     messageCounts.values().removeIf(count -> count < MIN_MESSAGE_COUNT);
@@ -32,13 +35,32 @@ final class MatchRanking {
     List<String> ranked =
         messageCounts.entrySet().stream()
             .sorted(Comparator.comparingDouble(this::computeScore).reversed())
-            .limit(MAX_CANDIDATE_COUNT)
             .map(Map.Entry::getKey)
             .toList();
+    ranked = interleaveTenants(ranked, tenants).stream().limit(MAX_CANDIDATE_COUNT).toList();
     messageCounts.keySet().retainAll(Set.copyOf(ranked));
     selectedMatches =
         Set.copyOf(ranked.subList(0, Math.min(ranked.size(), TrafficSampler.MAX_MATCH_COUNT)));
     return selectedMatches;
+  }
+
+  /**
+   * Divides each score by its rank within its tenant, so that one tenant's matches displace few
+   * others.
+   */
+  private List<String> interleaveTenants(List<String> ranked, Tenants tenants) {
+    if (tenants.isEmpty() || ranked.size() <= TrafficSampler.MAX_MATCH_COUNT) {
+      return ranked;
+    }
+    int[] ranks = new int[tenants.listTenants().size()];
+    Map<String, Double> scores = new HashMap<>();
+    for (String match : ranked) {
+      double score = computeScore(Map.entry(match, messageCounts.getOrDefault(match, 0.0)));
+      scores.put(match, score / ++ranks[tenants.getOwner(match).index()]);
+    }
+    return ranked.stream()
+        .sorted(Comparator.comparingDouble(match -> -scores.getOrDefault(match, 0.0)))
+        .toList();
   }
 
   boolean isSelected(String match) {

@@ -2,9 +2,11 @@ package dev.headstart.autoscaler.signal;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.scorer.Lexicon;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,15 +34,26 @@ public final class TrafficSampler {
   private final MatchRanking ranking = new MatchRanking();
   private Map<String, TextReservoir> reservoirs = new LinkedHashMap<>();
 
+  private Tenants tenants = Tenants.NONE;
+  private Map<String, Double> countsByTenant = new HashMap<>();
+
+  private record Interval(
+      Map<String, TextReservoir> reservoirs, Map<String, Double> countsByTenant) {}
+
   public TrafficSampler(String brokerId) {
     this.brokerId = brokerId;
     this.random = new SplittableRandom(brokerId.hashCode());
+  }
+
+  public synchronized void setTenants(Tenants tenants) {
+    this.tenants = tenants;
   }
 
   /** Records {@code weight} offered messages of {@code match}, represented by one UTF-8 text. */
   public synchronized void offer(String match, byte[] utf8, int offset, int length, double weight) {
     if (weight > 0) {
       getReservoir(match).offerText(utf8, offset, length, weight);
+      countForTenant(match, weight);
     }
   }
 
@@ -48,12 +61,14 @@ public final class TrafficSampler {
   public synchronized void offerUnsampled(String match, double messageCount) {
     if (messageCount > 0) {
       getReservoir(match).addCount(messageCount);
+      countForTenant(match, messageCount);
     }
   }
 
   /** Returns the digest of the {@code durationMs} since the previous call, and starts a new one. */
   public TrafficDigest drain(long durationMs) {
-    Map<String, TextReservoir> drained = takeReservoirs(durationMs);
+    Interval interval = takeInterval(durationMs);
+    Map<String, TextReservoir> drained = interval.reservoirs();
     // Shares by square root keep both many small matches and one burst from using up the samples.
     double samplesPerShare =
         (MAX_SAMPLES_PER_DIGEST - drained.size())
@@ -64,24 +79,32 @@ public final class TrafficSampler {
           int maxSampleCount = 1 + (int) (samplesPerShare * computeSampleShare(reservoir));
           matches.add(reservoir.createDigest(match, maxSampleCount, lexicon));
         });
-    return new TrafficDigest(brokerId, durationMs, matches);
+    return new TrafficDigest(brokerId, durationMs, matches, interval.countsByTenant());
+  }
+
+  private void countForTenant(String match, double messageCount) {
+    if (!tenants.isEmpty()) {
+      countsByTenant.merge(tenants.getOwner(match).name(), messageCount, Double::sum);
+    }
   }
 
   private static double computeSampleShare(TextReservoir reservoir) {
     return Math.sqrt(reservoir.getMessageCount());
   }
 
-  private synchronized Map<String, TextReservoir> takeReservoirs(long durationMs) {
+  private synchronized Interval takeInterval(long durationMs) {
     Map<String, TextReservoir> taken = reservoirs;
     reservoirs = new LinkedHashMap<>();
-    Set<String> selectedMatches = ranking.selectLargest(taken, durationMs);
+    Set<String> selectedMatches = ranking.selectLargest(taken, tenants, durationMs);
     for (String match : List.copyOf(taken.keySet())) {
       if (!selectedMatches.contains(match) && !match.equals(OVERFLOW_MATCH)) {
         TextReservoir removed = requireNonNull(taken.remove(match));
         taken.computeIfAbsent(OVERFLOW_MATCH, unused -> createReservoir()).addAll(removed);
       }
     }
-    return taken;
+    Interval interval = new Interval(taken, countsByTenant);
+    countsByTenant = new HashMap<>();
+    return interval;
   }
 
   private TextReservoir getReservoir(String match) {

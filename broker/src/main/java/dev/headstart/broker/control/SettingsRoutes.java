@@ -10,12 +10,15 @@ import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
+import dev.headstart.core.config.TenantConfig;
+import dev.headstart.core.config.TenantScope;
 import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.SettingsStatus;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -50,11 +53,21 @@ final class SettingsRoutes {
   }
 
   void registerRoutes(HttpRouter router) {
-    router.addRoute(
+    router.addTenantRoute(
         "GET",
         PATH,
         AccessRole.CONSUME,
-        request -> client.readView(0).thenApply(this::formatSettings));
+        request ->
+            client
+                .readView(0)
+                .thenApply(this::describeSettings)
+                .thenApply(
+                    all ->
+                        ApiResponse.ofJson(
+                            request
+                                .findTenantScope()
+                                .map(scope -> confineSettings(all, scope))
+                                .orElse(all))));
     addSetting(
         router,
         "ceiling",
@@ -182,27 +195,44 @@ final class SettingsRoutes {
             });
   }
 
+  private static SettingsStatus confineSettings(SettingsStatus all, TenantScope scope) {
+    TenantConfig own = all.tenants().getSection().get(scope.getTenantName());
+    return new SettingsStatus(
+        Optional.ofNullable(own)
+            .flatMap(TenantConfig::ceiling)
+            .map(rate -> Math.min(rate.perSecond(), all.ceiling()))
+            .orElse(all.ceiling()),
+        all.retentionMs(),
+        null,
+        all.fixtures().stream().filter(fixture -> scope.includesMatch(fixture.match())).toList(),
+        null,
+        own == null ? Tenants.NONE : Tenants.of(Map.of(scope.getTenantName(), own)));
+  }
+
   private ApiResponse formatSettings(ControlView view) {
+    return ApiResponse.ofJson(describeSettings(view));
+  }
+
+  private SettingsStatus describeSettings(ControlView view) {
     RuntimeSettings settings = view.settings();
     RuntimeSettings.Pin pin = settings.pin();
-    return ApiResponse.ofJson(
-        new SettingsStatus(
-            settings.resolveCeiling(config.admission()),
-            retention.findRetentionMs(view.retention()).orElse(null),
-            pin == null || pin.untilMs() <= shards.getHistory().getTimeMs()
-                ? null
-                : new SettingsStatus.Pin(pin.workerCount(), formatTime(pin.untilMs())),
-            settings.fixtures().stream()
-                .map(
-                    fixture ->
-                        new SettingsStatus.Fixture(
-                            fixture.match(),
-                            formatTime(fixture.startMs()),
-                            formatTime(fixture.endMs()),
-                            fixture.expectedPeak() > 0 ? fixture.expectedPeak() : null))
-                .toList(),
-            CalibrationFormat.omitMachineValues(settings.calibration()),
-            tenants.resolveSettings(settings.tenants()).current()));
+    return new SettingsStatus(
+        settings.resolveCeiling(config.admission()),
+        retention.findRetentionMs(view.retention()).orElse(null),
+        pin == null || pin.untilMs() <= shards.getHistory().getTimeMs()
+            ? null
+            : new SettingsStatus.Pin(pin.workerCount(), formatTime(pin.untilMs())),
+        settings.fixtures().stream()
+            .map(
+                fixture ->
+                    new SettingsStatus.Fixture(
+                        fixture.match(),
+                        formatTime(fixture.startMs()),
+                        formatTime(fixture.endMs()),
+                        fixture.expectedPeak() > 0 ? fixture.expectedPeak() : null))
+            .toList(),
+        CalibrationFormat.omitMachineValues(settings.calibration()),
+        tenants.resolveSettings(settings.tenants()).current());
   }
 
   private static String formatTime(long timeMs) {

@@ -3,6 +3,8 @@ package dev.headstart.broker.control;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.StatusCalculator;
+import dev.headstart.broker.control.controller.TenantOverview;
+import dev.headstart.broker.history.TenantView;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.HeadstartConfig;
@@ -114,7 +116,19 @@ final class StatusSource {
         ClusterStatus.Parameters.fromConfig(config),
         config.cluster().singleMachine(),
         readiness,
-        readiness.listMessages());
+        readiness.listMessages(),
+        null,
+        update.map(ControllerUpdate::tenantOverview).orElse(TenantOverview.EMPTY).tenants());
+  }
+
+  ClusterStatus getStatus(TenantView view) {
+    ReceivedUpdate received = latest;
+    TenantOverview overview =
+        received == null ? TenantOverview.EMPTY : received.update().tenantOverview();
+    ClusterStatus status = getStatus();
+    return overview.tenants().isEmpty()
+        ? view.confineStatus(status, status.matches(), status.events())
+        : view.confineStatus(status, overview.matches(), overview.events());
   }
 
   List<ClusterStatus.Broker> describeBrokers() {

@@ -3,82 +3,53 @@ package dev.headstart.broker.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.http.AccessRole;
-import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.http.RouteHandler;
+import dev.headstart.broker.http.SharedLimit;
 import dev.headstart.broker.shard.HistoryStore;
+import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.HistorySource;
 import dev.headstart.core.history.LatencyPage;
 import dev.headstart.core.history.NotePage;
-import dev.headstart.workload.report.MatchStatement;
-import dev.headstart.workload.report.RangeReport;
-import dev.headstart.workload.report.Report;
-import dev.headstart.workload.report.ReportFiles;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** {@code GET /v1/history}, the pages below it, and {@code /v1/report}. */
+/** {@code GET /v1/history} and the pages below it. */
 public final class HistoryRoutes implements HistorySource {
   private static final long RECENT_MS = Duration.ofMinutes(15).toMillis();
-
-  /** One report is built at a time. */
-  private static final long MAX_REPORT_BYTES = Runtime.getRuntime().maxMemory() / 4;
-
-  /** A growing buffer and its copy take up to three times the page's size. */
-  private static final int MAX_PAGE_BYTES = (int) Math.min(64 << 20, MAX_REPORT_BYTES / 3);
 
   /** Each read holds megabytes before its response is charged to a budget. */
   static final int MAX_CONCURRENT_READS = 16;
 
-  /** The {@code report} command takes longer ranges. */
-  private static final Duration MAX_REPORT_DURATION = Duration.ofHours(12);
-
-  private final Semaphore notePermits = new Semaphore(MAX_CONCURRENT_READS);
+  private final SharedLimit notePermits = new SharedLimit(MAX_CONCURRENT_READS);
 
   /** Separate, because a read of latencies holds its permit while it waits for a second to end. */
-  private final Semaphore latencyPermits = new Semaphore(MAX_CONCURRENT_READS);
+  private final SharedLimit latencyPermits = new SharedLimit(MAX_CONCURRENT_READS);
 
   private final HistoryStore store;
   private final Supplier<ClusterStatus> status;
-  private final Executor reportExecutor =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          1,
-          TimeUnit.MINUTES,
-          new ArrayBlockingQueue<>(2),
-          new DefaultThreadFactory("report", true),
-          (task, executor) -> {
-            throw ApiException.ofUnavailable("this broker is already building reports");
-          });
+  private final Supplier<TenantSettings> tenants;
 
-  private HistoryRoutes(HistoryStore store, Supplier<ClusterStatus> status) {
+  private HistoryRoutes(
+      HistoryStore store, Supplier<ClusterStatus> status, Supplier<TenantSettings> tenants) {
+    this.tenants = tenants;
     this.store = store;
     this.status = status;
   }
 
   public static void registerRoutes(
       HttpRouter router, HistoryStore store, Supplier<ClusterStatus> status) {
-    HistoryRoutes routes = new HistoryRoutes(store, status);
-    router.addRoute(
+    HistoryRoutes routes = new HistoryRoutes(store, status, router::getTenants);
+    router.addTenantRoute(
         "GET",
         "/v1/history?after_ms",
         AccessRole.CONSUME,
@@ -106,7 +77,12 @@ public final class HistoryRoutes implements HistorySource {
                 store
                     .readLatencies(request.getWholeNumber("from_second", 0))
                     .thenApplyAsync(ApiResponse::ofJson)));
-    router.addRoute("GET", "/v1/report?from_ms&to_ms&match", AccessRole.CONSUME, routes::getReport);
+    router.addSyncRoute(
+        "GET",
+        "/v1/history/tenants",
+        AccessRole.CONSUME,
+        request -> ApiResponse.ofJson(router.getTenants()));
+    ReportRoutes.registerRoutes(router, routes, store::getConfirmedTimeMs);
   }
 
   @Override
@@ -124,16 +100,14 @@ public final class HistoryRoutes implements HistorySource {
     return store.readLatencies(fromSecond).join();
   }
 
-  private static RouteHandler limitConcurrency(Semaphore readPermits, RouteHandler handler) {
-    return request -> {
-      if (!readPermits.tryAcquire()) {
-        throw ApiException.ofUnavailable(
-            "this broker is already serving " + MAX_CONCURRENT_READS + " reads of the history");
-      }
-      return completedFuture(request)
-          .thenCompose(handler::handleRequest)
-          .whenComplete((response, failure) -> readPermits.release());
-    };
+  @Override
+  public TenantSettings readTenants() {
+    return tenants.get();
+  }
+
+  private static RouteHandler limitConcurrency(SharedLimit readPermits, RouteHandler handler) {
+    return readPermits.limitRequests(
+        "the limit of " + MAX_CONCURRENT_READS + " reads of the history", handler);
   }
 
   private CompletableFuture<ApiResponse> getRecentSamples(ApiRequest request) {
@@ -152,6 +126,15 @@ public final class HistoryRoutes implements HistorySource {
                         "samples",
                         samplesBySecond.values().stream()
                             .filter(sample -> sample.timeMs() > afterMs)
+                            .map(
+                                sample ->
+                                    request
+                                        .findTenantScope()
+                                        .map(
+                                            scope ->
+                                                new TenantView(scope, tenants.get().current())
+                                                    .confineSample(sample))
+                                        .orElse(sample))
                             .toList())));
   }
 
@@ -169,29 +152,5 @@ public final class HistoryRoutes implements HistorySource {
                   ? completedFuture(null)
                   : collectSamples(page.next(), samplesBySecond);
             });
-  }
-
-  private CompletableFuture<ApiResponse> getReport(ApiRequest request) {
-    long toMs =
-        Math.min(request.getWholeNumber("to_ms", Long.MAX_VALUE), store.getConfirmedTimeMs());
-    long fromMs = request.getWholeNumber("from_ms", toMs - Duration.ofHours(3).toMillis());
-    Optional<String> match = request.getQueryParameter("match");
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            Report report =
-                RangeReport.buildReport(this, fromMs, toMs, MAX_REPORT_DURATION, MAX_REPORT_BYTES);
-            byte[] page =
-                match.isPresent()
-                    ? ReportFiles.formatPage(MatchStatement.of(report, match.get()), MAX_PAGE_BYTES)
-                    : ReportFiles.formatPage(report, MAX_PAGE_BYTES);
-            return ApiResponse.ofBytes(200, "text/html; charset=utf-8", page)
-                .withHeader("Content-Disposition", "attachment; filename=headstart-report.html")
-                .withHeader("Content-Security-Policy", "sandbox allow-scripts");
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        },
-        reportExecutor);
   }
 }

@@ -1,5 +1,8 @@
 package dev.headstart.broker.metrics;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.headstart.broker.history.TenantView;
 import dev.headstart.broker.http.AccessRole;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.HttpRouter;
@@ -50,7 +53,17 @@ public final class MetricsRoute implements AutoCloseable {
   public static MetricsRoute start(
       HttpRouter router, PrometheusMeterRegistry registry, Supplier<ClusterStatus> status) {
     MetricsRoute route = new MetricsRoute(registry, status);
-    router.addRoute("GET", "/metrics", AccessRole.METRICS, request -> route.requestScrape());
+    router.addTenantRoute(
+        "GET",
+        "/metrics",
+        AccessRole.METRICS,
+        request ->
+            request
+                .findTenantScope()
+                .map(
+                    scope ->
+                        route.scrapeTenant(new TenantView(scope, router.getTenants().current())))
+                .orElseGet(route::requestScrape));
     return route;
   }
 
@@ -60,14 +73,22 @@ public final class MetricsRoute implements AutoCloseable {
     gcMetrics.close();
   }
 
+  private CompletableFuture<ApiResponse> scrapeTenant(TenantView view) {
+    String text = TenantMetrics.formatMetrics(List.of(view.findOwnStatus(status.get().tenants())));
+    return completedFuture(
+        ApiResponse.ofBytes(200, CONTENT_TYPE, text.getBytes(StandardCharsets.UTF_8)));
+  }
+
   private synchronized CompletableFuture<ApiResponse> requestScrape() {
     if (scrape == null || scrape.isDone()) {
       scrape =
           CompletableFuture.supplyAsync(
               () -> {
-                clusterMeters.setStatus(status.get());
+                ClusterStatus current = status.get();
+                clusterMeters.setStatus(current);
+                String text = registry.scrape() + TenantMetrics.formatMetrics(current.tenants());
                 return ApiResponse.ofBytes(
-                    200, CONTENT_TYPE, registry.scrape().getBytes(StandardCharsets.UTF_8));
+                    200, CONTENT_TYPE, text.getBytes(StandardCharsets.UTF_8));
               },
               executor);
     }

@@ -304,9 +304,8 @@ final class SimulatedNight implements HistorySource {
               List.of(),
               0,
               List.of(),
-              isActive(Episode.FAILOVER, nowMs, 15_000)
-                  ? List.of("broker_unreachable")
-                  : List.of());
+              isActive(Episode.FAILOVER, nowMs, 15_000) ? List.of("broker_unreachable") : List.of(),
+              List.of());
       notes.add(
           new HistoryNote(
               START_MS + nowMs - 1000,
@@ -366,6 +365,8 @@ final class SimulatedNight implements HistorySource {
         ClusterStatus.Parameters.fromConfig(HeadstartConfig.DEFAULTS),
         false,
         Readiness.fromReasons(List.of()),
+        List.of(),
+        null,
         List.of());
   }
 

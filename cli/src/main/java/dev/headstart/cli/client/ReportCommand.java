@@ -12,13 +12,15 @@ import dev.headstart.workload.report.RemoteHistory;
 import dev.headstart.workload.report.Report;
 import dev.headstart.workload.report.ReportFiles;
 import dev.headstart.workload.report.ReportSummary;
+import dev.headstart.workload.report.TenantStatement;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,6 +54,13 @@ public final class ReportCommand implements Callable<Integer> {
       description = "Writes only this match's verdict and windows, for its broadcaster.")
   @Nullable String match;
 
+  @Option(
+      names = "--tenant",
+      paramLabel = "TENANT",
+      description =
+          "Writes only this tenant's verdicts and usage (default: the tenant of the token, if it has one).")
+  @Nullable String tenant;
+
   @Mixin ReportOption output = new ReportOption();
   @Mixin ClientOptions clientOptions = new ClientOptions();
   @Spec @Nullable CommandSpec spec;
@@ -63,7 +72,18 @@ public final class ReportCommand implements Callable<Integer> {
     output.prepareOutput(List.of());
     Report report;
     try (HeadstartClient client = ClientOptions.connectClient(clientOptions.createConfig())) {
-      report = RangeReport.buildReport(new RemoteHistory(client), fromMs, toMs, MAX_DURATION);
+      RemoteHistory history = new RemoteHistory(client);
+      String tokenTenant = history.readStatus().tenant();
+      if (tokenTenant != null) {
+        return printStatement(
+            history.requestStatement(
+                Objects.requireNonNullElse(tenant, tokenTenant), fromMs, toMs));
+      } else if (tenant != null) {
+        return printStatement(
+            TenantStatement.buildStatement(
+                history, tenant, null, fromMs, toMs, MAX_DURATION, Long.MAX_VALUE));
+      }
+      report = RangeReport.buildReport(history, fromMs, toMs, MAX_DURATION);
     } catch (RequestRejectedException e) {
       throw ClientOptions.createInputError(e);
     }
@@ -76,32 +96,65 @@ public final class ReportCommand implements Callable<Integer> {
             + parameters.get("to")
             + (report.mode().equals("shadow") ? ", on a shadow cluster" : "")
             + (parameters.containsKey("ended_early") ? "; " + parameters.get("ended_early") : ""));
-    MatchStatement statement = match == null ? null : MatchStatement.of(report, match);
+    if (match != null) {
+      return printStatement(MatchStatement.of(report, match));
+    }
     if (output.file != null) {
-      Path page =
-          statement == null
-              ? ReportFiles.writeReport(report, output.file)
-              : ReportFiles.writeStatement(statement, output.file);
-      writer.println("Wrote " + output.file + " and " + page);
+      writer.println(
+          "Wrote " + output.file + " and " + ReportFiles.writeReport(report, output.file));
     }
-    for (MatchVerdict verdict :
-        statement == null ? report.matches() : List.of(statement.verdict())) {
-      writer.printf(
-          Locale.ROOT,
-          "Match %s %s: %,d offered: %,d on time, %,d late, %,d refused%n",
-          verdict.match().replaceAll("\\p{Cc}", "?"),
-          ReportSummary.formatVerdict(verdict.held(), verdict.unknown()),
-          verdict.offered(),
-          verdict.onTime(),
-          verdict.offered() - verdict.onTime() - verdict.refused(),
-          verdict.refused());
+    report.matches().forEach(this::printVerdict);
+    writer.println(ReportSummary.formatSummary(report));
+    return report.contractHeld() ? 0 : 1;
+  }
+
+  private int printStatement(TenantStatement statement) throws IOException {
+    PrintWriter writer = requireNonNull(spec).commandLine().getOut();
+    Instant start = Instant.ofEpochMilli(statement.startMs());
+    writer.println(
+        "From "
+            + start
+            + " to "
+            + start.plusSeconds(statement.durationS())
+            + (statement.mode().equals("shadow") ? ", on a shadow cluster" : ""));
+    if (match != null) {
+      return printStatement(statement.selectMatch(match));
     }
-    if (statement == null) {
-      writer.println(ReportSummary.formatSummary(report));
-    } else {
-      ReportSummary.formatFailedWindows(statement.windows(), statement.startMs())
-          .forEach(writer::println);
+    if (output.file != null) {
+      writer.println(
+          "Wrote " + output.file + " and " + ReportFiles.writeStatement(statement, output.file));
     }
-    return (statement == null ? report.contractHeld() : statement.verdict().held()) ? 0 : 1;
+    statement.matches().forEach(this::printVerdict);
+    ReportSummary.formatFailedWindows(statement.windows(), statement.startMs())
+        .forEach(writer::println);
+    writer.println(ReportSummary.formatTenant(statement.usage()));
+    return statement.contractHeld() ? 0 : 1;
+  }
+
+  private int printStatement(MatchStatement statement) throws IOException {
+    PrintWriter writer = requireNonNull(spec).commandLine().getOut();
+    if (output.file != null) {
+      writer.println(
+          "Wrote " + output.file + " and " + ReportFiles.writeStatement(statement, output.file));
+    }
+    printVerdict(statement.verdict());
+    ReportSummary.formatFailedWindows(statement.windows(), statement.startMs())
+        .forEach(writer::println);
+    return statement.verdict().held() ? 0 : 1;
+  }
+
+  private void printVerdict(MatchVerdict verdict) {
+    requireNonNull(spec)
+        .commandLine()
+        .getOut()
+        .printf(
+            Locale.ROOT,
+            "Match %s %s: %,d offered: %,d on time, %,d late, %,d refused%n",
+            verdict.match().replaceAll("\\p{Cc}", "?"),
+            ReportSummary.formatVerdict(verdict.held(), verdict.unknown()),
+            verdict.offered(),
+            verdict.onTime(),
+            verdict.offered() - verdict.onTime() - verdict.refused(),
+            verdict.refused());
   }
 }

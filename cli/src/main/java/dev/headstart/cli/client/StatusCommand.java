@@ -7,6 +7,7 @@ import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.FunctionStatus;
 import dev.headstart.core.control.LoadStatus;
 import dev.headstart.core.control.MatchStatus;
+import dev.headstart.core.control.TenantStatus;
 import dev.headstart.core.control.TierStatus;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -47,6 +48,29 @@ public final class StatusCommand implements Callable<Integer> {
   private void printStatus(ClusterStatus status) {
     printRow("Readiness", status.readiness().verdict().name().replace('_', ' '));
     status.warnings().forEach(warning -> printRow("Warning", warning));
+    if (status.tenant() == null) {
+      printCluster(status);
+    }
+    for (TenantStatus tenant : status.tenants()) {
+      printRow(
+          "Tenant",
+          "%s: %,.0f/s offered, %,.0f/s refused%s%s"
+              .formatted(
+                  tenant.tenant(),
+                  tenant.offeredRate(),
+                  tenant.refusedRate(),
+                  tenant.ceiling() == null ? "" : "; ceiling %,.0f/s".formatted(tenant.ceiling()),
+                  tenant.alert() ? "; alert" : ""));
+    }
+    for (MatchStatus match : status.matches()) {
+      printRow(
+          "Match",
+          "%s: %,.0f/s%s"
+              .formatted(match.match(), match.offeredRate(), match.alert() ? ", alert" : ""));
+    }
+  }
+
+  private void printCluster(ClusterStatus status) {
     ClusterStatus.Controller controller = status.controller();
     if (controller == null) {
       printRow("Controller", "none");
@@ -128,12 +152,6 @@ public final class StatusCommand implements Callable<Integer> {
           "leader %s, replicas %s, backlog %,d"
               .formatted(
                   Objects.toString(shard.leader(), "none"), shard.replicas(), shard.backlog()));
-    }
-    for (MatchStatus match : status.matches()) {
-      printRow(
-          "Match",
-          "%s: %,.0f/s%s"
-              .formatted(match.match(), match.offeredRate(), match.alert() ? ", alert" : ""));
     }
   }
 

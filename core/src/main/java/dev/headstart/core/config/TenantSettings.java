@@ -1,5 +1,6 @@
 package dev.headstart.core.config;
 
+import dev.headstart.core.message.Identifiers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +30,11 @@ public record TenantSettings(Tenants current, boolean overridden, List<Ownership
       String tenant, String matchPrefix, long firstSecond, @Nullable Long lastSecond) {
     public boolean includesSecond(long second) {
       return firstSecond <= second && (lastSecond == null || second <= lastSecond);
+    }
+
+    /** {@code endSecond} is exclusive. */
+    public boolean overlapsSeconds(long startSecond, long endSecond) {
+      return firstSecond < endSecond && (lastSecond == null || startSecond <= lastSecond);
     }
   }
 
@@ -79,6 +85,17 @@ public record TenantSettings(Tenants current, boolean overridden, List<Ownership
                     ? TenantScope.ofDefault(
                         ownerships.stream().map(Ownership::matchPrefix).toList())
                     : TenantScope.ofPrefix(tenant.name(), tenant.matchPrefix()));
+  }
+
+  /**
+   * Returns the ownerships whose prefix starts {@code match}. If two include a second, the first
+   * applies.
+   */
+  public List<Ownership> listOwnerships(String match) {
+    String name = Identifiers.normalize(match);
+    return ownerships.stream()
+        .filter(ownership -> name.startsWith(ownership.matchPrefix()))
+        .toList();
   }
 
   private static boolean hasPrefix(Tenants tenants, String name, String prefix) {

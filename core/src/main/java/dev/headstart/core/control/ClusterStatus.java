@@ -1,8 +1,10 @@
 package dev.headstart.core.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.PricesConfig;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param cost cumulative since the cluster was created
  * @param replicasShareMachine whether two brokers run on one machine
  * @param warnings the messages of the readiness reasons
+ * @param tenant the tenant of the request's token. The status then has only that tenant's load,
+ *     matches and events, and zeros for the fleet and the cost.
+ * @param tenants empty without a {@code tenants} section
  */
 public record ClusterStatus(
     long timeMs,
@@ -40,7 +45,12 @@ public record ClusterStatus(
     Parameters parameters,
     boolean replicasShareMachine,
     Readiness readiness,
-    List<String> warnings) {
+    List<String> warnings,
+    @Nullable String tenant,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TenantStatus> tenants) {
+  public ClusterStatus {
+    tenants = Objects.requireNonNullElse(tenants, List.of());
+  }
 
   /**
    * The acting controller.

@@ -9,6 +9,7 @@ import dev.headstart.core.control.LoadStatus;
 import dev.headstart.core.control.MatchStatus;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.control.ScalingDecision;
+import dev.headstart.core.control.TenantStatus;
 import dev.headstart.core.control.TierStatus;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,7 @@ public record HistoryNote(
    * The figures of {@link ClusterStatus} that change over time.
    *
    * @param problems the codes of the readiness reasons
+   * @param tenants those that are not idle
    */
   public record Sample(
       long timeMs,
@@ -111,7 +113,12 @@ public record HistoryNote(
       List<TierStatus> tiers,
       long coldStarts,
       List<ClusterStatus.SignalRecord> signalRecords,
-      List<String> problems) {
+      List<String> problems,
+      @JsonInclude(NON_EMPTY) List<TenantStatus> tenants) {
+    public Sample {
+      tenants = Objects.requireNonNullElse(tenants, List.of());
+    }
+
     public static Sample of(ClusterStatus status, long timeMs) {
       return new Sample(
           timeMs,
@@ -128,7 +135,8 @@ public record HistoryNote(
           status.readiness().reasons().stream()
               .map(reason -> reason.code().getWireName())
               .distinct()
-              .toList());
+              .toList(),
+          status.tenants().stream().filter(tenant -> !tenant.isIdle()).toList());
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.headstart.core.history;
 
+import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.control.ClusterStatus;
 import java.io.IOException;
 
@@ -11,4 +12,8 @@ public interface HistorySource {
   NotePage readNotes(long fromMs, long toMs, long after) throws IOException;
 
   LatencyPage readLatencies(long fromSecond) throws IOException;
+
+  default TenantSettings readTenants() throws IOException {
+    return TenantSettings.NONE;
+  }
 }

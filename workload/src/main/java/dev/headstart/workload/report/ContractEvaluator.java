@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
  * <ul>
  *   <li>For each match, 99% of offered messages are on time in each burst of any match (onset to 30
  *       s after the peak) and in what remains of each minute.
- *   <li>A refusal is a late message, except in a second above the ceiling or in an unwarned burst.
+ *   <li>A refusal is a late message, except in a second above the ceiling of the cluster or of the
+ *       match's tenant, or in an unwarned burst.
  *   <li>Each run of seconds above the ceiling admits 95% of the ceiling, and 99% of that is on
  *       time.
  *   <li>Nothing is refused in the minute after an unwarned burst's window, other bursts aside.
@@ -46,6 +47,10 @@ final class ContractEvaluator {
   private final List<ContractWindow> windows = new ArrayList<>();
 
   private record Sums(long offered, long refused, long required, long onTime) {
+    long countLateRefusals() {
+      return refused - (offered - required);
+    }
+
     boolean isOnTime() {
       return onTime * 100 >= required * 99;
     }
@@ -93,9 +98,13 @@ final class ContractEvaluator {
   }
 
   long countPermittedRefusals() {
-    return refusalPermittedSeconds.get(0, traffic.getDurationS()).stream()
-        .mapToLong(total::getRefused)
-        .sum();
+    return traffic.streamSeconds(second -> countPermittedRefusals(total, second)).sum();
+  }
+
+  private long countPermittedRefusals(TrafficCounts.Series series, int second) {
+    return refusalPermittedSeconds.get(second)
+        ? series.getRefused(second)
+        : series.getQuotaRefused(second);
   }
 
   /** Returns the refused messages of {@code window} that count as late. */
@@ -107,9 +116,8 @@ final class ContractEvaluator {
             series,
             window.startS(),
             window.endS(),
-            second ->
-                !refusalPermittedSeconds.get(second) && !(omitsBursts && burstSeconds.get(second)))
-        .refused;
+            second -> !(omitsBursts && burstSeconds.get(second)))
+        .countLateRefusals();
   }
 
   /**
@@ -177,11 +185,12 @@ final class ContractEvaluator {
     double excessCount = 0;
     for (int second = 0; second < traffic.getDurationS(); second++) {
       double ceilingPerSecond = ceilingBySecond.applyAsDouble(second);
-      if (total.getOffered(second) <= ceilingPerSecond) {
+      long offeredCount = total.getOffered(second) - total.getQuotaRefused(second);
+      if (offeredCount <= ceilingPerSecond) {
         startS = second + 1;
         excessCount = 0;
       } else {
-        excessCount += total.getOffered(second) - ceilingPerSecond;
+        excessCount += offeredCount - ceilingPerSecond;
         overloadSeconds.set(
             startS, second + 1, excessCount > MIN_OVERLOAD_EXCESS_S * ceilingPerSecond);
       }
@@ -260,7 +269,9 @@ final class ContractEvaluator {
     double count = 0;
     for (int second = startS; second < endS; second++) {
       TrafficCounts.Unobserved unobserved = series.getUnobserved(second);
-      if (unobserved.durationMs() > 0 && !refusalPermittedSeconds.get(second)) {
+      if (unobserved.durationMs() > 0
+          && !refusalPermittedSeconds.get(second)
+          && !series.isOverQuota(second)) {
         double rate =
             Math.max(
                 computeRate(series, startS, endS),
@@ -304,7 +315,8 @@ final class ContractEvaluator {
             startS,
             startS + MINUTE_S,
             second -> !burstSeconds.get(second) && !overloadSeconds.get(second));
-    addWindow("recovery", ALL_MATCHES, startS, startS + MINUTE_S, sums, sums.refused == 0);
+    addWindow(
+        "recovery", ALL_MATCHES, startS, startS + MINUTE_S, sums, sums.countLateRefusals() == 0);
   }
 
   private Sums sumSeconds(TrafficCounts.Series series, int startS, int endS, IntPredicate filter) {
@@ -317,9 +329,7 @@ final class ContractEvaluator {
         offered += series.getOffered(second);
         refused += series.getRefused(second);
         onTime += series.getOnTime(second);
-        if (refusalPermittedSeconds.get(second)) {
-          permittedRefusals += series.getRefused(second);
-        }
+        permittedRefusals += countPermittedRefusals(series, second);
       }
     }
     return new Sums(offered, refused, offered - permittedRefusals, onTime);

@@ -16,14 +16,7 @@ public record MatchStatement(
     List<ContractWindow> windows) {
   public static MatchStatement of(Report report, String match) {
     String name = Identifiers.normalize(match);
-    MatchVerdict verdict =
-        report.matches().stream()
-            .filter(candidate -> candidate.match().equals(name))
-            .findAny()
-            .orElseThrow(
-                () ->
-                    new InvalidInputException(
-                        "match \"" + match + "\" has no message in this range"));
+    MatchVerdict verdict = requireVerdict(report.matches(), match);
     return new MatchStatement(
         report.mode(),
         report.getStartMs(),
@@ -39,5 +32,15 @@ public record MatchStatement(
                     .get(second)
                     .matches()
                     .getOrDefault(name, new MatchCounts(0, 0, 0))));
+  }
+
+  static MatchVerdict requireVerdict(List<MatchVerdict> verdicts, String match) {
+    String name = Identifiers.normalize(match);
+    return verdicts.stream()
+        .filter(candidate -> candidate.match().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new InvalidInputException("match \"" + match + "\" has no message in this range"));
   }
 }

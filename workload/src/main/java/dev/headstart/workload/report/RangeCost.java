@@ -96,7 +96,8 @@ final class RangeCost {
    * Returns the cost of the first {@code durationS} seconds, and adds its tiers and the pools of
    * its gaps to the report. Until {@code openingEndS}, a new cluster starts its opening fleet.
    */
-  Report.Cost computeCost(int durationS, int openingEndS, ReportBuilder report) {
+  Report.Cost computeCost(
+      int durationS, int openingEndS, ReportBuilder report, TenantLedger ledger) {
     CostStatus sum = CostStatus.ZERO;
     double estimatedCost = 0;
     double openingCost = 0;
@@ -131,6 +132,7 @@ final class RangeCost {
         continue;
       }
       sum = sum.plus(cost);
+      ledger.setCost(endS - billedS, endS, cost);
       if (entry.getKey() < openingEndS) {
         openingCost += cost.starting();
       }

@@ -97,10 +97,15 @@ final class RangeCounts {
     if (isInRange(second)) {
       report.addProblem(second, Problem.ofRefusal(reason));
     }
+    if (reason == Refusal.Reason.QUOTA && includeSecond(match, second)) {
+      report.addQuotaRefusal(match, second);
+    }
     if (count > 0 && includeSecond(match, second)) {
       report.addOffered(match, second, count);
       report.addRefused(match, second, count);
-      if (reason != Refusal.Reason.CEILING && match.equals(HistoryNote.OTHER_MATCHES)) {
+      if (reason != Refusal.Reason.CEILING
+          && reason != Refusal.Reason.QUOTA
+          && match.endsWith(HistoryNote.OTHER_MATCHES)) {
         gaps.addCommonGap(second, second + 1, Problem.UNNAMED_MATCHES);
       }
     }

@@ -1,9 +1,11 @@
 package dev.headstart.workload.report;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.MatchStatus;
 import dev.headstart.core.control.ScalingDecision;
+import dev.headstart.core.control.TenantStatus;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.HistorySource;
 import dev.headstart.core.history.LatencyPage;
@@ -67,6 +69,8 @@ public final class RangeReport {
   private final RangeCost cost;
   private final Set<Object> seenItems = new HashSet<>();
   private final List<Report.Decision> decisions = new ArrayList<>();
+  private final TenantLedger ledger;
+  private final MatchMerger merger;
   private int durationS;
 
   /** The Unix second before which some shard's latencies have expired, or 0. */
@@ -76,7 +80,13 @@ public final class RangeReport {
   private HistoryNote.@Nullable Sample latestSample;
 
   private RangeReport(
-      HistorySource source, ClusterStatus status, long startSecond, int durationS, long maxBytes) {
+      HistorySource source,
+      ClusterStatus status,
+      long startSecond,
+      int durationS,
+      long maxBytes,
+      TenantSettings tenants,
+      MatchMerger merger) {
     ClusterStatus.Parameters cluster = status.parameters();
     this.source = source;
     this.durationS = durationS;
@@ -92,6 +102,8 @@ public final class RangeReport {
     notedTraffic = new NotedTraffic(counts, budget, gaps, deadlineMs);
     waits = new ProducerWaits(startMs, deadlineMs, budget);
     cost = new RangeCost(cluster.prices(), isShadow);
+    this.merger = merger;
+    ledger = new TenantLedger(tenants, startSecond);
     describeCluster(status).forEach(report::setParameter);
   }
 
@@ -111,6 +123,80 @@ public final class RangeReport {
       HistorySource source, long fromMs, long toMs, Duration maxDuration, long maxBytes)
       throws IOException {
     ClusterStatus status = source.readStatus();
+    boolean hasTenants = !status.tenants().isEmpty();
+    RangeReport range =
+        create(
+            source,
+            status,
+            fromMs,
+            toMs,
+            maxDuration,
+            maxBytes,
+            hasTenants ? source.readTenants() : TenantSettings.NONE,
+            MatchMerger.NONE);
+    return range.readHistory(status, hasTenants);
+  }
+
+  /** Is like {@link #buildReport}, but always has the tenants' results, and names fewer matches. */
+  static Report buildTenantReport(
+      HistorySource source,
+      long fromMs,
+      long toMs,
+      Duration maxDuration,
+      long maxBytes,
+      TenantSettings tenants,
+      MatchMerger merger)
+      throws IOException {
+    ClusterStatus status = source.readStatus();
+    return create(source, status, fromMs, toMs, maxDuration, maxBytes, tenants, merger)
+        .readHistory(status, true);
+  }
+
+  /**
+   * Returns the usage of a range. Unlike a report, that is defined where no controller has acted.
+   */
+  static RangeUsage.Part measureUsage(
+      HistorySource source, long fromMs, long toMs, TenantSettings tenants) throws IOException {
+    ClusterStatus status = source.readStatus();
+    RangeReport range =
+        create(
+            source,
+            status,
+            fromMs,
+            toMs,
+            Duration.ofMillis(toMs - fromMs),
+            Long.MAX_VALUE,
+            tenants,
+            new MatchMerger(match -> false));
+    List<TenantResult> results;
+    try {
+      results = range.readHistory(status, true).tenants();
+    } catch (NoHistoryException e) {
+      results = range.ledger.computeResults(List.of(), new FleetHistory(), range.durationS);
+    }
+    return new RangeUsage.Part(range.startMs + range.durationS * 1000L, results);
+  }
+
+  private static final class NoHistoryException extends InvalidInputException {
+    private static final long serialVersionUID = 1;
+
+    NoHistoryException(String message) {
+      super(message);
+    }
+  }
+
+  private static RangeReport create(
+      HistorySource source,
+      ClusterStatus status,
+      long fromMs,
+      long toMs,
+      Duration maxDuration,
+      long maxBytes,
+      TenantSettings tenants,
+      MatchMerger merger) {
+    if (status.tenant() != null) {
+      throw new InvalidInputException("a tenant's token cannot read the cluster's history");
+    }
     long startSecond = fromMs / 1000;
     long requestedEndSecond = (Math.min(toMs, status.timeMs()) + 999) / 1000;
     if (requestedEndSecond <= startSecond
@@ -123,12 +209,23 @@ public final class RangeReport {
               + " to "
               + Instant.ofEpochMilli(toMs));
     }
-    RangeReport range =
-        new RangeReport(
-            source, status, startSecond, (int) (requestedEndSecond - startSecond), maxBytes);
-    int finalEndS = range.addLatencies(status.timeMs() / 1000);
-    range.setRange(finalEndS);
-    return range.addNotes(finalEndS);
+    return new RangeReport(
+        source,
+        status,
+        startSecond,
+        (int) (requestedEndSecond - startSecond),
+        maxBytes,
+        tenants,
+        merger);
+  }
+
+  private Report readHistory(ClusterStatus status, boolean includesTenants) throws IOException {
+    if (includesTenants) {
+      report.setLedger(ledger);
+    }
+    int finalEndS = addLatencies(status.timeMs() / 1000);
+    setRange(finalEndS);
+    return addNotes(finalEndS);
   }
 
   /** Returns the second until which the counts are final, which may lie beyond the range. */
@@ -146,6 +243,8 @@ public final class RangeReport {
         break;
       }
       firstSecond = Math.max(firstSecond, page.firstSecond());
+      ledger.addPage(page, firstSecond);
+      page = merger.mergeRows(page);
       for (LatencyPage.RefusalRow row : page.refusals()) {
         if (row.second() >= firstSecond) {
           counts.addRefusal(row.match(), counts.toSecond(row.second()), row.reason(), row.count());
@@ -220,7 +319,7 @@ public final class RangeReport {
           .forEach(note -> addNote(note, finalEndS));
     }
     if (openingSample == null || latestSample == null || durationS == 0) {
-      throw new InvalidInputException(
+      throw new NoHistoryException(
           "the cluster has no finished history from "
               + Instant.ofEpochMilli(startMs)
               + " on in this range: it was not running, has unscored messages, or storage.series_retention has passed");
@@ -246,7 +345,8 @@ public final class RangeReport {
     addGaps(clusterStartS, Math.max(durationS, finalEndS));
 
     report.setSignalRecords(openingSample.signalRecords(), latestSample.signalRecords());
-    return report.build(cost.computeCost(durationS, openingEndS, report), null, Optional.empty());
+    return report.build(
+        cost.computeCost(durationS, openingEndS, report, ledger), null, Optional.empty());
   }
 
   /** An outage at the start of the range can have begun days before {@code endPosition}. */
@@ -347,6 +447,7 @@ public final class RangeReport {
     failures.addNote(second, note);
     for (HistoryNote.Traffic traffic : note.traffic()) {
       if (note.run() == null || traffic.simulatedLatencyMs() != null) {
+        ledger.addNotedTraffic(second, traffic);
         notedTraffic.addTraffic(second, traffic, second < finalEndS);
       }
     }
@@ -390,7 +491,20 @@ public final class RangeReport {
     sample.problems().stream()
         .flatMap(code -> Problem.findByCode(code).stream())
         .forEach(problem -> report.addProblem(second, problem));
+    sample.tenants().stream()
+        .filter(TenantStatus::alert)
+        .forEach(
+            tenant ->
+                ledger.setAlert(
+                    tenant.tenant(),
+                    second,
+                    Math.min(
+                        sample.ceiling(),
+                        Objects.requireNonNullElse(tenant.ceiling(), sample.ceiling()))));
     for (MatchStatus match : sample.matches()) {
+      if (!merger.isNamed().test(match.match())) {
+        continue;
+      }
       budget.chargeMatch(match.match(), second);
       match
           .signals()

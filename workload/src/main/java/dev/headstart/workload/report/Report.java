@@ -1,5 +1,6 @@
 package dev.headstart.workload.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.control.ScalingDecision;
 import dev.headstart.workload.trace.EventLine;
@@ -7,6 +8,7 @@ import dev.headstart.workload.trace.GroundTruth;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param costByReason see {@link CostDivision}
  * @param costByTier the parts of {@code cost.warm}; only in a report of a cluster's history
  * @param audit present in live reports only
+ * @param tenants empty without a {@code tenants} section
  */
 public record Report(
     String mode,
@@ -34,6 +37,7 @@ public record Report(
     Contract contract,
     Map<String, Object> parameters,
     List<MatchVerdict> matches,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TenantResult> tenants,
     List<ContractWindow> windows,
     List<SignalAccuracy> signals,
     List<GroundTruth.Burst> bursts,
@@ -41,6 +45,10 @@ public record Report(
     List<EventLine> events,
     List<Decision> decisions,
     List<TimelineRow> timeline) {
+
+  public Report {
+    tenants = Objects.requireNonNullElse(tenants, List.of());
+  }
 
   /** Billed core-seconds. The parts are already priced and add up to {@code coreSeconds}. */
   public record Cost(
@@ -165,6 +173,7 @@ public record Report(
         contract,
         parameters,
         matches,
+        tenants,
         windows,
         signals,
         bursts,

@@ -1,5 +1,8 @@
 package dev.headstart.workload.report;
 
+import dev.headstart.core.config.Tenant;
+import dev.headstart.core.config.TenantSettings;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.history.LateCommit;
 import dev.headstart.core.history.LatencyStage;
@@ -44,6 +47,8 @@ public final class ReportBuilder {
   private final List<EventLine> events = new ArrayList<>();
   private final List<Report.Decision> decisions = new ArrayList<>();
   private final Map<String, Object> parameters = new LinkedHashMap<>();
+  private Tenants tenants = Tenants.NONE;
+  private @Nullable TenantLedger historyLedger;
   private double openingCost;
   private int openingEndS = -1;
 
@@ -59,6 +64,21 @@ public final class ReportBuilder {
 
   public synchronized boolean hasMatch(String match) {
     return traffic.hasMatch(match);
+  }
+
+  /** Makes the report judge and price each of {@code tenants}, from the run's own counts. */
+  public synchronized void setTenants(Tenants tenants) {
+    this.tenants = tenants;
+  }
+
+  /** Takes the tenants' figures from {@code ledger}, which a cluster's history fills. */
+  synchronized void setLedger(TenantLedger ledger) {
+    historyLedger = ledger;
+  }
+
+  /** Records that {@code match} got 429 with the reason {@code quota}. */
+  synchronized void addQuotaRefusal(String match, int second) {
+    traffic.getSeries(match).markOverQuota(second);
   }
 
   long getDeadlineMs() {
@@ -233,6 +253,7 @@ public final class ReportBuilder {
     List<GroundTruth.Burst> injected = truth.map(GroundTruth::bursts).orElse(List.of());
     List<GroundTruth.Burst> measured = BurstFinder.findBursts(traffic);
     List<GroundTruth.Burst> bursts = truth.isPresent() ? injected : measured;
+    TenantLedger ledger = tenants.isEmpty() ? historyLedger : createLedger(cost);
     ContractEvaluator evaluator =
         new ContractEvaluator(traffic, this::getCeiling, ceilingRefusalSeconds);
     List<ContractWindow> judged = evaluator.judgeWindows(injected);
@@ -261,6 +282,8 @@ public final class ReportBuilder {
     Map<String, List<ContractWindow>> windowsByMatch =
         windows.stream().collect(Collectors.groupingBy(ContractWindow::match));
     parameters.put("ground_truth", truth.isPresent());
+    List<MatchVerdict> verdicts =
+        traffic.getMatches().stream().map(match -> judgeMatch(match, windowsByMatch)).toList();
     return new Report(
         mode,
         policy,
@@ -283,7 +306,8 @@ public final class ReportBuilder {
                 .max()
                 .orElse(contract.ceilingPerSecond())),
         new LinkedHashMap<>(parameters),
-        traffic.getMatches().stream().map(match -> judgeMatch(match, windowsByMatch)).toList(),
+        verdicts,
+        ledger == null ? List.of() : ledger.computeResults(verdicts, fleets, durationS),
         windows,
         signals.computeStatistics(bursts),
         bursts,
@@ -291,6 +315,33 @@ public final class ReportBuilder {
         List.copyOf(events),
         List.copyOf(decisions),
         timeline);
+  }
+
+  private TenantLedger createLedger(Report.Cost cost) {
+    QuotaOverloads.markSeconds(traffic, tenants);
+    TenantLedger ledger = new TenantLedger(TenantSettings.ofConfigured(tenants), 0);
+    for (String match : traffic.getMatches()) {
+      TrafficCounts.Series series = traffic.getSeries(match);
+      for (int second = 0; second < durationS; second++) {
+        ledger.addAccepted(match, second, series.getOffered(second) - series.getRefused(second));
+        ledger.addRefused(match, second, series.getRefused(second));
+      }
+    }
+    signals
+        .getAlertSecondsByMatch()
+        .forEach(
+            (match, seconds) -> {
+              Tenant tenant = tenants.getOwner(match);
+              seconds.stream()
+                  .forEach(
+                      second ->
+                          ledger.setAlert(
+                              tenant.name(),
+                              second,
+                              Math.min(tenant.ceilingPerSecond(), getCeiling(second))));
+            });
+    ledger.spreadCost(cost, fleets, durationS);
+    return ledger;
   }
 
   private double getCeiling(int second) {

@@ -63,6 +63,10 @@ public final class ReportFiles {
     return writeDocument(statement, readResource("statement.js"), jsonFile);
   }
 
+  public static Path writeStatement(TenantStatement statement, Path jsonFile) throws IOException {
+    return writeDocument(statement, readResource("tenant-statement.js"), jsonFile);
+  }
+
   /** Returns the page in UTF-8. Throws {@link InvalidInputException} beyond {@code maxBytes}. */
   public static byte[] formatPage(Report report, int maxBytes) throws IOException {
     return formatPage(report.withSparseTimeline(), readResource("report.js"), maxBytes);
@@ -70,6 +74,10 @@ public final class ReportFiles {
 
   public static byte[] formatPage(MatchStatement statement, int maxBytes) throws IOException {
     return formatPage(statement, readResource("statement.js"), maxBytes);
+  }
+
+  public static byte[] formatPage(TenantStatement statement, int maxBytes) throws IOException {
+    return formatPage(statement, readResource("tenant-statement.js"), maxBytes);
   }
 
   private static byte[] formatPage(Object document, String script, int maxBytes)

@@ -58,6 +58,7 @@ public final class ReportSummary {
                 : "",
             totals.coldStarts()));
     lines.add("Cost by reason: " + formatParts(report.costByReason(), ""));
+    report.tenants().stream().map(ReportSummary::formatTenant).forEach(lines::add);
     Report.Audit audit = report.audit();
     if (audit != null) {
       lines.add(
@@ -83,6 +84,17 @@ public final class ReportSummary {
             report.mode(),
             report.policy()));
     return String.join("\n", lines);
+  }
+
+  public static String formatTenant(TenantResult result) {
+    return String.format(
+        Locale.ROOT,
+        "Tenant %s %s: %,d accepted, %,d refused; %,.0f core-seconds",
+        result.tenant(),
+        formatVerdict(result.held(), result.unknown()),
+        result.accepted(),
+        result.refused(),
+        result.coreSeconds());
   }
 
   private static String formatParts(Map<String, Double> valuesByName, String unit) {

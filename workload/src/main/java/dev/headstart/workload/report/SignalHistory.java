@@ -31,6 +31,10 @@ final class SignalHistory {
     alertSecondsByMatch.computeIfAbsent(match, key -> new BitSet()).set(second);
   }
 
+  Map<String, BitSet> getAlertSecondsByMatch() {
+    return alertSecondsByMatch;
+  }
+
   BitSet listAlertSeconds() {
     BitSet seconds = new BitSet();
     alertSecondsByMatch.values().forEach(seconds::or);

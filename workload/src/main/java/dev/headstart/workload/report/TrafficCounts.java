@@ -53,6 +53,12 @@ public final class TrafficCounts {
     /** A shutdown leaves days of seconds unobserved, so these are paged too. */
     private final Map<Integer, Unobserved[]> unobservedByPage = new HashMap<>();
 
+    /** The seconds in which the match's tenant was above its ceiling. */
+    private final BitSet overQuotaSeconds = new BitSet();
+
+    /** In a sum of matches, the refusals of those seconds. */
+    private final Map<Integer, Long> quotaRefusalsBySecond = new HashMap<>();
+
     private Series(int durationS) {
       pages = new long[durationS / PAGE_S + 1][];
     }
@@ -73,6 +79,21 @@ public final class TrafficCounts {
       MatchCounts previous = retriesBySecond.getOrDefault(second, NO_MESSAGES);
       retriesBySecond.put(
           second, new MatchCounts(previous.offered() + count, 0, previous.onTime() + onTimeCount));
+    }
+
+    void markOverQuota(int second) {
+      overQuotaSeconds.set(second);
+    }
+
+    boolean isOverQuota(int second) {
+      return overQuotaSeconds.get(second);
+    }
+
+    /** Returns the part of {@link #getRefused} that a tenant's ceiling permits. */
+    long getQuotaRefused(int second) {
+      return isOverQuota(second)
+          ? getRefused(second)
+          : quotaRefusalsBySecond.getOrDefault(second, 0L);
     }
 
     long getRetried(int second) {
@@ -214,6 +235,10 @@ public final class TrafficCounts {
         total.addRefused(second, series.getRefused(second));
         total.addOnTime(second, series.getOnTime(second));
       }
+      series.overQuotaSeconds.stream()
+          .forEach(
+              second ->
+                  total.quotaRefusalsBySecond.merge(second, series.getRefused(second), Long::sum));
       series.readmissionsBySecond.forEach(total::addReadmitted);
       series.errorCountsBySecond.forEach(total::addErrors);
       series.retriesBySecond.forEach(
@@ -226,13 +251,14 @@ public final class TrafficCounts {
   }
 
   /**
-   * Counts the retried messages of {@code permittedSeconds} by their score instead of as refused.
+   * Counts the retried messages of {@code permittedSeconds}, and those above a quota, by their
+   * score instead of as refused.
    */
   void acceptRetries(BitSet permittedSeconds) {
     for (Series series : seriesByMatch.values()) {
       series.retriesBySecond.forEach(
           (second, counts) -> {
-            if (permittedSeconds.get(second)) {
+            if (permittedSeconds.get(second) || series.isOverQuota(second)) {
               series.addRefused(second, -counts.offered());
               series.addOnTime(second, counts.onTime());
             }

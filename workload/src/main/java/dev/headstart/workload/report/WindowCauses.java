@@ -24,6 +24,9 @@ final class WindowCauses {
   /** A smaller excess of the load over the capacity is within the error of the workers' rates. */
   private static final double MIN_SHORTAGE_RATIO = 1.05;
 
+  /** Starts the last sentence of a cause. */
+  private static final String EXCESS_LOAD_START = "The load reached ";
+
   private final FleetHistory fleets;
   private final Map<Problem, BitSet> secondsByProblem = new EnumMap<>(Problem.class);
 
@@ -89,6 +92,16 @@ final class WindowCauses {
                 : describeShortage(window, series::getLate, total));
   }
 
+  /**
+   * Removes the load and the capacity of the whole cluster from a result of {@link #describeCause}.
+   */
+  static String removeClusterFigures(String cause) {
+    int index = cause.indexOf(EXCESS_LOAD_START);
+    return index < 0
+        ? cause
+        : cause.substring(0, index) + "The load exceeded the workers' capacity.";
+  }
+
   private static String describeStage(LatencyStage stage) {
     return "Their longest stage was \""
         + stage.getWireName()
@@ -125,7 +138,7 @@ final class WindowCauses {
             second ->
                 String.format(
                     Locale.ROOT,
-                    "The load reached %,d/s while the workers could score %,.0f/s.",
+                    EXCESS_LOAD_START + "%,d/s while the workers could score %,.0f/s.",
                     total.getOffered(second),
                     getCapacity.applyAsDouble(second)));
   }

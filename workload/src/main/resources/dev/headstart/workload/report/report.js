@@ -132,6 +132,15 @@ function appendTimelines() {
 }
 
 function appendVerdicts() {
+  if (data.tenants) {
+    appendTable(appendSection("Tenants"), data.tenants, {
+      Tenant: (entry) => entry.tenant,
+      Accepted: (entry) => formatNumber(entry.accepted),
+      Refused: (entry) => formatNumber(entry.refused),
+      "Core-seconds": (entry) => formatNumber(entry.core_seconds),
+      Verdict: (entry) => describeVerdict(entry).label.toLowerCase(),
+    }, getVerdictRowClass);
+  }
   appendTable(appendSection("Matches"), data.matches, {
     Match: (entry) => entry.match,
     Verdict: (entry) => describeVerdict(entry).label.toLowerCase(),

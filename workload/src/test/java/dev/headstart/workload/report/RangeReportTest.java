@@ -989,6 +989,8 @@ class RangeReportTest implements HistorySource {
         ClusterStatus.Parameters.fromConfig(config),
         false,
         Readiness.fromReasons(List.of()),
+        List.of(),
+        null,
         List.of());
   }
 
@@ -1062,7 +1064,8 @@ class RangeReportTest implements HistorySource {
                 List.of(),
                 coldStartCount,
                 List.of(),
-                problemsBySecond.apply(second)),
+                problemsBySecond.apply(second),
+                List.of()),
             List.of(),
             List.of(),
             isCurrentRelease

@@ -13,6 +13,7 @@ import dev.headstart.broker.dispatch.FunctionReport;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.config.WarmTier;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.FleetStatus;
@@ -52,12 +53,14 @@ public final class Controller {
   private final List<TierSettings> commandedTiers;
   private final ControllerOutput output;
   private final HeadstartConfig config;
+  private final Tenants configuredTenants;
   private final CostMeter cost;
   private final FunctionCensus functions;
   private final AgentTable agents = new AgentTable();
   private final FleetTracker fleetTracker;
   private final WorkerHealth workerHealth = new WorkerHealth();
   private final LoadMeter load = new LoadMeter();
+  private final TenantRateMeter tenantRates = new TenantRateMeter();
   private final List<LoadReport> newReports = new ArrayList<>();
   private Autoscaler autoscaler;
   private EventCursor eventCursor;
@@ -84,6 +87,7 @@ public final class Controller {
     this.clusterId = clusterId;
     this.output = output;
     this.config = config;
+    configuredTenants = Tenants.of(config.tenants());
     shardCount = config.cluster().shards();
     maxWorkers = config.autoscaler().maxWorkers();
     fleetTracker = new FleetTracker(agents, maxWorkers);
@@ -164,6 +168,7 @@ public final class Controller {
   public void acceptBrokerReport(LoadReport report, long nowMs) {
     newReports.add(report);
     load.acceptReport(report, nowMs);
+    tenantRates.acceptReport(report, nowMs);
     if (report.dispatch() != null) {
       workerHealth.acceptReport(report.brokerId(), report.dispatch(), nowMs);
     }
@@ -248,7 +253,13 @@ public final class Controller {
             StatusCalculator.describeEvents(state),
             StatusCalculator.describeSignals(state),
             state.settings().tenants(),
-            allowances));
+            allowances,
+            TenantOverview.create(
+                state.settings().resolveTenants(configuredTenants),
+                decision,
+                state,
+                tenantRates,
+                nowMs)));
   }
 
   /** A restart or a pause of this broker leaves a gap, unless another one has billed that time. */

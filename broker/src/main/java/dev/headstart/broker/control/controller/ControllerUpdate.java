@@ -32,4 +32,5 @@ public record ControllerUpdate(
     List<ClusterStatus.Event> events,
     List<ClusterStatus.SignalRecord> signals,
     @Nullable TenantSettings tenants,
-    Map<Integer, FunctionAllowance> functionAllowances) {}
+    Map<Integer, FunctionAllowance> functionAllowances,
+    TenantOverview tenantOverview) {}

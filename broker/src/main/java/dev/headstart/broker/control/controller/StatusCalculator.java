@@ -106,13 +106,7 @@ public final class StatusCalculator {
 
   static List<MatchStatus> describeMatches(Decision decision) {
     return decision.matches().stream()
-        .map(
-            match ->
-                new MatchStatus(
-                    match.match(),
-                    match.measuredRate(),
-                    getSignalStrengths(match),
-                    !match.alertSignals().isEmpty()))
+        .map(StatusCalculator::describeMatch)
         .sorted(
             Comparator.comparing(MatchStatus::alert)
                 .thenComparingDouble(MatchStatus::offeredRate)
@@ -120,6 +114,14 @@ public final class StatusCalculator {
         .limit(MAX_MATCHES)
         .sorted(Comparator.comparing(MatchStatus::match))
         .toList();
+  }
+
+  static MatchStatus describeMatch(MatchForecast match) {
+    return new MatchStatus(
+        match.match(),
+        match.measuredRate(),
+        getSignalStrengths(match),
+        !match.alertSignals().isEmpty());
   }
 
   static List<ClusterStatus.Event> describeEvents(ControlState state) {

@@ -1,0 +1,187 @@
+package dev.headstart.broker.history;
+
+import dev.headstart.broker.http.AccessRole;
+import dev.headstart.broker.http.ApiException;
+import dev.headstart.broker.http.ApiRequest;
+import dev.headstart.broker.http.ApiResponse;
+import dev.headstart.broker.http.HttpRouter;
+import dev.headstart.broker.http.SharedLimit;
+import dev.headstart.core.Json;
+import dev.headstart.core.history.HistorySource;
+import dev.headstart.workload.report.MatchStatement;
+import dev.headstart.workload.report.RangeReport;
+import dev.headstart.workload.report.RangeUsage;
+import dev.headstart.workload.report.Report;
+import dev.headstart.workload.report.ReportFiles;
+import dev.headstart.workload.report.TenantStatement;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/** {@code GET /v1/report} and {@code /v1/usage}, which read the history on threads of their own. */
+final class ReportRoutes {
+  /** One report is built at a time. */
+  private static final long MAX_REPORT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  /** A growing buffer and its copy take up to three times the page's size. */
+  private static final int MAX_PAGE_BYTES = (int) Math.min(64 << 20, MAX_REPORT_BYTES / 3);
+
+  /** The {@code report} command takes longer ranges. */
+  private static final Duration MAX_REPORT_DURATION = Duration.ofHours(12);
+
+  private static final int MAX_REPORT_REQUESTS = 3;
+  private static final int USAGE_THREAD_COUNT = 4;
+  private static final int MAX_USAGE_REQUESTS = 128;
+
+  private final HistorySource source;
+  private final LongSupplier confirmedTimeMs;
+  private final Executor reportExecutor = createExecutor("report", 1);
+  private final Executor usageExecutor = createExecutor("usage", USAGE_THREAD_COUNT);
+
+  private interface HistoryTask {
+    ApiResponse run() throws IOException;
+  }
+
+  private ReportRoutes(HistorySource source, LongSupplier confirmedTimeMs) {
+    this.source = source;
+    this.confirmedTimeMs = confirmedTimeMs;
+  }
+
+  static void registerRoutes(
+      HttpRouter router, HistorySource source, LongSupplier confirmedTimeMs) {
+    ReportRoutes routes = new ReportRoutes(source, confirmedTimeMs);
+    router.addTenantRoute(
+        "GET",
+        "/v1/report?from_ms&to_ms&match&tenant&format",
+        AccessRole.CONSUME,
+        new SharedLimit(MAX_REPORT_REQUESTS)
+            .limitRequests("the limit on reports in progress", routes::getReport));
+    router.addTenantRoute(
+        "GET",
+        "/v1/usage?from_ms&to_ms&tenant",
+        AccessRole.CONSUME,
+        new SharedLimit(MAX_USAGE_REQUESTS)
+            .limitRequests("the limit on usage requests in progress", routes::getUsage));
+  }
+
+  /** The routes' limits bound the queue. Idle threads end, so the executor needs no closing. */
+  private static Executor createExecutor(String name, int threadCount) {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(name, true));
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+
+  private CompletableFuture<ApiResponse> getUsage(ApiRequest request) {
+    long fromMs = request.getWholeNumber("from_ms", 0);
+    long requestedToMs = request.getWholeNumber("to_ms", Long.MAX_VALUE);
+    if (requestedToMs < fromMs) {
+      throw new ApiException(400, "to_ms must not be less than from_ms");
+    }
+    long toMs = Math.min(requestedToMs, confirmedTimeMs.getAsLong());
+    Optional<String> tenant = selectTenant(request);
+    return runTask(
+        usageExecutor,
+        () -> {
+          ByteArrayOutputStream lines = new ByteArrayOutputStream();
+          for (RangeUsage.TenantUsage usage : RangeUsage.measureUsage(source, fromMs, toMs)) {
+            if (tenant.map(usage.tenant()::equals).orElse(true)) {
+              lines.writeBytes(Json.encode(usage));
+              lines.write('\n');
+            }
+          }
+          return lines.size() == 0
+              ? ApiResponse.ofProblem(
+                  404, "the cluster had no tenant \"" + tenant.orElse("") + "\" in this range")
+              : ApiResponse.ofBytes(
+                  200, "application/x-ndjson; charset=utf-8", lines.toByteArray());
+        });
+  }
+
+  private CompletableFuture<ApiResponse> getReport(ApiRequest request) {
+    long toMs =
+        Math.min(request.getWholeNumber("to_ms", Long.MAX_VALUE), confirmedTimeMs.getAsLong());
+    long fromMs = request.getWholeNumber("from_ms", toMs - Duration.ofHours(3).toMillis());
+    Optional<String> match = request.getQueryParameter("match");
+    Optional<String> tenant = selectTenant(request);
+    String format = request.getQueryParameter("format").orElse("html");
+    boolean isJson = format.equals("json") && tenant.isPresent() && match.isEmpty();
+    if (!isJson && !format.equals("html")) {
+      throw new ApiException(
+          400, "format must be html, or json for a whole tenant, found \"" + format + "\"");
+    }
+    return runTask(
+        reportExecutor,
+        () -> {
+          if (tenant.isEmpty()) {
+            Report report =
+                RangeReport.buildReport(
+                    source, fromMs, toMs, MAX_REPORT_DURATION, MAX_REPORT_BYTES);
+            return createPageResponse(
+                match.isPresent()
+                    ? ReportFiles.formatPage(MatchStatement.of(report, match.get()), MAX_PAGE_BYTES)
+                    : ReportFiles.formatPage(report, MAX_PAGE_BYTES));
+          }
+          TenantStatement statement =
+              TenantStatement.buildStatement(
+                  source,
+                  tenant.get(),
+                  request.findTenantScope().orElse(null),
+                  fromMs,
+                  toMs,
+                  MAX_REPORT_DURATION,
+                  MAX_REPORT_BYTES);
+          return isJson
+              ? ApiResponse.ofJson(statement)
+              : createPageResponse(
+                  match.isPresent()
+                      ? ReportFiles.formatPage(statement.selectMatch(match.get()), MAX_PAGE_BYTES)
+                      : ReportFiles.formatPage(statement, MAX_PAGE_BYTES));
+        });
+  }
+
+  /**
+   * Returns the token's tenant, or else the parameter. The 403 does not say whether another exists.
+   */
+  private static Optional<String> selectTenant(ApiRequest request) {
+    Optional<String> requested = request.getQueryParameter("tenant");
+    String own = request.getTenantName();
+    if (own != null && !requested.orElse(own).equals(own)) {
+      throw new ApiException(403, "this token permits only the tenant " + own);
+    }
+    return own == null ? requested : Optional.of(own);
+  }
+
+  private static ApiResponse createPageResponse(byte[] page) {
+    return ApiResponse.ofBytes(200, "text/html; charset=utf-8", page)
+        .withHeader("Content-Disposition", "attachment; filename=headstart-report.html")
+        .withHeader("Content-Security-Policy", "sandbox allow-scripts");
+  }
+
+  private static CompletableFuture<ApiResponse> runTask(Executor executor, HistoryTask task) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return task.run();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        executor);
+  }
+}
