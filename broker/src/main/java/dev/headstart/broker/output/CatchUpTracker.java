@@ -11,7 +11,7 @@ import java.util.Map;
  */
 final class CatchUpTracker {
   /** A consumer that has only failed over or paused briefly is less far behind. */
-  private static final long CATCH_UP_AGE_MS = 4000;
+  static final long CATCH_UP_AGE_MS = 4000;
 
   private static final long TAIL_AGE_MS = 250;
 

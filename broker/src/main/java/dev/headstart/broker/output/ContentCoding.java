@@ -19,10 +19,14 @@ public enum ContentCoding {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  /** Returns a stream at the fastest level, in which every flush reaches the consumer. */
-  OutputStream wrapStream(OutputStream output) throws IOException {
+  /**
+   * Returns a stream at the fastest level, in which every flush reaches the consumer. With {@code
+   * sharesLines}, it will mostly be given {@link EncodedLines}.
+   */
+  OutputStream wrapStream(OutputStream output, boolean sharesLines) throws IOException {
     return switch (this) {
-      case ZSTD -> new ZstdOutputStreamNoFinalizer(output, 1);
+      case ZSTD ->
+          sharesLines ? new SplicedZstdStream(output) : new ZstdOutputStreamNoFinalizer(output, 1);
       case GZIP -> new FastGzipStream(output);
       case IDENTITY -> output;
     };

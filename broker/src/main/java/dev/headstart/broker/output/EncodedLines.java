@@ -4,9 +4,10 @@ import dev.headstart.core.record.ScoredCursor;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** The JSON lines of consecutive offsets. Immutable. */
-final class EncodedLines {
+/** The JSON lines of consecutive offsets. Thread-safe. */
+final class EncodedLines implements RangeCache.Content {
   private static final int MAX_BYTES = 256 << 10;
   private static final ThreadLocal<JsonBuffer> BUFFERS = ThreadLocal.withInitial(JsonBuffer::new);
 
@@ -15,6 +16,8 @@ final class EncodedLines {
 
   /** The index in {@link #bytes} of each line's start, and then of the last line's end. */
   private final int[] boundaries;
+
+  private byte @Nullable [] compressedBlocks;
 
   /** Encodes the cursor's next {@code maxCount} records, or fewer if their lines are long. */
   EncodedLines(int shard, ScoredCursor cursor, int maxCount) {
@@ -31,11 +34,13 @@ final class EncodedLines {
     boundaries = Arrays.copyOf(indexes, count + 1);
   }
 
-  long getEndOffset() {
+  @Override
+  public long getEndOffset() {
     return firstOffset + boundaries.length - 1;
   }
 
-  int getMemoryBytes() {
+  @Override
+  public int getMemoryBytes() {
     return bytes.length + Integer.BYTES * boundaries.length;
   }
 
@@ -46,6 +51,18 @@ final class EncodedLines {
 
   void writeRange(long startOffset, long endOffset, OutputStream output) throws IOException {
     int start = boundaries[(int) (startOffset - firstOffset)];
-    output.write(bytes, start, boundaries[(int) (endOffset - firstOffset)] - start);
+    int length = boundaries[(int) (endOffset - firstOffset)] - start;
+    if (length == bytes.length && output instanceof SplicedZstdStream spliced) {
+      spliced.writeBlocks(getCompressedBlocks());
+    } else {
+      output.write(bytes, start, length);
+    }
+  }
+
+  private synchronized byte[] getCompressedBlocks() throws IOException {
+    if (compressedBlocks == null) {
+      compressedBlocks = SplicedZstdStream.compressBlocks(bytes, 0, bytes.length);
+    }
+    return compressedBlocks;
   }
 }

@@ -27,6 +27,11 @@ final class ReadResult {
     this.limitsStream = limitsStream;
   }
 
+  /** Returns whether the records are too old for other streams to be reading them too. */
+  boolean isHistory() {
+    return records.ageMs() > CatchUpTracker.CATCH_UP_AGE_MS;
+  }
+
   /** Returns a cursor before {@code nextOffset}. */
   ScoredCursor resumeCursor(long nextOffset) {
     ScoredCursor cursor = pausedCursor.get();

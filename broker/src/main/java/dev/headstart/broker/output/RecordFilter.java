@@ -60,10 +60,14 @@ record RecordFilter(
     return scope == null || scope.includesMatch(name);
   }
 
+  boolean acceptsMatch(Utf8Slice stored) {
+    return (!match.isPresent() || isRequested(match, stored))
+        && (scope == null || scope.includesMatch(stored));
+  }
+
   boolean acceptsRecord(ScoredCursor record) {
     return stripe.findNextOffset(record.getOffset()) == record.getOffset()
-        && (scope == null || scope.includesMatch(record.getMessage().getMatch()))
-        && (!match.isPresent() || isRequested(match, record.getMessage().getMatch()))
+        && acceptsMatch(record.getMessage().getMatch())
         && (!player.isPresent() || isRequested(player, record.getMessage().getPlayer()));
   }
 

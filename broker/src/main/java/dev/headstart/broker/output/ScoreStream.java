@@ -65,7 +65,6 @@ final class ScoreStream implements BodyStream {
   private final Runnable closeListener;
   private final Queue<ReadResult> results = new ArrayDeque<>();
   private final Map<Integer, Long> readStartNsByShard = new HashMap<>();
-  private final Map<Integer, ChunkIndex.Scan> scansByShard = new HashMap<>();
   private @Nullable Output output;
   private @Nullable ReadResult resultInProgress;
   private boolean hasUnflushedRecords;
@@ -107,7 +106,13 @@ final class ScoreStream implements BodyStream {
   @Override
   public void onOpen(BodySink sink) {
     try {
-      output = new Output(sink, new ScoreWriter(sink.getOutputStream(), format));
+      output =
+          new Output(
+              sink,
+              new ScoreWriter(
+                  sink.getOutputStream(),
+                  format,
+                  !filter.selectsKeys() && !format.isEventStream()));
       output.writer().writePreamble(nextOffsets, missingRanges);
       flushWriter(output.writer());
       startSmallReads(sink);
@@ -286,12 +291,9 @@ final class ScoreStream implements BodyStream {
       executor.setBacklog(catchUp.recordRead(result.shard, result.records.ageMs()));
     }
     // The result starts later if its read skipped a loss's gap, or records that the filter drops.
-    long firstOffset =
-        Math.min(result.records.getFirstOffset(), endOffsets.getOffset(result.shard));
-    if (firstOffset > nextOffsets.getOffset(result.shard)) {
-      nextOffsets.setOffset(result.shard, firstOffset);
-      isPositionDue = writesPositions;
-    }
+    skipTo(
+        result.shard,
+        Math.min(result.records.getFirstOffset(), endOffsets.getOffset(result.shard)));
     nextOffsets.raiseTime(result.shard, result.records.getLastReceivedMs());
     startRead(result.shard, result.records.getNextOffset(), result.limitsStream, sink);
     return result;
@@ -314,7 +316,10 @@ final class ScoreStream implements BodyStream {
       return false;
     }
     if (filter.selectsKeys()) {
-      return writeFilteredRecords(result, current) > 0;
+      return (result.isHistory()
+              ? writeScannedRecords(result, current)
+              : writeIndexedRecords(result, current))
+          > 0;
     }
     int shard = result.shard;
     boolean hasWritten = false;
@@ -322,8 +327,7 @@ final class ScoreStream implements BodyStream {
       long offset = filter.stripe().findNextOffset(nextOffsets.getOffset(shard));
       long limitOffset = Math.min(getLimitOffset(result), filter.stripe().findBlockEnd(offset));
       if (offset >= limitOffset) {
-        nextOffsets.setOffset(shard, limitOffset);
-        isPositionDue = writesPositions;
+        skipTo(shard, limitOffset);
         break;
       }
       nextOffsets.setOffset(shard, offset);
@@ -335,7 +339,7 @@ final class ScoreStream implements BodyStream {
         EncodedLines lines =
             resources
                 .lineCache()
-                .getLines(
+                .getRange(
                     shard,
                     result.records,
                     offset,
@@ -351,18 +355,61 @@ final class ScoreStream implements BodyStream {
     return hasWritten;
   }
 
-  private int writeFilteredRecords(ReadResult result, Output current) throws IOException {
+  /** Current streams are at nearly the same offsets, so they share one scan. */
+  private int writeIndexedRecords(ReadResult result, Output current) throws IOException {
+    int shard = result.shard;
+    int writtenCount = 0;
+    do {
+      long offset = nextOffsets.getOffset(shard);
+      IndexedRecords indexed =
+          resources
+              .indexCache()
+              .getRange(
+                  shard,
+                  result.records,
+                  offset,
+                  executor::executeConcurrently,
+                  this::resumeWriting);
+      if (indexed == null) {
+        isSuspended = true;
+        break;
+      }
+      long limitOffset = Math.min(getLimitOffset(result), indexed.getEndOffset());
+      ScoredCursor cursor = indexed.openCursor(offset, filter);
+      while (cursor.next() && cursor.getOffset() < limitOffset) {
+        if (filter.acceptsRecord(cursor)) {
+          skipTo(shard, cursor.getOffset());
+          nextOffsets.setOffset(shard, cursor.getOffset() + 1);
+          current.writer().writeRecord(shard, cursor, nextOffsets);
+          writtenCount++;
+          if (!mayWrite(current.sink())) {
+            return writtenCount;
+          }
+        }
+      }
+      skipTo(shard, limitOffset);
+    } while (!isWritten(result) && mayWrite(current.sink()));
+    return writtenCount;
+  }
+
+  /** Advances past records that the stream does not send. */
+  private void skipTo(int shard, long offset) {
+    if (offset > nextOffsets.getOffset(shard)) {
+      nextOffsets.setOffset(shard, offset);
+      isPositionDue = writesPositions;
+    }
+  }
+
+  private int writeScannedRecords(ReadResult result, Output current) throws IOException {
     int shard = result.shard;
     long endOffset = endOffsets.getOffset(shard);
     ScoredCursor cursor = result.resumeCursor(nextOffsets.getOffset(shard));
-    ChunkIndex.Scan scan =
-        scansByShard.computeIfAbsent(
-            shard, unused -> resources.chunkIndex().startScan(shard, filter.match()));
+    ChunkSkipper skipper = new ChunkSkipper(result.records, filter);
     int writtenCount = 0;
     boolean mayContinue = true;
     while (mayContinue && cursor.next() && cursor.getOffset() < endOffset) {
       nextOffsets.setOffset(shard, cursor.getOffset() + 1);
-      if (!scan.canSkipRecord(result.records, cursor) && filter.acceptsRecord(cursor)) {
+      if (!skipper.canSkipRecord(cursor.getOffset()) && filter.acceptsRecord(cursor)) {
         current.writer().writeRecord(shard, cursor, nextOffsets);
         writtenCount++;
         mayContinue = mayWrite(current.sink());

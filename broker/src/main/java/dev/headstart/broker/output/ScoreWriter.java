@@ -33,10 +33,14 @@ public final class ScoreWriter implements Closeable {
   private final JsonBuffer json = new JsonBuffer();
 
   public ScoreWriter(OutputStream output, StreamFormat format) throws IOException {
+    this(output, format, /* sharesLines= */ false);
+  }
+
+  ScoreWriter(OutputStream output, StreamFormat format, boolean sharesLines) throws IOException {
     this.serverSentEvents = format.isEventStream();
     this.writesBlocks = format.framing() == StreamFormat.Framing.BLOCKS;
     this.keepAlive = writesBlocks ? BlockFrameEncoder.encodeKeepAlive() : new byte[] {'\n'};
-    this.output = format.coding().wrapStream(output);
+    this.output = format.coding().wrapStream(output, sharesLines);
   }
 
   /** Gives an event stream its position, so that a reconnect before any record skips nothing. */

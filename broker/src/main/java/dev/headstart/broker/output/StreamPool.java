@@ -1,14 +1,11 @@
 package dev.headstart.broker.output;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
+import dev.headstart.broker.http.ThreadPools;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The threads that encode for all score streams of one broker. Tasks must be short and must not
@@ -54,19 +51,10 @@ final class StreamPool {
     this.threads = threads;
   }
 
-  /** Leaves half of the cores to writes. Idle threads end, so the pool needs no closing. */
+  /** Leaves half of the cores to writes. */
   static StreamPool create() {
     int threadCount = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
-    ThreadPoolExecutor threads =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("score-stream", true));
-    threads.allowCoreThreadTimeOut(true);
-    return new StreamPool(threads);
+    return new StreamPool(ThreadPools.createIdleEndingPool("score-stream", threadCount));
   }
 
   void execute(Backlog backlog, Runnable action) {

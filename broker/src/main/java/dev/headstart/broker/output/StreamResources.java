@@ -7,15 +7,15 @@ import java.util.concurrent.Semaphore;
 record StreamResources(
     ShardService shards,
     Semaphore largeReadPermits,
-    ChunkIndex chunkIndex,
-    LineCache lineCache,
+    RangeCache<IndexedRecords> indexCache,
+    RangeCache<EncodedLines> lineCache,
     StreamPool pool) {
   static StreamResources create(ShardService shards) {
     return new StreamResources(
         shards,
         new Semaphore(ReadBudget.LARGE_READS_PER_BROKER),
-        new ChunkIndex(),
-        new LineCache(),
+        RangeCache.createIndexCache(),
+        RangeCache.createLineCache(),
         StreamPool.create());
   }
 }

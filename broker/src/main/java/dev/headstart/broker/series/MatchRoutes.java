@@ -7,6 +7,7 @@ import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.EndEvent;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.http.SharedLimit;
+import dev.headstart.broker.http.ThreadPools;
 import dev.headstart.broker.shard.NamePage;
 import dev.headstart.broker.shard.PlayerSummary;
 import dev.headstart.broker.shard.SeriesService;
@@ -17,6 +18,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,9 @@ public final class MatchRoutes {
   private final int maxFollowers;
   private final SharedLimit followerPermits;
   private final SeriesBudget budget;
+  private final Executor backfillExecutor =
+      ThreadPools.createIdleEndingPool(
+          "series-backfill", Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
 
   private MatchRoutes(ShardService shards, SeriesService series, LimitsConfig limits) {
     this.shards = shards;
@@ -136,7 +141,13 @@ public final class MatchRoutes {
             (parsed.isEventStream() ? ApiResponse.EVENT_STREAM : "application/x-ndjson")
                 + "; charset=utf-8",
             new SeriesStream(
-                series, parsed, continuity, budget, tenant, () -> followerPermits.release(tenant)))
+                series,
+                parsed,
+                continuity,
+                budget,
+                backfillExecutor,
+                tenant,
+                () -> followerPermits.release(tenant)))
         .withMissingRanges(continuity.missingRanges())
         .withHeader("X-Accel-Buffering", "no");
   }

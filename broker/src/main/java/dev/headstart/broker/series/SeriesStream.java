@@ -2,18 +2,22 @@ package dev.headstart.broker.series;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.BodySink;
 import dev.headstart.broker.http.BodyStream;
 import dev.headstart.broker.http.EndEvent;
 import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesService;
+import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.Failures;
-import dev.headstart.core.Json;
 import dev.headstart.core.message.SeriesRow;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,15 +36,20 @@ final class SeriesStream implements BodyStream {
   /** Each such read has waited over a second. A response that does not follow then gives up. */
   private static final int MAX_READS_WITHOUT_PROGRESS = 10;
 
-  private static final int CHUNK_CHARS = 8 << 10;
+  /** Rows that are this old are history, which is not encoded on the threads that serve writes. */
+  private static final int MIN_BACKFILL_SECONDS = 10;
 
   private final SeriesService series;
   private final SeriesRequest request;
   private final SeriesContinuity continuity;
-  private final IntervalAggregator aggregator;
+  private final Executor backfillExecutor;
   private final Runnable closeListener;
   private final SeriesBudget.Share share;
-  private Queue<SeriesRow> unsentRows = new ArrayDeque<>();
+
+  /** While {@link #isReading}, it belongs to that read. */
+  private final SeriesEncoder encoder;
+
+  private final Queue<byte[]> unsentChunks = new ArrayDeque<>();
   private long unsentBytes;
 
   /** Volatile for {@link #abortFromAnyThread}. */
@@ -48,27 +57,22 @@ final class SeriesStream implements BodyStream {
 
   private boolean isReading;
   private int readsWithoutProgress;
-  private long lastStartMs = -1;
-  private int rowCountOfLastStart;
 
   SeriesStream(
       SeriesService series,
       SeriesRequest request,
       SeriesContinuity continuity,
       SeriesBudget budget,
+      Executor backfillExecutor,
       @Nullable String tenant,
       Runnable closeListener) {
     share = budget.createShare(request, tenant, this::abortFromAnyThread);
     this.series = series;
     this.request = request;
     this.continuity = continuity;
+    this.backfillExecutor = backfillExecutor;
     this.closeListener = closeListener;
-    aggregator =
-        new IntervalAggregator(
-            request.query().fromSecond(),
-            request.intervalSeconds(),
-            request.query().byPlayer(),
-            request.includesUnscored());
+    encoder = new SeriesEncoder(request);
   }
 
   @Override
@@ -87,17 +91,17 @@ final class SeriesStream implements BodyStream {
     if (current == null || isReading) {
       return;
     }
-    writeUnsentRows(current);
+    writeUnsentChunks(current);
     if (sink == null) {
       return;
     }
-    var unusedResult = share.tryResize(aggregator.getHeldBytes() + unsentBytes);
-    if (!current.isWritable() || !unsentRows.isEmpty()) {
+    var unusedResult = share.tryResize(encoder.getHeldBytes() + unsentBytes);
+    if (!current.isWritable() || !unsentChunks.isEmpty()) {
       share.getLease().restartWaiting();
       return;
     }
     share.getLease().stopWaiting();
-    if (aggregator.getNextSecond() >= request.endSecond()) {
+    if (encoder.getNextSecond() >= request.endSecond()) {
       if (request.isEventStream()) {
         writeText(current, EndEvent.formatEvent(1000 * request.endSecond() + ":0"));
       } else if (request.marksEnd()) {
@@ -107,17 +111,7 @@ final class SeriesStream implements BodyStream {
       return;
     }
     isReading = true;
-    var unused =
-        series
-            .readSeries(request.query().withFromSecond(aggregator.getNextSecond()))
-            .thenAcceptAsync(page -> writePage(page, current), current.getExecutor())
-            .exceptionallyAsync(
-                failure -> {
-                  LOG.debug("Aborting a series response: {}", Failures.describeFailure(failure));
-                  current.abortBody();
-                  return null;
-                },
-                current.getExecutor());
+    readPage(current);
   }
 
   @Override
@@ -127,63 +121,67 @@ final class SeriesStream implements BodyStream {
     closeListener.run();
   }
 
-  private void writePage(SeriesPage page, BodySink current) {
+  private void readPage(BodySink current) {
+    var unused =
+        series
+            .readSeries(request.query().withFromSecond(encoder.getNextSecond()))
+            .thenComposeAsync(page -> writePage(page, current), current.getExecutor())
+            .exceptionallyAsync(
+                failure -> {
+                  LOG.debug("Aborting a series response: {}", Failures.describeFailure(failure));
+                  current.abortBody();
+                  return null;
+                },
+                current.getExecutor());
+  }
+
+  private CompletableFuture<Void> writePage(SeriesPage page, BodySink current) {
+    if (sink == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    checkPage(page);
+    if (series.getTimeMs() / 1000 - encoder.getNextSecond() < MIN_BACKFILL_SECONDS) {
+      writeChunks(encoder.encodePage(page), current);
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.supplyAsync(() -> encoder.encodePage(page), backfillExecutor)
+        .thenAcceptAsync(chunks -> writeChunks(chunks, current), current.getExecutor());
+  }
+
+  /** Reserves the page's memory, or throws if the response cannot continue with it. */
+  private void checkPage(SeriesPage page) {
+    if (!continuity.isContinuedBy(page, encoder.getNextSecond())) {
+      throw new ShardUnavailableException("retention or a loss has removed rows");
+    }
+    readsWithoutProgress =
+        page.nextSecond() > encoder.getNextSecond() ? 0 : readsWithoutProgress + 1;
+    if (!request.follow() && readsWithoutProgress >= MAX_READS_WITHOUT_PROGRESS) {
+      throw new ShardUnavailableException("second " + encoder.getNextSecond() + " is not scored");
+    }
+    long pageBytes =
+        page.rows().stream().mapToLong(row -> SeriesBudget.estimateRowBytes(row.player())).sum();
+    if (!share.tryResize(encoder.getHeldBytes() + pageBytes)) {
+      throw ApiException.ofUnavailable("the series reach limits.max_in_flight_size");
+    }
+  }
+
+  private void writeChunks(List<byte[]> chunks, BodySink current) {
     isReading = false;
     if (sink == null) {
       return;
     }
-    if (!continuity.isContinuedBy(page, aggregator.getNextSecond())) {
-      LOG.debug("Aborting a series response: retention or a loss has removed rows");
-      current.abortBody();
-      return;
-    }
-    readsWithoutProgress =
-        page.nextSecond() > aggregator.getNextSecond() ? 0 : readsWithoutProgress + 1;
-    if (!request.follow() && readsWithoutProgress >= MAX_READS_WITHOUT_PROGRESS) {
-      LOG.debug("Aborting a series response: second {} is not scored", aggregator.getNextSecond());
-      current.abortBody();
-      return;
-    }
-    long pageBytes =
-        page.rows().stream().mapToLong(row -> SeriesBudget.estimateRowBytes(row.player())).sum();
-    if (!share.tryResize(aggregator.getHeldBytes() + pageBytes)) {
-      LOG.debug("Aborting a series response: the series reach limits.max_in_flight_size");
-      current.abortBody();
-      return;
-    }
-    unsentRows = new ArrayDeque<>(aggregator.addPage(page));
-    unsentBytes =
-        unsentRows.stream().mapToLong(row -> SeriesBudget.estimateRowBytes(row.player())).sum();
-    if (unsentRows.isEmpty()) {
+    unsentChunks.addAll(chunks);
+    unsentBytes = chunks.stream().mapToLong(chunk -> chunk.length).sum();
+    if (chunks.isEmpty()) {
       writeText(current, getKeepAlive());
     }
     onWritable();
   }
 
-  private void writeUnsentRows(BodySink current) {
-    while (!unsentRows.isEmpty() && current.isWritable()) {
-      StringBuilder text = new StringBuilder();
-      while (!unsentRows.isEmpty() && text.length() < CHUNK_CHARS) {
-        SeriesRow row = unsentRows.remove();
-        unsentBytes -= SeriesBudget.estimateRowBytes(row.player());
-        appendRow(row, text);
-      }
-      writeText(current, text.isEmpty() ? getKeepAlive() : text.toString());
-    }
-  }
-
-  private void appendRow(SeriesRow row, StringBuilder text) {
-    rowCountOfLastStart = row.startMs() == lastStartMs ? rowCountOfLastStart + 1 : 1;
-    lastStartMs = row.startMs();
-    boolean wasSent =
-        row.startMs() / 1000 == request.query().fromSecond()
-            && rowCountOfLastStart <= request.sentRowCount();
-    if (!wasSent && row.startMs() / 1000 < request.endSecond()) {
-      String json = new String(Json.encode(row), UTF_8);
-      text.append(
-          request.isEventStream()
-              ? "id: " + lastStartMs + ":" + rowCountOfLastStart + "\ndata: " + json + "\n\n"
-              : json + "\n");
+  private void writeUnsentChunks(BodySink current) {
+    while (!unsentChunks.isEmpty() && current.isWritable()) {
+      unsentBytes -= unsentChunks.element().length;
+      writeBytes(current, unsentChunks.remove());
     }
   }
 
@@ -199,8 +197,12 @@ final class SeriesStream implements BodyStream {
   }
 
   private static void writeText(BodySink target, String text) {
+    writeBytes(target, text.getBytes(UTF_8));
+  }
+
+  private static void writeBytes(BodySink target, byte[] bytes) {
     try {
-      target.getOutputStream().write(text.getBytes(UTF_8));
+      target.getOutputStream().write(bytes);
     } catch (IOException e) {
       target.abortBody();
     }

@@ -15,6 +15,9 @@ public interface SeriesService {
    */
   long getConfirmedTimeMs();
 
+  /** Returns the cluster's Unix time, confirmed or not. */
+  long getTimeMs();
+
   /**
    * Returns the next final rows. The page ends at {@code fromSecond} only if that second did not
    * become final within about a second, and a shard's leader confirms that.

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * {@link LineCache} calls its helper executor between claiming a range and encoding it. What that
+ * {@link RangeCache} calls its helper executor between claiming a range and encoding it. What that
  * executor does inline therefore happens while another thread would be encoding.
  */
 class ParallelEncodingTest {
@@ -35,7 +35,7 @@ class ParallelEncodingTest {
   private static final Executor NO_ENCODING =
       task -> Assertions.fail("the range was not in the cache");
 
-  private final LineCache cache = new LineCache();
+  private final RangeCache<EncodedLines> cache = RangeCache.createLineCache();
   private final StoredRecords records = createRecords(CHUNK_LENGTH, 10);
 
   @Test
@@ -43,12 +43,12 @@ class ParallelEncodingTest {
     AtomicInteger retryCount = new AtomicInteger();
     Executor secondStream =
         task -> {
-          assertThat(cache.getLines(0, records, 0, NO_HELPERS, retryCount::incrementAndGet))
+          assertThat(cache.getRange(0, records, 0, NO_HELPERS, retryCount::incrementAndGet))
               .isNull();
           assertThat(retryCount).hasValue(0);
         };
 
-    cache.getLines(0, records, 0, secondStream, Assertions::fail);
+    cache.getRange(0, records, 0, secondStream, Assertions::fail);
 
     assertThat(retryCount).hasValue(1);
     assertThat(readLines(records, NO_ENCODING)).isEqualTo(encodeSerially(records));
@@ -71,7 +71,7 @@ class ParallelEncodingTest {
   @CsvSource({"1, 10", "7, 10", "1200, 10", "300, 3000", "1200, 3000"})
   void rangesJoinExactlyWhateverTheChunksAndLines(int chunkLength, int textLength) {
     StoredRecords stored = createRecords(chunkLength, textLength);
-    cache.getLines(0, stored, 601, Runnable::run, Assertions::fail);
+    cache.getRange(0, stored, 601, Runnable::run, Assertions::fail);
 
     assertThat(readLines(stored, Runnable::run)).isEqualTo(encodeSerially(stored));
   }
@@ -80,8 +80,8 @@ class ParallelEncodingTest {
   void aHelperLeavesAFailureToTheStreamThatReachesIt() {
     records.messages().set(1, SegmentRecord.create(CHUNK_LENGTH, CHUNK_LENGTH, 0, 0, new byte[9]));
 
-    assertThat(cache.getLines(0, records, 0, Runnable::run, Assertions::fail)).isNotNull();
-    assertThatThrownBy(() -> cache.getLines(0, records, CHUNK_LENGTH, NO_HELPERS, Assertions::fail))
+    assertThat(cache.getRange(0, records, 0, Runnable::run, Assertions::fail)).isNotNull();
+    assertThatThrownBy(() -> cache.getRange(0, records, CHUNK_LENGTH, NO_HELPERS, Assertions::fail))
         .isInstanceOf(CorruptDataException.class);
   }
 
@@ -89,7 +89,7 @@ class ParallelEncodingTest {
     JsonBuffer json = new JsonBuffer();
     for (long offset = 0; offset < RECORD_COUNT; ) {
       EncodedLines lines =
-          requireNonNull(cache.getLines(0, stored, offset, helpers, Assertions::fail));
+          requireNonNull(cache.getRange(0, stored, offset, helpers, Assertions::fail));
       lines.appendRange(offset, lines.getEndOffset(), json);
       offset = lines.getEndOffset();
     }

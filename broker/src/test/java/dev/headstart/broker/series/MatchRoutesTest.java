@@ -62,11 +62,16 @@ class MatchRoutesTest {
     final AtomicInteger stalledReadCount = new AtomicInteger();
 
     @Override
+    public long getTimeMs() {
+      return 129_500;
+    }
+
+    @Override
     public long getConfirmedTimeMs() {
       if (!isTimeConfirmed) {
         throw new ShardUnavailableException("no confirmed time");
       }
-      return 129_500;
+      return getTimeMs();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.headstart.core.record.RecordChecksums;
+import dev.headstart.core.record.ScoredCursor;
 import dev.headstart.core.record.ScoredRecords;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,29 +19,39 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The JSON lines that unfiltered streams have encoded last, so that each is encoded once. One
- * thread cannot encode a hot shard's peak on a busy broker (journal/reader-recovery.md), so threads
- * claim consecutive ranges and encode them in parallel. None waits for another.
+ * What streams have last derived from consecutive records, so that each is derived once. One thread
+ * cannot encode a hot shard's peak on a busy broker (journal/reader-recovery.md), so threads claim
+ * consecutive ranges and encode them in parallel. None waits for another.
  *
  * <p>The tail and the backlog have separate budgets: streams that catch up share their work too,
  * and evict nothing that current streams need. Thread-safe.
  */
-final class LineCache {
-  private static final int MAX_REGION_BYTES = 16 << 20;
+final class RangeCache<T extends RangeCache.Content> {
   private static final int RANGE_OVERHEAD_BYTES = 256;
   private static final int SOURCE_BYTES = 40;
-
-  /** Between these lengths, a range ends with a chunk, which is then decompressed only once. */
-  private static final int MIN_RANGE_LENGTH = 256;
-
-  private static final int MAX_RANGE_LENGTH = 768;
   private static final int MAX_LOOKAHEAD_RANGES = 8;
 
-  /** Lines that are further behind the shard's newest range belong to the backlog. */
-  private static final int MAX_OFFSET_DISTANCE = 1 << 15;
+  /** What is derived from one range. Immutable. */
+  interface Content {
+    long getEndOffset();
+
+    int getMemoryBytes();
+  }
+
+  /** Derives the content of the cursor's next {@code maxCount} records, or of fewer. */
+  private interface Encoder<T> {
+    T encodeRange(int shard, ScoredCursor cursor, int maxCount);
+  }
+
+  /**
+   * @param minRangeLength from this length up to three times it, a range ends with a chunk, which
+   *     is then decompressed only once
+   * @param maxTailDistance ranges further behind the shard's newest one belong to the backlog
+   */
+  private record Limits(int minRangeLength, int maxTailDistance, int maxRegionBytes) {}
 
   /** Offsets that one thread has claimed. Guarded by the cache's lock. */
-  private static final class Range {
+  private final class Range {
     private final int shard;
     private final long firstOffset;
     private final List<RecordChecksums> sources = new ArrayList<>();
@@ -49,7 +60,7 @@ final class LineCache {
     private final CompletableFuture<Boolean> released = new CompletableFuture<>();
 
     private long endOffset;
-    private @Nullable EncodedLines lines;
+    private @Nullable T content;
     private int memoryBytes;
 
     /** Ends at {@code limitOffset} or earlier. */
@@ -57,7 +68,7 @@ final class LineCache {
       this.shard = shard;
       this.firstOffset = firstOffset;
       endOffset = firstOffset;
-      while (endOffset < Math.min(limitOffset, firstOffset + MIN_RANGE_LENGTH)) {
+      while (endOffset < Math.min(limitOffset, firstOffset + limits.minRangeLength())) {
         RecordChecksums source = records.findChecksums(endOffset);
         sources.add(source);
         endOffset = Math.min(source.endOffset(), limitOffset);
@@ -79,7 +90,7 @@ final class LineCache {
     void addRange(Range range) {
       insertionOrder.add(range);
       sizeBytes += range.memoryBytes;
-      while (sizeBytes > MAX_REGION_BYTES) {
+      while (sizeBytes > limits.maxRegionBytes()) {
         Range evicted = insertionOrder.remove();
         getRanges(evicted.shard).remove(evicted.firstOffset, evicted);
         sizeBytes -= evicted.memoryBytes;
@@ -90,22 +101,41 @@ final class LineCache {
   private final Map<Integer, NavigableMap<Long, Range>> rangesByShard = new HashMap<>();
   private final Region tail = new Region();
   private final Region backlog = new Region();
+  private final Encoder<T> encoder;
+  private final Limits limits;
+
+  private RangeCache(Encoder<T> encoder, Limits limits) {
+    this.encoder = encoder;
+    this.limits = limits;
+  }
+
+  /** Creates the cache of the unfiltered streams. */
+  static RangeCache<EncodedLines> createLineCache() {
+    return new RangeCache<>(EncodedLines::new, new Limits(256, 1 << 15, 16 << 20));
+  }
+
+  /** Creates the cache of the filtered streams, whose cost is per range more than per record. */
+  static RangeCache<IndexedRecords> createIndexCache() {
+    return new RangeCache<>(
+        (shard, cursor, maxCount) -> new IndexedRecords(cursor, maxCount),
+        new Limits(2048, 1 << 18, 48 << 20));
+  }
 
   /**
-   * Returns lines that include {@code offset}, and are valid up to the end of {@code records}. The
-   * result is null if other threads are encoding them and all that follows closely.
+   * Returns content that includes {@code offset}, and is valid up to the end of {@code records}.
+   * The result is null if other threads are encoding it and all that follows closely.
    *
    * @param helpers runs or discards tasks that encode the following ranges
    * @param retry is called once after a null result, on any thread, when this call can be repeated
    */
-  @Nullable EncodedLines getLines(
+  @Nullable T getRange(
       int shard, ScoredRecords records, long offset, Executor helpers, Runnable retry) {
     while (true) {
       Range claimed;
       synchronized (this) {
         Range range = findRange(shard, records, offset);
-        if (range != null && range.lines != null) {
-          return range.lines;
+        if (range != null && range.content != null) {
+          return range.content;
         }
         claimed = claimRange(shard, records, offset);
         if (claimed == null) {
@@ -116,9 +146,9 @@ final class LineCache {
       if (claimed.endOffset < records.getNextOffset()) {
         helpers.execute(() -> encodeAhead(shard, records, offset));
       }
-      EncodedLines lines = encodeRange(claimed, records);
+      T content = encodeRange(claimed, records);
       if (claimed.firstOffset == offset) {
-        return lines;
+        return content;
       }
     }
   }
@@ -142,7 +172,9 @@ final class LineCache {
         long nextRangeOffset =
             requireNonNullElse(getRanges(shard).higherKey(offset), Long.MAX_VALUE);
         long limitOffset =
-            Math.min(offset + MAX_RANGE_LENGTH, Math.min(nextRangeOffset, records.getNextOffset()));
+            Math.min(
+                offset + 3L * limits.minRangeLength(),
+                Math.min(nextRangeOffset, records.getNextOffset()));
         range = new Range(shard, records, offset, limitOffset);
         getRanges(shard).put(offset, range);
         return range;
@@ -152,29 +184,29 @@ final class LineCache {
     return null;
   }
 
-  private EncodedLines encodeRange(Range range, ScoredRecords records) {
-    EncodedLines lines = null;
+  private T encodeRange(Range range, ScoredRecords records) {
+    T content = null;
     try {
       int count = (int) (range.endOffset - range.firstOffset);
-      lines = new EncodedLines(range.shard, records.openCursor(range.firstOffset), count);
-      return lines;
+      content = encoder.encodeRange(range.shard, records.openCursor(range.firstOffset), count);
+      return content;
     } finally {
-      endClaim(range, lines);
+      endClaim(range, content);
       range.released.complete(true);
     }
   }
 
-  private synchronized void endClaim(Range range, @Nullable EncodedLines lines) {
+  private synchronized void endClaim(Range range, @Nullable T content) {
     NavigableMap<Long, Range> ranges = getRanges(range.shard);
-    if (lines == null) {
+    if (content == null) {
       ranges.remove(range.firstOffset, range);
       return;
     }
-    range.lines = lines;
-    range.endOffset = lines.getEndOffset();
+    range.content = content;
+    range.endOffset = content.getEndOffset();
     range.memoryBytes =
-        lines.getMemoryBytes() + SOURCE_BYTES * range.sources.size() + RANGE_OVERHEAD_BYTES;
-    (ranges.higherKey(range.firstOffset + MAX_OFFSET_DISTANCE) == null ? tail : backlog)
+        content.getMemoryBytes() + SOURCE_BYTES * range.sources.size() + RANGE_OVERHEAD_BYTES;
+    (ranges.higherKey(range.firstOffset + limits.maxTailDistance()) == null ? tail : backlog)
         .addRange(range);
   }
 
