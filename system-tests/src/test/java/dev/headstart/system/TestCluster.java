@@ -1,15 +1,21 @@
 package dev.headstart.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.LocalProfile;
 import dev.headstart.cli.local.LoopbackPorts;
 import dev.headstart.cli.local.NodeProcess;
 import dev.headstart.client.HeadstartClient;
+import dev.headstart.client.Role;
+import dev.headstart.core.Json;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.membership.ClusterLayout;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,6 +113,30 @@ public final class TestCluster implements AutoCloseable {
 
   public HeadstartClient connectClient() throws IOException {
     return HeadstartClient.connect(probe.getClientConfig());
+  }
+
+  public ClusterLayout fetchLayout() throws IOException {
+    try (HeadstartClient client = connectClient()) {
+      return Json.decode(
+          client.requestJson(Role.ADMIN, "GET", "/v1/admin/cluster", null, TIMEOUT),
+          ClusterLayout.class);
+    }
+  }
+
+  /** Sums the samples of {@code name} over all brokers, which must run without TLS. */
+  public double sumMetric(String name) throws IOException {
+    double sum = 0;
+    for (URI url : nodes.getUrls()) {
+      try (InputStream body = url.resolve("/metrics").toURL().openStream()) {
+        sum +=
+            new String(body.readAllBytes(), UTF_8)
+                .lines()
+                .filter(line -> line.startsWith(name))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                .sum();
+      }
+    }
+    return sum;
   }
 
   public LocalCluster getNodes() {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Sends {@link BackupMethods} to leaders, replicas and brokers. Thread-safe; no method blocks. */
@@ -40,7 +41,11 @@ record BackupCalls(PeerRpc rpc, ClusterService cluster) implements RestoreCalls 
 
   @Override
   public List<GroupId> listDataGroups() {
-    return listGroups().stream().filter(group -> !group.equals(GroupId.CONTROL)).toList();
+    Topology topology = getTopology();
+    return Stream.concat(
+            IntStream.range(0, topology.getShardCount()).mapToObj(GroupId::ofShard),
+            topology.restore().lanes().ids().stream().map(GroupId::ofLane))
+        .toList();
   }
 
   @Override

@@ -1,7 +1,9 @@
 package dev.headstart.broker.backup;
 
+import dev.headstart.broker.cluster.topology.BackupLanes;
 import dev.headstart.replication.snapshot.SnapshotManifest.StoredFile;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
@@ -18,7 +20,12 @@ public record BackupCut(
     int protocolVersion,
     long timeMs,
     int shardCount,
+    BackupLanes lanes,
     List<Group> groups) {
+
+  public BackupCut {
+    lanes = Objects.requireNonNullElse(lanes, BackupLanes.NONE);
+  }
 
   /**
    * One group's part.

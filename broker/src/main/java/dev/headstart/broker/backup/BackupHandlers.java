@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** Serves {@link BackupMethods} from this broker's replicas. Thread-safe; no method blocks. */
@@ -30,6 +31,7 @@ record BackupHandlers(
     ClusterService cluster,
     RestoreGate gate,
     Supplier<List<ShardStatistics>> ledShards,
+    IntFunction<List<Integer>> neededLanes,
     Executor diskExecutor) {
 
   private interface DiskTask<T> {
@@ -69,7 +71,14 @@ record BackupHandlers(
     return getReplica(part.group())
         .getExports()
         .pauseLeader(part.backupId(), getNode(part.group()), Duration.ofMillis(request.timeoutMs()))
-        .thenApply(paused -> true);
+        .thenApply(
+            paused -> {
+              if (part.group().kind() == GroupId.Kind.SHARD
+                  && !request.knownLanes().containsAll(neededLanes.apply(part.group().index()))) {
+                throw new IllegalStateException("a lane has just been added");
+              }
+              return true;
+            });
   }
 
   private CompletableFuture<byte[]> readChunk(BackupMethods.ReadRequest request) {

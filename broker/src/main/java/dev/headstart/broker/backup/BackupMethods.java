@@ -12,6 +12,7 @@ import dev.headstart.replication.GroupId;
 import dev.headstart.replication.snapshot.SnapshotManifest.StoredFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 
 /** The calls between brokers for backups and restores. Each may be repeated. */
@@ -19,7 +20,10 @@ final class BackupMethods {
   /** One group's part of a backup. */
   record Part(UUID backupId, GroupId group) {}
 
-  record PauseRequest(Part part, long timeoutMs) {}
+  /**
+   * A shard fails it if it refers to a lane outside {@code knownLanes}, which the cut would omit.
+   */
+  record PauseRequest(Part part, List<Integer> knownLanes, long timeoutMs) {}
 
   /** With {@code repairsFirst}, the replica verifies its file, and replaces a damaged one. */
   record ReadRequest(

@@ -39,7 +39,11 @@ public final class BackupService implements AutoCloseable {
     router.setGate(gate::checkRoute);
     control.addReadinessSource(gate::listReasons);
     new BackupHandlers(
-            cluster, gate, () -> shards.measureLedShards(context.address().id()), diskExecutor)
+            cluster,
+            gate,
+            () -> shards.measureLedShards(context.address().id()),
+            shards::listNeededLanes,
+            diskExecutor)
         .registerHandlers(context.rpc());
     BackupCalls calls = new BackupCalls(context.rpc(), cluster);
     BackupRoutes routes = new BackupRoutes(router, calls);

@@ -3,8 +3,11 @@ package dev.headstart.broker.backup;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.headstart.broker.backup.BackupMethods.Part;
+import dev.headstart.broker.cluster.topology.BackupLanes;
+import dev.headstart.broker.cluster.topology.Lane;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.http.ApiException;
+import dev.headstart.core.membership.LaneStatus;
 import dev.headstart.core.net.Handshake;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +23,8 @@ import java.util.stream.Stream;
  * <p>Every leader stops applying entries, and captures its state. Once all have stopped, all
  * resume, and confirm with a majority that they still lead. A client learns of an entry only after
  * a leader has applied it, so whatever a captured entry depends on was applied before that instant,
- * and is captured too. Thread-safe; no method blocks.
+ * and is captured too. That includes the chunk behind a reference, and the expiry behind a release.
+ * Thread-safe; no method blocks.
  */
 record CutCoordinator(BackupCalls calls, LongSupplier clusterTimeMs) {
   /** Fails, and may be repeated, if a leader changes or is paused for {@code pauseTimeoutMs}. */
@@ -32,10 +36,15 @@ record CutCoordinator(BackupCalls calls, LongSupplier clusterTimeMs) {
     UUID id = UUID.randomUUID();
     long timeMs = clusterTimeMs.getAsLong();
     Map<Part, Integer> leaderIds = new LinkedHashMap<>();
-    calls
-        .listGroups()
+    topology.placements().stream()
+        .map(Topology.Placement::group)
         .forEach(group -> leaderIds.put(new Part(id, group), calls.getLeaderId(group)));
-    return pauseLeaders(leaderIds, pauseTimeoutMs)
+    List<Integer> knownLanes =
+        topology.lanes().stream()
+            .filter(lane -> lane.status() != LaneStatus.PROPOSED)
+            .map(Lane::id)
+            .toList();
+    return pauseLeaders(leaderIds, knownLanes, pauseTimeoutMs)
         .thenCompose(paused -> resumeLeaders(leaderIds))
         .thenApply(
             groups -> {
@@ -49,6 +58,7 @@ record CutCoordinator(BackupCalls calls, LongSupplier clusterTimeMs) {
                   Handshake.MAX_SUPPORTED_VERSION,
                   timeMs,
                   topology.getShardCount(),
+                  BackupLanes.describeLanes(topology),
                   groups);
             })
         .whenComplete(
@@ -60,7 +70,8 @@ record CutCoordinator(BackupCalls calls, LongSupplier clusterTimeMs) {
   }
 
   /** Fails with the first call that does, so that the other leaders resume early. */
-  private CompletableFuture<?> pauseLeaders(Map<Part, Integer> leaderIds, long timeoutMs) {
+  private CompletableFuture<?> pauseLeaders(
+      Map<Part, Integer> leaderIds, List<Integer> knownLanes, long timeoutMs) {
     CompletableFuture<Boolean> firstFailure = new CompletableFuture<>();
     Stream<CompletableFuture<Boolean>> pauses =
         leaderIds.entrySet().stream()
@@ -70,7 +81,7 @@ record CutCoordinator(BackupCalls calls, LongSupplier clusterTimeMs) {
                         .callBroker(
                             leader.getValue(),
                             BackupMethods.PAUSE_LEADER,
-                            new BackupMethods.PauseRequest(leader.getKey(), timeoutMs))
+                            new BackupMethods.PauseRequest(leader.getKey(), knownLanes, timeoutMs))
                         .whenComplete(
                             (paused, failure) -> {
                               if (failure != null) {

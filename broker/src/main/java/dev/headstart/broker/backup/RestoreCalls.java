@@ -13,7 +13,7 @@ interface RestoreCalls {
   /** Two calls may return different topologies. */
   Topology getTopology();
 
-  /** A restore replaces the state of these groups, and only changes settings in the other. */
+  /** A restore replaces the state of these groups: the shards, and the backup's lanes. */
   List<GroupId> listDataGroups();
 
   int getLeaderId(GroupId group);

@@ -4,13 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.broker.backup.BackupMethods.Part;
 import dev.headstart.broker.backup.BackupMethods.Progress;
+import dev.headstart.broker.cluster.topology.BackupLanes;
 import dev.headstart.broker.cluster.topology.InitialPlacement;
+import dev.headstart.broker.cluster.topology.Lane;
 import dev.headstart.broker.cluster.topology.RestoreState;
 import dev.headstart.broker.cluster.topology.RestoreState.Phase;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.control.SavedSettings;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.membership.LaneStatus;
 import dev.headstart.core.net.Handshake;
 import dev.headstart.replication.GroupId;
 import java.util.List;
@@ -63,6 +66,7 @@ record RestoreCoordinator(
   }
 
   private CompletableFuture<Boolean> advanceInstallation(Part part) {
+    requireUnretired(part.group());
     return calls
         .callReplicas(part.group(), BackupMethods.READ_PROGRESS, part)
         .thenCompose(
@@ -137,6 +141,17 @@ record RestoreCoordinator(
       throw new ApiException(409, "the backup is from a later release than this cluster's");
     }
     var unused = config.with("cluster.shards", Integer.toString(plan.shardCount()));
+    plan.lanes().ids().forEach(id -> requireUnretired(GroupId.ofLane(id)));
+  }
+
+  private void requireUnretired(GroupId group) {
+    if (calls.getTopology().isRetired(group)) {
+      throw new ApiException(
+          409,
+          "the backup has "
+              + group
+              + ", which this cluster has retired. Restore to brokers with empty data directories");
+    }
   }
 
   /** The messages are counted twice, because clients can write until the first phase is saved. */
@@ -149,7 +164,8 @@ record RestoreCoordinator(
             plan.shardCount(),
             backupId.toString(),
             plan.clusterId(),
-            state.phase() == Phase.LOADING);
+            state.phase() == Phase.LOADING,
+            plan.lanes());
     if (state.phase() == Phase.LOADING) {
       return completedFuture(loading);
     }
@@ -185,14 +201,57 @@ record RestoreCoordinator(
 
   private CompletableFuture<Boolean> changeState(RestoreState current, RestoreState next) {
     Topology topology = calls.getTopology();
-    return calls.changeRestore(
-        current, topology.withRestore(next, placeAddedShards(topology, next)));
+    Topology changed = topology.withRestore(next, placeAddedShards(topology, next));
+    if (next.phase() == Phase.LOADING) {
+      changed = addLanes(changed, next);
+    } else if (current.phase() == Phase.LOADING) {
+      changed = retireOmittedLanes(changed, next.lanes());
+    }
+    return calls.changeRestore(current, changed);
+  }
+
+  /** References name their lanes, so each keeps its id. The cluster later seals those in excess. */
+  private Topology addLanes(Topology topology, RestoreState next) {
+    Topology changed = topology;
+    for (int id : next.lanes().ids()) {
+      GroupId group = GroupId.ofLane(id);
+      // Another broker may have activated a proposed lane, so its replicas stay as they are.
+      List<Integer> replicaIds =
+          topology
+              .findLane(group)
+              .map(Lane::firstReplicaIds)
+              .orElseGet(
+                  () ->
+                      InitialPlacement.placeGroups(
+                              listMachineIds(topology), next.shardCount(), id + 1)
+                          .get(next.shardCount() + id + 1)
+                          .replicaIds());
+      changed = changed.withLane(new Lane(id, LaneStatus.ACTIVE, replicaIds));
+    }
+    return changed;
+  }
+
+  /** The restored shards have closed these ids. */
+  private static Topology retireOmittedLanes(Topology topology, BackupLanes lanes) {
+    Topology changed = topology;
+    for (int id = 0; id < lanes.idLimit(); id++) {
+      if (!lanes.ids().contains(id)) {
+        changed = changed.withLane(new Lane(id, LaneStatus.RETIRED, List.of()));
+      }
+    }
+    return changed;
   }
 
   private List<Topology.Placement> placeAddedShards(Topology topology, RestoreState next) {
     if (next.shardCount() <= topology.getShardCount()) {
       return List.of();
     }
+    return InitialPlacement.placeGroups(listMachineIds(topology), next.shardCount(), 0).stream()
+        .filter(placement -> placement.group().index() >= topology.getShardCount())
+        .toList();
+  }
+
+  private Map<Integer, String> listMachineIds(Topology topology) {
     Map<Integer, String> machineIds = new TreeMap<>();
     for (Topology.Member member : topology.members()) {
       int id = member.address().id();
@@ -204,9 +263,7 @@ record RestoreCoordinator(
                 .orElseThrow(() -> ApiException.ofUnavailable("broker " + id + " is unreachable")));
       }
     }
-    return InitialPlacement.placeGroups(machineIds, next.shardCount(), 0).stream()
-        .filter(placement -> placement.group().index() >= topology.getShardCount())
-        .toList();
+    return machineIds;
   }
 
   private RestoreState getState() {

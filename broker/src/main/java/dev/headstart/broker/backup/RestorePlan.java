@@ -2,7 +2,9 @@ package dev.headstart.broker.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.headstart.broker.cluster.topology.BackupLanes;
 import dev.headstart.broker.control.SavedSettings;
+import java.util.Objects;
 
 /**
  * The backup that a restore loads: the body of {@code PUT /v1/admin/restores/{id}}.
@@ -11,10 +13,15 @@ import dev.headstart.broker.control.SavedSettings;
  * @param protocolVersion that of {@link BackupCut}
  */
 public record RestorePlan(
-    String clusterId, int protocolVersion, int shardCount, SavedSettings settings) {
+    String clusterId,
+    int protocolVersion,
+    int shardCount,
+    BackupLanes lanes,
+    SavedSettings settings) {
   public RestorePlan {
     requireNonNull(clusterId, "cluster_id");
     requireNonNull(settings, "settings");
+    lanes = Objects.requireNonNullElse(lanes, BackupLanes.NONE);
   }
 
   /** The answer to a plan. A request carries at most {@code maxChunkBytes} of a file. */

@@ -12,6 +12,7 @@ import dev.headstart.broker.cluster.disk.PromiseTable;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.cluster.topology.TopologyFile;
 import dev.headstart.broker.rpc.PeerRpc;
+import dev.headstart.broker.shard.LaneDirectory;
 import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.BrokerAddress;
@@ -33,9 +34,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -110,6 +113,13 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
             "headstart.disk.free.bytes", () -> disk.getMeasurement(System.nanoTime()).freeBytes())
         .description("Free space in the data directory")
         .register(meters);
+    Set<GroupId> meteredLanes = ConcurrentHashMap.newKeySet();
+    replicas.setStartListener(
+        group -> {
+          if (group.kind() == GroupId.Kind.LANE && meteredLanes.add(group)) {
+            registerGauges(meters, group);
+          }
+        });
     registerGauges(meters, GroupId.CONTROL);
     for (int shard = 0; shard < config.cluster().shards(); shard++) {
       registerGauges(meters, GroupId.ofShard(shard));
@@ -176,6 +186,11 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
   /** True once the cluster has formed and every local replica is caught up and voting. */
   public boolean isReady() {
     return getView().findProblem().isEmpty();
+  }
+
+  @Override
+  public LaneDirectory getLanes() {
+    return new TopologyLanes(this::getView, admin);
   }
 
   @Override
@@ -279,7 +294,11 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
             "term", () -> own.get().map(ReplicaReport::getTerm).orElse(0L),
             "leader", () -> own.get().filter(ReplicaReport::leader).isPresent() ? 1 : 0,
             "applied.index", () -> own.get().map(report -> report.applied().index()).orElse(0L),
-            "replicas.caught.up", () -> countCaughtUpReplicas(group));
+            "replicas.caught.up",
+                () ->
+                    getReplicaIds(group).isEmpty() && group.kind() == GroupId.Kind.LANE
+                        ? Double.NaN
+                        : countCaughtUpReplicas(group));
     gauges.forEach(
         (name, value) ->
             Gauge.builder("headstart.replication." + name, value)

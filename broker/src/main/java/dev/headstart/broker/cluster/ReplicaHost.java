@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,7 @@ final class ReplicaHost implements GroupDirectory, AutoCloseable {
   private final Supplier<ClusterView> view;
   private final PromiseTable promises;
   private final ReplicaContext context;
+  private volatile Consumer<GroupId> startListener = group -> {};
 
   ReplicaHost(
       ReplicationConfig config,
@@ -107,6 +109,10 @@ final class ReplicaHost implements GroupDirectory, AutoCloseable {
   @Override
   public boolean keepsDiskReserve(GroupId group) {
     return DiskReserve.appliesTo(view.get(), group);
+  }
+
+  void setStartListener(Consumer<GroupId> listener) {
+    startListener = listener;
   }
 
   void registerFactory(GroupId.Kind kind, StateMachineFactory factory) {
@@ -183,6 +189,7 @@ final class ReplicaHost implements GroupDirectory, AutoCloseable {
 
   private void startReplica(ClusterAction.StartReplica start) {
     GroupId group = start.group();
+    startListener.accept(group);
     RaftGuard guard = new ViewGuard(group, promises, () -> view.get().getRun(group, start.runId()));
     StateMachineFactory factory = requireNonNull(factories.get(group.kind()));
     replicas.put(

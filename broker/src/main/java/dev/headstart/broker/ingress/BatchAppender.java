@@ -109,11 +109,18 @@ final class BatchAppender {
 
   CompletableFuture<Receipt> registerAndAppend(
       BatchAttempt attempt, ParsedBatch batch, List<ShardBlock> blocks, boolean isLarge) {
+    CompletableFuture<Registration> registration = shards.register(attempt);
     return appendAfter(
-        shards.register(attempt),
+        registration,
         attempt,
         batch,
-        receipt -> appendBlocks(attempt, receipt, blocks, isLarge),
+        receipt ->
+            !isLarge && registration.join().outcome() == Registration.Outcome.RETRY
+                ? CompletableFuture.allOf(
+                    blocks.stream()
+                        .map(block -> shards.appendAgain(attempt.id(), receipt, block))
+                        .toArray(CompletableFuture<?>[]::new))
+                : appendBlocks(attempt, receipt, blocks, isLarge),
         isLarge);
   }
 

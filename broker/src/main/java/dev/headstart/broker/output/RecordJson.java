@@ -24,6 +24,7 @@ final class RecordJson {
   private static final byte[] ERROR = encodeFieldName("error");
   private static final byte[] RETRYING = ",\"retrying\":true".getBytes(UTF_8);
   private static final byte[] UNREADABLE = ",\"unreadable\":true".getBytes(UTF_8);
+  private static final byte[] LOST = ",\"lost\":true".getBytes(UTF_8);
   private static final byte[] KEY_SEQUENCE = encodeFieldName("key_sequence");
   private static final byte[] KEY_SCORE = encodeFieldName("key_score");
 
@@ -36,6 +37,9 @@ final class RecordJson {
       json.appendRaw(RECEIVED_MS).appendLong(record.getReceivedMs());
     }
     appendMessage(json, record.getMessage());
+    if (record.isLost()) {
+      json.appendRaw(LOST);
+    }
     appendScores(json, record);
     json.appendRaw('}').appendRaw('\n');
   }

@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -147,8 +148,9 @@ public final class Broker implements AutoCloseable {
 
     BrokerSampler sampler = replication.getSampler();
     sampler.setShardStatisticsSource(() -> shards.measureLedShards(address.id()));
-    sampler.setReachableCountSource(
-        GroupId.Kind.SHARD, () -> dispatcher.getStatistics().countResponsiveWorkers());
+    IntSupplier workerCount = () -> dispatcher.getStatistics().countResponsiveWorkers();
+    sampler.setReachableCountSource(GroupId.Kind.SHARD, workerCount);
+    sampler.setReachableCountSource(GroupId.Kind.LANE, workerCount);
     sampler.setReachableCountSource(GroupId.Kind.CONTROL, control::countReachableAgents);
     sampler.setBurstSignal(control::isBurstExpected);
     sampler.setHighestEpochSource(control::getHighestEpoch);

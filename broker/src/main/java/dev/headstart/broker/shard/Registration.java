@@ -26,7 +26,9 @@ public record Registration(Outcome outcome, long latestSequence, int savedCount,
     /** Like {@link #INCOMPLETE}, for a part that did not start at the first unsaved message. */
     PART_SKIPPED,
     /** The shard may have evicted its record of an earlier attempt, and has changed nothing. */
-    EVICTED
+    EVICTED,
+    /** A reference is below its lane's floor, and nothing has changed. Only the router sees it. */
+    BELOW_FLOOR
   }
 
   public Registration(Outcome outcome, long latestSequence, int savedCount) {

@@ -8,6 +8,8 @@ public interface ShardReports extends LossSource {
   /** See {@link ShardService#isDiskFull}. */
   boolean isDiskFull();
 
+  LaneDirectory getLanes();
+
   /** See {@link ShardService#findTimelineId}. */
   Optional<String> findTimelineId();
 

@@ -79,6 +79,13 @@ public interface ShardService {
   CompletableFuture<Void> append(BatchId batch, Receipt receipt, ShardBlock block);
 
   /**
+   * Like {@link #append}, for a retry. It has bypassed admission, so no saved message is stored.
+   */
+  default CompletableFuture<Void> appendAgain(BatchId batch, Receipt receipt, ShardBlock block) {
+    return append(batch, receipt, block);
+  }
+
+  /**
    * Like {@link #registerAndAppend}, or {@link #register} if {@code homeBlock} is empty. It may
    * wait a few milliseconds, to share a command with other batches.
    */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.headstart.broker.cluster.topology.BackupLanes;
 import dev.headstart.broker.cluster.topology.InitialPlacement;
 import dev.headstart.broker.cluster.topology.RestoreState;
 import dev.headstart.broker.cluster.topology.RestoreState.Phase;
@@ -23,7 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreCoordinatorTest {
   private static final UUID BACKUP_ID = new UUID(1, 2);
   private static final RestoreState LOADING =
-      new RestoreState(2, Phase.LOADING, 2, BACKUP_ID.toString(), "source", false);
+      new RestoreState(
+          2, Phase.LOADING, 2, BACKUP_ID.toString(), "source", false, BackupLanes.NONE);
 
   /** Every replica has the backup, and another broker finishes after some reads of the topology. */
   private static final class FinishingCluster implements RestoreCalls {

@@ -31,7 +31,12 @@ public final class InMemoryReplication implements Replication, AutoCloseable {
   /** Unlike the real implementation, returns only once the replicas lead. */
   @Override
   public void register(GroupId.Kind kind, StateMachineFactory factory) {
-    int groupCount = kind == GroupId.Kind.SHARD ? shardCount : 1;
+    int groupCount =
+        switch (kind) {
+          case CONTROL -> 1;
+          case SHARD -> shardCount;
+          case LANE -> 0;
+        };
     for (int index = 0; index < groupCount; index++) {
       GroupId id = new GroupId(kind, index);
       InMemoryGroup group = new InMemoryGroup(id, directory.resolve(id.toString()), factory);

@@ -46,7 +46,8 @@ final class RestoreUpload {
   void restoreBackup(SavedSettings settings, List<GroupFile> files) throws IOException {
     System.err.println("Preparing the cluster");
     RestorePlan plan =
-        new RestorePlan(cut.clusterId(), cut.protocolVersion(), cut.shardCount(), settings);
+        new RestorePlan(
+            cut.clusterId(), cut.protocolVersion(), cut.shardCount(), cut.lanes(), settings);
     chunkBytes.set(
         Json.decode(sendRequest("PUT", "", Json.encode(plan)), RestorePlan.Acceptance.class)
             .maxChunkBytes());

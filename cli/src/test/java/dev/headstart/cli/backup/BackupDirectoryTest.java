@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.headstart.autoscaler.RuntimeSettings;
 import dev.headstart.broker.backup.BackupCut;
+import dev.headstart.broker.cluster.topology.BackupLanes;
 import dev.headstart.broker.control.SavedSettings;
 import dev.headstart.cli.backup.BackupDirectory.GroupFile;
 import dev.headstart.client.ClientConfig;
@@ -161,7 +162,8 @@ class BackupDirectoryTest {
         new SnapshotManifest(position, members, List.of(file.file()), new byte[0]).encode();
     BackupCut.Group group =
         new BackupCut.Group(GROUP, 0, storeFile(SnapshotManifest.FILE_NAME, manifest).file());
-    BackupCut cut = new BackupCut(UUID.randomUUID(), "cluster", "", 1, 0, 1, List.of(group));
+    BackupCut cut =
+        new BackupCut(UUID.randomUUID(), "cluster", "", 1, 0, 1, BackupLanes.NONE, List.of(group));
     directory.saveManifest(cut);
     return cut;
   }

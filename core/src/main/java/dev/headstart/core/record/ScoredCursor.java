@@ -34,6 +34,11 @@ public interface ScoredCursor {
     return false;
   }
 
+  /** Returns whether a recovery has lost all of the message but its key. Its text is then empty. */
+  default boolean isLost() {
+    return false;
+  }
+
   /** Returns the score. It is defined only if {@link #getError} is null. */
   float getScore();
 

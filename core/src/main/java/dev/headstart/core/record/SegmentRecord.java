@@ -33,6 +33,9 @@ public final class SegmentRecord {
   private static final int CHECKSUM_BYTES = Integer.BYTES;
   private static final int VERIFICATION_BUFFER_BYTES = 64 << 10;
 
+  /** Replaces the keys of a chunk, whose encoding never starts with this byte. */
+  private static final byte LOST_MARKER = -1;
+
   private final byte[] bytes;
   private final long firstOffset;
   private final int count;
@@ -169,6 +172,24 @@ public final class SegmentRecord {
   /** Returns the metadata of a payload that was compressed with {@link ZstdBlocks}. */
   public Optional<ByteBuffer> findPayloadMetadata() {
     return ZstdBlocks.findMetadata(bytes, getHeaderBytes(timeMs));
+  }
+
+  /** Returns a record for the same offsets and times. */
+  public SegmentRecord withPayload(byte[] payload) {
+    return create(firstOffset, count, clockMs, timeMs, payload);
+  }
+
+  /** Returns a message record in which {@code messages} stand in for those of a lost chunk. */
+  public SegmentRecord withLostMessages(byte[] messages) {
+    return withPayload(
+        ZstdBlocks.appendMetadata(ZstdBlocks.compress(messages), new byte[] {LOST_MARKER}));
+  }
+
+  /** True for a result of {@link #withLostMessages}. */
+  public boolean hasLostMessages() {
+    return findPayloadMetadata()
+        .filter(metadata -> metadata.remaining() == 1 && metadata.get() == LOST_MARKER)
+        .isPresent();
   }
 
   public long getFirstOffset() {

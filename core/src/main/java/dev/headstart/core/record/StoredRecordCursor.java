@@ -105,6 +105,12 @@ final class StoredRecordCursor implements ScoredCursor {
   }
 
   @Override
+  public boolean isLost() {
+    return getMessage().getText().getLength() == 0
+        && Objects.requireNonNull(chunk).hasLostMessages();
+  }
+
+  @Override
   public String getModel() {
     return run.getModel(runIndex);
   }

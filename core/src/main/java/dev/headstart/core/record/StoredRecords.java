@@ -51,6 +51,25 @@ public record StoredRecords(
     writer.writeList(scores, encoder);
   }
 
+  /** True if a message record still has a {@link ChunkReference} in place of its messages. */
+  public boolean hasReference() {
+    return messages.stream().anyMatch(record -> ChunkReference.findReference(record).isPresent());
+  }
+
+  /** {@code resolved} replaces a non-empty prefix of the message records, and the rest is cut. */
+  public StoredRecords withMessages(List<SegmentRecord> resolved) {
+    long endOffset =
+        Math.min(nextOffset, resolved.get(resolved.size() - 1).getEndOffset() + offsetShift);
+    return new StoredRecords(
+        earliestOffset,
+        firstOffset,
+        endOffset,
+        offsetShift,
+        ageMs,
+        resolved,
+        scores.subList(0, findIndex(scores, endOffset - 1) + 1));
+  }
+
   public boolean isExpired() {
     return firstOffset < earliestOffset;
   }

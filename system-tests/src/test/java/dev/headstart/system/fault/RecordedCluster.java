@@ -3,6 +3,7 @@ package dev.headstart.system.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.cli.local.NodeProcess;
+import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.system.TestCluster;
 import java.io.File;
@@ -27,6 +28,11 @@ final class RecordedCluster implements AutoCloseable {
 
   RecordedCluster(String name, HeadstartConfig config, ClassOverride... overrides)
       throws Exception {
+    this(name, config, ClusterConfig.REPLICA_COUNT, overrides);
+  }
+
+  RecordedCluster(String name, HeadstartConfig config, int brokerCount, ClassOverride... overrides)
+      throws Exception {
     this.name = name;
     Path classDirectory =
         Files.createTempDirectory(Path.of("target"), "overrides-").toAbsolutePath();
@@ -34,7 +40,7 @@ final class RecordedCluster implements AutoCloseable {
     // Nodes inherit this property whenever they start. This JVM's own classes do not change.
     System.setProperty(
         CLASS_PATH_PROPERTY, classDirectory + File.pathSeparator + ORIGINAL_CLASS_PATH);
-    cluster = TestCluster.start(name, config);
+    cluster = TestCluster.start(name, config, brokerCount);
     recorder =
         new LoadRecorder(
             cluster.getNodes().getUrls(), config.cluster().shards(), PRODUCER_COUNT, BASELINE_RATE);

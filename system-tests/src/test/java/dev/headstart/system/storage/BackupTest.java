@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.headstart.autoscaler.RuntimeSettings;
 import dev.headstart.broker.backup.RestorePlan;
+import dev.headstart.broker.cluster.topology.BackupLanes;
 import dev.headstart.broker.control.SavedSettings;
 import dev.headstart.cli.credentials.CredentialsGenerator;
 import dev.headstart.client.BatchSender;
@@ -270,7 +271,9 @@ class BackupTest {
           Role.ADMIN,
           "PUT",
           "/v1/admin/restores/" + UUID.randomUUID(),
-          Json.encode(new RestorePlan("other", 1, 2, new SavedSettings(otherSettings, 1000, 0))),
+          Json.encode(
+              new RestorePlan(
+                  "other", 1, 2, BackupLanes.NONE, new SavedSettings(otherSettings, 1000, 0))),
           TestCluster.TIMEOUT);
       target.getBroker(1).kill();
       target.getNodes().startStoppedNodes();

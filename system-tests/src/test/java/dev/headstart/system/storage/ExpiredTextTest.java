@@ -16,19 +16,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("long")
 class ExpiredTextTest {
   /** Too short and irregular to be compressed. */
   private static final String TEXT = "ERASE-7Q4Z";
 
-  @Test
-  void deletesATextFromEveryFileOfAnIdleClusterAfterTheRetentionIsLowered() throws Exception {
+  @ParameterizedTest(name = "with {0} lanes")
+  @ValueSource(strings = {"0", "2"})
+  void deletesATextFromEveryFileOfAnIdleClusterAfterTheRetentionIsLowered(String laneCount)
+      throws Exception {
     try (TestCluster cluster =
             TestCluster.start(
                 "expired-text",
-                TestCluster.createPacedConfig().with("replication.snapshot_interval", "1s"));
+                TestCluster.createPacedConfig()
+                    .with("replication.snapshot_interval", "1s")
+                    .with("cluster.lanes", laneCount));
         HeadstartClient client = cluster.connectClient()) {
       sendPut(
           client,

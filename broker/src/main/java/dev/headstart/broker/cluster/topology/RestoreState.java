@@ -1,6 +1,7 @@
 package dev.headstart.broker.cluster.topology;
 
 import java.util.Comparator;
+import java.util.Objects;
 
 /**
  * The progress of the cluster's latest restore from a backup. The higher one in {@link #ORDER} wins
@@ -10,6 +11,7 @@ import java.util.Comparator;
  * @param backupId the latest backup that has reached {@link Phase#LOADING}, or empty
  * @param sourceClusterId the cluster from which that backup was taken, or empty
  * @param replacesIncomplete whether that backup has replaced one whose restore was incomplete
+ * @param lanes those of that backup
  */
 public record RestoreState(
     long version,
@@ -17,8 +19,10 @@ public record RestoreState(
     int shardCount,
     String backupId,
     String sourceClusterId,
-    boolean replacesIncomplete) {
-  public static final RestoreState NONE = new RestoreState(0, Phase.SERVING, 0, "", "", false);
+    boolean replacesIncomplete,
+    BackupLanes lanes) {
+  public static final RestoreState NONE =
+      new RestoreState(0, Phase.SERVING, 0, "", "", false, BackupLanes.NONE);
 
   /** Of two concurrent changes, the one that lets clients write must not be undone. */
   public static final Comparator<RestoreState> ORDER =
@@ -35,12 +39,16 @@ public record RestoreState(
     SERVING
   }
 
+  public RestoreState {
+    lanes = Objects.requireNonNullElse(lanes, BackupLanes.NONE);
+  }
+
   public boolean isServing() {
     return phase == Phase.SERVING;
   }
 
   public RestoreState enterPhase(Phase next) {
     return new RestoreState(
-        version + 1, next, shardCount, backupId, sourceClusterId, replacesIncomplete);
+        version + 1, next, shardCount, backupId, sourceClusterId, replacesIncomplete, lanes);
   }
 }

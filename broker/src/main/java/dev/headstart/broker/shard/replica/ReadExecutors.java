@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * The threads that serve the reads of all local replicas. Readers of the tail have their own, so
  * that they never queue behind a disk read and a crowd of them never delays an apply thread.
  */
-final class ReadExecutors implements AutoCloseable {
+public final class ReadExecutors implements AutoCloseable {
   private static final int DISK_THREAD_COUNT = 4;
   private static final int CATCH_UP_THREAD_COUNT = 2;
   private static final int MAX_QUEUED_TASKS = 4096;
@@ -62,7 +62,8 @@ final class ReadExecutors implements AutoCloseable {
     wakeUpExecutor.shutdown();
   }
 
-  private static ThreadPoolExecutor createExecutor(String name, int threadCount) {
+  /** Returns a pool with a bounded queue, which starts its threads on demand. */
+  public static ThreadPoolExecutor createExecutor(String name, int threadCount) {
     return new ThreadPoolExecutor(
         threadCount,
         threadCount,

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * disk. A failed write, as on a full disk, is repeated while the records stay in memory. It also
  * verifies stored pages in rotation, which finds damage in data that nobody reads.
  */
-final class SegmentMaintainer implements AutoCloseable {
+public final class SegmentMaintainer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentMaintainer.class);
   private static final long INTERVAL_MS = 250;
 
@@ -33,7 +33,7 @@ final class SegmentMaintainer implements AutoCloseable {
   private final List<VerificationCursor> cursors;
   private boolean isWriteFailing;
 
-  SegmentMaintainer(GroupId group, List<SegmentLog> logs, FileRepairer repairer) {
+  public SegmentMaintainer(GroupId group, List<SegmentLog> logs, FileRepairer repairer) {
     this.logs = logs;
     this.repairer = repairer;
     cursors = logs.stream().map(VerificationCursor::new).toList();
@@ -50,7 +50,7 @@ final class SegmentMaintainer implements AutoCloseable {
   }
 
   /** Writes every record appended so far, then calls {@code supplier}, both on this thread. */
-  <T> CompletableFuture<T> supplyAfterWrite(Supplier<T> supplier) {
+  public <T> CompletableFuture<T> supplyAfterWrite(Supplier<T> supplier) {
     return CompletableFuture.supplyAsync(
         () -> {
           writeLogs();
@@ -60,7 +60,7 @@ final class SegmentMaintainer implements AutoCloseable {
   }
 
   /** Blocks the apply thread while unwritten records exceed the cache, which bounds memory. */
-  void awaitCacheSpace() throws IOException {
+  public void awaitCacheSpace() throws IOException {
     if (logs.stream().anyMatch(SegmentLog::isOverMemoryLimit)) {
       try {
         CompletableFuture.runAsync(this::writeLogs, executor).join();

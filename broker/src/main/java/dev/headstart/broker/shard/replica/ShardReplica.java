@@ -123,7 +123,12 @@ public final class ShardReplica implements ReplicatedStateMachine {
     leader = newLeader;
     retrier =
         new ParkedRetrier(
-            group.getId(), state, dependencies.dispatcher(), repairer, newLeader::submit);
+            group.getId(),
+            state,
+            dependencies.dispatcher(),
+            dependencies.peers().localHolder().getLanes(),
+            repairer,
+            newLeader::submit);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.headstart.broker.shard.CorrectionPage;
 import dev.headstart.broker.shard.CorrectionQuery;
 import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.KeySummary;
+import dev.headstart.broker.shard.LaneBounds;
 import dev.headstart.broker.shard.MatchNames;
 import dev.headstart.broker.shard.MessageKey;
 import dev.headstart.broker.shard.NamePage;
@@ -202,8 +203,21 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           Codec.ofJson(CorrectionPage.class),
           (replica, leader, query) -> replica.getSeriesReader().readCorrections(query));
 
+  static final LeaderOperation<ShardCommand.RaiseFloor, LaneBounds> RAISE_FLOOR =
+      declareQuery(
+          602,
+          "shard-raise-floor",
+          ShardCommand.RaiseFloor.class,
+          Codec.ofJson(LaneBounds.class),
+          (replica, leader, command) ->
+              leader
+                  .submit(command)
+                  .thenApply(
+                      unused -> replica.getState().getLaneFloors().getBounds(command.lane())));
+
   static final List<LeaderOperation<?, ?>> ALL =
       List.of(
+          RAISE_FLOOR,
           SUBMIT,
           APPEND,
           READ,

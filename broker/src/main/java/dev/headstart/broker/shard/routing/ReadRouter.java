@@ -11,6 +11,7 @@ import dev.headstart.core.record.ScoredRecords;
 import dev.headstart.core.record.StoredRecords;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * Chooses the replica for each read: the local one, unless it is absent, unverified, lagging or
@@ -24,8 +25,14 @@ final class ReadRouter {
   private final LocalReplicas replicas;
   private final ShardClient leaders;
   private final ShardReports reports;
+  private final BiFunction<Integer, StoredRecords, CompletableFuture<StoredRecords>> resolveRecords;
 
-  ReadRouter(LocalReplicas replicas, ShardClient leaders, ShardReports reports) {
+  ReadRouter(
+      LocalReplicas replicas,
+      ShardClient leaders,
+      ShardReports reports,
+      BiFunction<Integer, StoredRecords, CompletableFuture<StoredRecords>> resolveRecords) {
+    this.resolveRecords = resolveRecords;
     this.replicas = replicas;
     this.leaders = leaders;
     this.reports = reports;
@@ -39,12 +46,12 @@ final class ReadRouter {
         .filter(replica -> isKeepingUp(replica, shard))
         .map(replica -> readLocallyFirst(replica, shard, request))
         .orElseGet(() -> readFromLeader(shard, request, request.maxWaitMs()))
-        .thenApply(
+        .thenCompose(
             records -> {
               if (records.isExpired()) {
                 throw new OffsetExpiredException(shard, request.offset(), records.earliestOffset());
               }
-              return records;
+              return resolveRecords.apply(shard, records).thenApply(ScoredRecords.class::cast);
             });
   }
 

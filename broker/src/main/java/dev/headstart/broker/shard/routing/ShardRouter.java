@@ -9,7 +9,6 @@ import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.rpc.ClusterClock;
 import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
-import dev.headstart.broker.shard.ChunkSource;
 import dev.headstart.broker.shard.CorrectionService;
 import dev.headstart.broker.shard.HistoryStore;
 import dev.headstart.broker.shard.KeySource;
@@ -35,6 +34,7 @@ import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.SmallBlock;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.TimeLookup;
+import dev.headstart.broker.shard.lane.LaneService;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.scoring.ChunkScorer;
 import dev.headstart.broker.shard.scoring.ShardPeers;
@@ -73,6 +73,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private final ShardClient leaders;
   private final ShardReports reports;
   private final ReadRouter reads;
+  private final LaneService lanes;
   private final BlockCombiners combiners;
 
   private ShardRouter(
@@ -86,6 +87,10 @@ public final class ShardRouter implements ShardService, AutoCloseable {
             new DefaultThreadFactory("pause-detector", true));
     resources.add(ticker::shutdownNow);
     pauses.startTicking(ticker);
+    leaders = new ShardClient(context, replication);
+    lanes =
+        resources.add(
+            new LaneService(context, replication, reports, new RoutedShards(leaders, shardCount)));
     replicas =
         resources.add(
             new LocalReplicas(
@@ -94,16 +99,17 @@ public final class ShardRouter implements ShardService, AutoCloseable {
                 ShardPeers.create(
                     context.rpc(),
                     replication,
-                    ChunkScorer.start(dispatcher, ChunkSource.WITHOUT_LANES, resources),
+                    ChunkScorer.start(dispatcher, lanes.getChunks(), resources),
                     config.replication().electionTimeout()),
                 this::getOldestCommitAgeMs,
                 clock,
                 reports));
-    leaders = resources.add(new ShardClient(context, replication));
+
     combiners = resources.add(new BlockCombiners(shardCount, this::callAppend));
+    resources.add(leaders);
     series = new SeriesRouter(leaders, clock, shardCount);
     this.reports = reports;
-    reads = new ReadRouter(replicas, leaders, reports);
+    reads = new ReadRouter(replicas, leaders, reports, lanes.getResolver()::resolveRecords);
   }
 
   /** Starts this broker's shard replicas in the background. */
@@ -114,6 +120,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     LeaderOperation.ALL.forEach(
         operation -> operation.registerHandler(context.rpc(), router.replicas));
     replication.register(GroupId.Kind.SHARD, router.replicas);
+    replication.register(GroupId.Kind.LANE, router.lanes);
     return router;
   }
 
@@ -132,7 +139,12 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   }
 
   public CorrectionService getCorrections() {
-    return (shard, query) -> leaders.call(LeaderOperation.READ_CORRECTIONS, shard, query);
+    return new CorrectionRouter(leaders, this, reports.getLanes());
+  }
+
+  /** Returns the lanes to which this broker's replica of {@code shard} may refer. */
+  public List<Integer> listNeededLanes(int shard) {
+    return replicas.findReplica(shard).orElseThrow().getState().getLaneFloors().listNeededLanes();
   }
 
   public ClusterClock getClock() {
@@ -310,6 +322,15 @@ public final class ShardRouter implements ShardService, AutoCloseable {
         () -> ShardService.super.appendCombined(batch, receipt, block));
   }
 
+  /** Without lanes the shard's leader keeps a saved block out of the log, and needs no question. */
+  @Override
+  public CompletableFuture<Void> appendAgain(BatchId batch, Receipt receipt, ShardBlock block) {
+    return lanes.getWriter().hasActiveLane()
+        ? appendPart(batch, receipt, block, 0, 0)
+            .thenCompose(result -> appendRemainder(batch, receipt, block, result.savedCount()))
+        : append(batch, receipt, block);
+  }
+
   @Override
   public CompletableFuture<PartResult> appendPart(
       BatchId batch, Receipt receipt, ShardBlock block, int firstIndex, int endIndex) {
@@ -333,7 +354,14 @@ public final class ShardRouter implements ShardService, AutoCloseable {
             .thenCompose(result -> appendRemainder(batch, receipt, block, result.savedCount()));
   }
 
-  private CompletableFuture<Registration> callAppend(ShardBlock block, ShardCommand command) {
+  private CompletableFuture<Registration> callAppend(
+      ShardBlock block, ShardCommand.ChunkCarrier command) {
+    return lanes
+        .getWriter()
+        .appendChunks(block.shard(), command, stored -> sendAppend(block, stored));
+  }
+
+  private CompletableFuture<Registration> sendAppend(ShardBlock block, ShardCommand command) {
     if (pauses.hasPausedSince(TimeUnit.NANOSECONDS.toMillis(block.attemptNs()))) {
       return failedFuture(
           new ShardUnavailableException("this broker was paused while it saved the batch"));
@@ -347,7 +375,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   }
 
   private CompletableFuture<PartResult> submitAppend(
-      BatchId batch, ShardBlock block, ShardCommand command) {
+      BatchId batch, ShardBlock block, ShardCommand.ChunkCarrier command) {
     return callAppend(block, command)
         .thenApply(
             result -> {

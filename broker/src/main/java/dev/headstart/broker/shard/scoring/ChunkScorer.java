@@ -49,6 +49,10 @@ public final class ChunkScorer {
     this.clockNs = clockNs;
   }
 
+  public ChunkSource getLanes() {
+    return payloads.lanes();
+  }
+
   /** Starts a holder, whose thread ends with {@code resources}. */
   public static ChunkScorer start(
       Dispatcher dispatcher, ChunkSource lanes, ResourceStack resources) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.headstart.broker.dispatch.Dispatcher;
 import dev.headstart.broker.dispatch.RetryResult;
+import dev.headstart.broker.shard.ChunkSource;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.state.FileRepairer;
 import dev.headstart.broker.shard.state.ShardCommand;
@@ -33,6 +34,7 @@ public final class ParkedRetrier implements AutoCloseable {
   private final int shard;
   private final ShardState state;
   private final Dispatcher dispatcher;
+  private final ChunkSource lanes;
   private final FileRepairer repairer;
   private final Function<ShardCommand, CompletableFuture<?>> submitCommand;
   private final RetrySchedule schedule;
@@ -44,11 +46,13 @@ public final class ParkedRetrier implements AutoCloseable {
       GroupId group,
       ShardState state,
       Dispatcher dispatcher,
+      ChunkSource lanes,
       FileRepairer repairer,
       Function<ShardCommand, CompletableFuture<?>> submitCommand) {
     shard = group.index();
     this.state = state;
     this.dispatcher = dispatcher;
+    this.lanes = lanes;
     this.repairer = repairer;
     this.submitCommand = submitCommand;
     schedule =
@@ -72,7 +76,8 @@ public final class ParkedRetrier implements AutoCloseable {
       try {
         LockSupport.parkNanos(indexes.isEmpty() ? POLL_INTERVAL_NS : retryRecords(indexes));
       } catch (CancellationException | CompletionException e) {
-        // The leadership has ended or the commit has failed. The records are still listed.
+        // The leadership has ended, or a lane or the commit has failed. The records are still
+        // listed.
         LockSupport.parkNanos(POLL_INTERVAL_NS);
       }
     }
@@ -81,7 +86,7 @@ public final class ParkedRetrier implements AutoCloseable {
   /** Returns the nanoseconds to pause afterwards. */
   private long retryRecords(List<Long> indexes) {
     long startNs = System.nanoTime();
-    RetryBatch batch = new RetryBatch(shard, state);
+    RetryBatch batch = new RetryBatch(shard, state, lanes);
     for (long index : indexes) {
       try {
         batch.addRecord(index);

@@ -24,7 +24,8 @@ public final class BatchCodec {
           Registration.Outcome.PRODUCER_LIMIT,
           Registration.Outcome.INCOMPLETE,
           Registration.Outcome.PART_SKIPPED,
-          Registration.Outcome.EVICTED);
+          Registration.Outcome.EVICTED,
+          Registration.Outcome.BELOW_FLOOR);
 
   static final int RECEIPT_BYTES = Byte.BYTES + 3 * Long.BYTES;
 

@@ -36,7 +36,8 @@ enum CheckpointSection {
   PRODUCER_ACTIVITY(33),
 
   OFFSET_GAPS(40),
-  EXPIRED_TIMES(41);
+  EXPIRED_TIMES(41),
+  LANE_FLOORS(50);
 
   private final int id;
 

@@ -67,6 +67,7 @@ public sealed interface ShardCommand {
       case SetRetention.UNVERSIONED_TYPE ->
           new SetRetention(RetentionOverride.readUnversioned(reader));
       case SetRetention.TYPE -> new SetRetention(RetentionOverride.readFrom(reader));
+      case RaiseFloor.TYPE -> RaiseFloor.readFields(reader);
       case CommitGap.TYPE -> new CommitGap(reader.readLong());
       case RetryResults.TYPE -> new RetryResults(reader.readList(RetryResults.Result::readFrom));
       default -> throw new CorruptDataException("unknown shard command type " + type);
@@ -477,6 +478,29 @@ public sealed interface ShardCommand {
     @Override
     public int getEncodedBytes() {
       return Byte.BYTES + Long.BYTES;
+    }
+  }
+
+  /**
+   * Makes the shard refuse references to {@code lane} below {@code floor}; see {@link LaneFloors}.
+   */
+  record RaiseFloor(int lane, long floor) implements ShardCommand {
+    private static final int TYPE = 48;
+
+    private static RaiseFloor readFields(BinaryReader reader) {
+      return new RaiseFloor(reader.readInt(), reader.readLong());
+    }
+
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeInt(lane);
+      writer.writeLong(floor);
+    }
+
+    @Override
+    public int getEncodedBytes() {
+      return Byte.BYTES + Integer.BYTES + Long.BYTES;
     }
   }
 

@@ -13,6 +13,7 @@ import dev.headstart.core.history.LateCommit;
 import dev.headstart.core.history.LatencyPage;
 import dev.headstart.core.record.ScoredCursor;
 import dev.headstart.core.record.SegmentRecord;
+import dev.headstart.core.record.StoredRecords;
 import dev.headstart.replication.StateSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,6 +44,7 @@ public final class ShardState {
   private final ProducerActivity activity;
   private final CombinedApplier combinedApplier;
   private final ParkedList parked = new ParkedList();
+  private final LaneFloors laneFloors = new LaneFloors();
   private final CorrectionLog corrections;
   private final MessageScanner scanner;
   private final ScoreApplier scoreApplier;
@@ -128,6 +130,7 @@ public final class ShardState {
     ingress.captureState(checkpoint);
     activity.captureState(checkpoint);
     parked.captureState(checkpoint);
+    laneFloors.captureState(checkpoint);
     corrections.captureState(checkpoint);
     logs.captureState(checkpoint);
     checkpoint.addDeferredContent(CheckpointSection.MATCH_INDEX, matchIndex.captureRanges());
@@ -149,13 +152,17 @@ public final class ShardState {
     activity.restoreState(checkpoint);
     logs.restoreState(checkpoint);
     parked.restoreState(checkpoint);
+    laneFloors.restoreState(checkpoint);
     corrections.restoreState(checkpoint);
     matchIndex.restore(checkpoint.getContent(CheckpointSection.MATCH_INDEX), getScoredCount());
   }
 
   private Registration applyCommand(ShardCommand command, LogEntry entry) throws IOException {
     LogEntry.Settings settings = entry.settings();
-    if (command instanceof ShardCommand.Register register) {
+    if (command instanceof ShardCommand.ChunkCarrier carrier
+        && !laneFloors.admitChunks(carrier.chunks())) {
+      return new Registration(Registration.Outcome.BELOW_FLOOR, -1);
+    } else if (command instanceof ShardCommand.Register register) {
       return producers.registerBatch(register.attempt(), entry);
     } else if (command instanceof ShardCommand.DelayedAppend delayed) {
       long firstOffset = getAdmittedCount();
@@ -199,6 +206,9 @@ public final class ShardState {
       logs.history().append(1, getClockMs(), getTimeMs(), notes.payload(), policy);
     } else if (command instanceof ShardCommand.SetRetention change) {
       retention.updateOverride(change.retention());
+    } else if (command instanceof ShardCommand.RaiseFloor raise) {
+      laneFloors.raiseFloor(
+          raise, new OffsetRange(retention.getEarliestOffset(), getAdmittedCount()), getClockMs());
     } else if (command instanceof ShardCommand.CommitGap gap) {
       commitGap(gap.lossId());
     }
@@ -295,6 +305,10 @@ public final class ShardState {
         List.of(latencies, ingress.readPage(firstSecond, latencies.nextSecond())));
   }
 
+  public LaneFloors getLaneFloors() {
+    return laneFloors;
+  }
+
   public ParkedList getParkedList() {
     return parked;
   }
@@ -304,13 +318,16 @@ public final class ShardState {
     return corrections.getCount();
   }
 
-  /** It may block on the disk. */
+  /** It may block on the disk. The texts that are in lanes are null. */
   public CorrectionPage readCorrections(CorrectionQuery query) throws IOException {
     return corrections.readPage(
         query,
         offset -> {
-          ScoredCursor record = StoredRecordReader.findRecord(this, offset);
-          return record == null ? null : record.getMessage().getText().toString();
+          StoredRecords stored = StoredRecordReader.readRecord(this, offset);
+          ScoredCursor record = stored.openCursor();
+          return !stored.hasReference() && record.next()
+              ? record.getMessage().getText().toString()
+              : null;
         });
   }
 

@@ -5,11 +5,10 @@ import dev.headstart.broker.shard.OffsetTimeline;
 import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
-import dev.headstart.core.record.ScoredCursor;
+import dev.headstart.core.record.ChunkReference;
 import dev.headstart.core.record.SegmentRecord;
 import dev.headstart.core.record.StoredRecords;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Collects the message records and score records of a read. */
 public final class StoredRecordReader {
@@ -53,7 +52,8 @@ public final class StoredRecordReader {
         index = Math.min(request.stripe().findNextOffset(offset) - shift, limitIndex - 1);
       }
       List<SegmentRecord> messages =
-          reader.read(state.getMessageLog(), index, limitIndex, maxBytes);
+          limitResolvedBytes(
+              reader.read(state.getMessageLog(), index, limitIndex, maxBytes), maxBytes);
       long messagesEnd = Math.min(limitIndex, getEndOffset(messages, index));
       List<SegmentRecord> scores = reader.read(state.getScoreLog(), index, messagesEnd, maxBytes);
       long count = Math.min(messagesEnd, getEndOffset(scores, index)) - index;
@@ -71,11 +71,26 @@ public final class StoredRecordReader {
     return StoredRecords.createEmpty(timeline.toOffset(state.getOffsets().earliest()), firstOffset);
   }
 
-  /** Returns a cursor at {@code offset}, or null if that has expired. It may block on the disk. */
-  public static @Nullable ScoredCursor findRecord(ShardState state, long offset)
+  /** Reads the one chunk at {@code offset}, unless that has expired. It may block on the disk. */
+  public static StoredRecords readRecord(ShardState state, long offset)
       throws DamagedFileException {
-    ScoredCursor cursor = read(state, offset, 1, SegmentLog::read).openCursor(offset);
-    return cursor.next() ? cursor : null;
+    return read(state, offset, 1, SegmentLog::read);
+  }
+
+  /** Returns the prefix of {@code messages} that reaches {@code maxBytes} once it is resolved. */
+  private static List<SegmentRecord> limitResolvedBytes(
+      List<SegmentRecord> messages, int maxBytes) {
+    long resolvedBytes = 0;
+    for (int index = 0; index < messages.size(); index++) {
+      SegmentRecord record = messages.get(index);
+      resolvedBytes +=
+          record.getBytes().length
+              + ChunkReference.findReference(record).map(ChunkReference::lengthBytes).orElse(0);
+      if (resolvedBytes >= maxBytes) {
+        return messages.subList(0, index + 1);
+      }
+    }
+    return messages;
   }
 
   private static long getEndOffset(List<SegmentRecord> records, long defaultOffset) {

@@ -2,6 +2,7 @@ package dev.headstart.broker.shard.routing;
 
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.dispatch.Dispatcher;
+import dev.headstart.broker.shard.LaneDirectory;
 import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.replication.Replication;
@@ -35,6 +36,11 @@ public record DirectShardReports(Supplier<List<ShardStatistics>> statistics)
   @Override
   public Optional<String> findTimelineId() {
     return Optional.of("first");
+  }
+
+  @Override
+  public LaneDirectory getLanes() {
+    return LaneDirectory.WITHOUT_LANES;
   }
 
   @Override

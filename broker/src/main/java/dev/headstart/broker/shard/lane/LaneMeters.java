@@ -1,0 +1,24 @@
+package dev.headstart.broker.shard.lane;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** Counts the departures from the lanes' usual path. */
+record LaneMeters(
+    Counter hedgedStores, Counter inlineAppends, Counter hedgedFetches, Counter lostChunks) {
+  static LaneMeters registerMeters(MeterRegistry meters) {
+    return new LaneMeters(
+        registerCounter(
+            meters, "hedged.stores", "Blocks that went to a further lane because one was slow"),
+        registerCounter(
+            meters, "inline.appends", "Blocks that went into a shard because no lane took them"),
+        registerCounter(
+            meters, "hedged.fetches", "Reads that went to a further replica because one was slow"),
+        registerCounter(
+            meters, "lost.chunks", "Reads of a retained chunk that a recovery has lost"));
+  }
+
+  private static Counter registerCounter(MeterRegistry meters, String name, String description) {
+    return Counter.builder("headstart.lane." + name).description(description).register(meters);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.headstart.system.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.membership.ClusterLayout;
+import dev.headstart.system.TestCluster;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Checks every promise on five brokers with lanes, while their leaders are killed and frozen. */
+@Tag("long")
+class LaneFaultTest {
+  @Test
+  void keepsEveryPromiseWhileLeadersAreKilledAndFrozen() throws Exception {
+    HeadstartConfig config =
+        TestCluster.createPacedConfig().with("cluster.shards", "2").with("cluster.lanes", "5");
+    try (RecordedCluster run = new RecordedCluster("lane-faults", config, 5)) {
+      TestCluster cluster = run.getCluster();
+      run.waitForOutput();
+      for (String group : List.of("lane-0", "shard-0")) {
+        cluster.getBroker(waitForLeaderId(cluster, group)).kill();
+        run.waitForOutput();
+        cluster.startStoppedNodes();
+
+        long pid = cluster.getBroker(waitForLeaderId(cluster, group)).getProcess().pid();
+        RecordedCluster.sendSignal("STOP", pid);
+        try {
+          run.waitForOutput();
+        } finally {
+          RecordedCluster.sendSignal("CONT", pid);
+        }
+        cluster.startStoppedNodes();
+      }
+
+      assertThat(run.collectViolations()).isEmpty();
+      assertThat(cluster.sumMetric("headstart_lane_stored_bytes")).isPositive();
+    }
+  }
+
+  private static int waitForLeaderId(TestCluster cluster, String group) throws Exception {
+    return TestCluster.waitForValue(
+        group + " has a leader",
+        () -> cluster.fetchLayout().findGroup(group).map(ClusterLayout.GroupView::leaderId));
+  }
+}
