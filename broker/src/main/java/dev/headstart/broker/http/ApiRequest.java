@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** An authorized request whose body has been received and decompressed. */
 public final class ApiRequest {
   private static final Pattern ZERO_QUALITY = Pattern.compile("\\s*[qQ]=0(\\.0*)?\\s*");
-  private static final Pattern DIGITS = Pattern.compile("[0-9]{1,19}");
+  private static final int MAX_DIGITS = 19;
 
   private final Map<String, String> pathParameters;
   private final Map<String, List<String>> queryParameters;
@@ -44,12 +44,20 @@ public final class ApiRequest {
 
   /** Parses the value of the parameter {@code name} as 0 to 2^63 - 1; anything else gets 400. */
   public static long parseWholeNumber(String name, String text) {
-    if (!DIGITS.matcher(text).matches() || Long.parseUnsignedLong(text) < 0) {
+    if (!hasOnlyDigits(text) || Long.parseUnsignedLong(text) < 0) {
       throw new ApiException(
           400,
           name + " must be an integer from 0 to " + Long.MAX_VALUE + ", found \"" + text + "\"");
     }
     return Long.parseLong(text);
+  }
+
+  private static boolean hasOnlyDigits(String text) {
+    boolean isValid = !text.isEmpty() && text.length() <= MAX_DIGITS;
+    for (int index = 0; isValid && index < text.length(); index++) {
+      isValid = text.charAt(index) >= '0' && text.charAt(index) <= '9';
+    }
+    return isValid;
   }
 
   /** Returns {@code value}, the body's field {@code name}; an absent field gets 400. */
@@ -81,7 +89,7 @@ public final class ApiRequest {
     if (values.size() > 1) {
       throw new ApiException(400, "query parameter \"" + name + "\" is given more than once");
     }
-    return values.stream().findFirst();
+    return values.isEmpty() ? Optional.empty() : Optional.of(values.get(0));
   }
 
   /** Returns the query parameter as a number from 0 to 2^63 - 1; anything else gets 400. */

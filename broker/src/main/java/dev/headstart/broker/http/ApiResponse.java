@@ -8,6 +8,7 @@ import dev.headstart.core.record.MissingRange;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +77,7 @@ public final class ApiResponse {
   public ApiResponse withHeader(String name, String value) {
     Map<String, String> extended = new LinkedHashMap<>(headers);
     extended.put(name, value);
-    return new ApiResponse(status, Map.copyOf(extended), body, stream);
+    return new ApiResponse(status, Collections.unmodifiableMap(extended), body, stream);
   }
 
   public ApiResponse withMissingRanges(List<MissingRange> ranges) {

@@ -1,7 +1,6 @@
 package dev.headstart.broker.http;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.headstart.core.Failures;
 import io.netty.channel.Channel;
@@ -21,8 +20,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
@@ -69,7 +66,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Settings settings;
   private final Queue<HttpObject> pipelined = new ArrayDeque<>();
-  private @Nullable Future<?> timeout;
+  private final ConnectionTimer timer;
 
   // The request being served; null between requests.
   private @Nullable HttpRequest request;
@@ -90,6 +87,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   ConnectionHandler(Channel channel, Settings settings) {
     this.channel = channel;
     this.settings = settings;
+    timer = new ConnectionTimer(channel.eventLoop());
   }
 
   boolean isIdle() {
@@ -121,7 +119,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    cancelTimeout();
+    timer.close();
     discardExchange();
     releaseStreamPermit();
     if (holdsConnectionPermit) {
@@ -212,7 +210,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     }
     current.body().appendContent(content.content());
     if (requestReceived) {
-      cancelTimeout();
+      timer.clearTimeout();
       var unused =
           current
               .callHandler(channel.remoteAddress())
@@ -376,39 +374,21 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void scheduleTimeout(Duration delay) {
-    cancelTimeout();
-    timeout =
-        channel
-            .eventLoop()
-            .schedule(
-                () -> abortRequest(408, "the body did not arrive within limits.request_timeout"),
-                delay.toMillis(),
-                MILLISECONDS);
+    timer.setTimeout(
+        delay, () -> abortRequest(408, "the body did not arrive within limits.request_timeout"));
   }
 
   /** Checks the token of a streamed response every second, until the next timeout replaces this. */
   private void closeOnRevocation(BooleanSupplier isPermitted) {
-    cancelTimeout();
-    timeout =
-        channel
-            .eventLoop()
-            .schedule(
-                () -> {
-                  if (isPermitted.getAsBoolean()) {
-                    closeOnRevocation(isPermitted);
-                  } else {
-                    closeChannel();
-                  }
-                },
-                1,
-                TimeUnit.SECONDS);
-  }
-
-  private void cancelTimeout() {
-    if (timeout != null) {
-      timeout.cancel(false);
-      timeout = null;
-    }
+    timer.setTimeout(
+        Duration.ofSeconds(1),
+        () -> {
+          if (isPermitted.getAsBoolean()) {
+            closeOnRevocation(isPermitted);
+          } else {
+            closeChannel();
+          }
+        });
   }
 
   private void closeChannel() {

@@ -7,6 +7,7 @@ import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.security.Credentials;
 import dev.headstart.core.security.KeyPairFiles;
 import dev.headstart.core.task.PauseDetector;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
@@ -27,9 +28,12 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.internal.PlatformDependent;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
@@ -76,11 +80,11 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
             new AccessControl(config.security(), router::getTenants),
             budget,
             (int) limits.maxBodySize().bytes());
+    Map<Integer, Counter> countersByStatus = new ConcurrentHashMap<>();
+    Function<Integer, Counter> counterFactory =
+        status -> meters.counter("headstart.http.responses", "status", status.toString());
     IntConsumer statusCounter =
-        status ->
-            meters
-                .counter("headstart.http.responses", "status", Integer.toString(status))
-                .increment();
+        status -> countersByStatus.computeIfAbsent(status, counterFactory).increment();
     maxConnections = limits.maxConnections();
     tls =
         config

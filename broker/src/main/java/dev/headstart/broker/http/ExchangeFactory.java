@@ -33,8 +33,8 @@ record ExchangeFactory(
   Exchange createExchange(HttpRequest request, Runnable evictionListener) {
     // Netty maps each byte of the request target to one char; clients send unescaped UTF-8.
     String target = new String(request.uri().getBytes(ISO_8859_1), UTF_8);
-    Matcher absoluteForm = ABSOLUTE_FORM.matcher(target);
-    if (absoluteForm.lookingAt()) {
+    Matcher absoluteForm = target.startsWith("/") ? null : ABSOLUTE_FORM.matcher(target);
+    if (absoluteForm != null && absoluteForm.lookingAt()) {
       // RFC 9112 lets the authority of such a target replace the header.
       request.headers().set(HttpHeaderNames.HOST, absoluteForm.group(1));
       target = "/" + target.substring(absoluteForm.end());

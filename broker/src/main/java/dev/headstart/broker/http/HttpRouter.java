@@ -129,7 +129,8 @@ public final class HttpRouter {
       String segment = segments.get(index);
       if (expected.startsWith("{") && !segment.isEmpty()) {
         parameters.put(
-            expected.substring(1, expected.length() - 1), new QueryStringDecoder(segment).path());
+            expected.substring(1, expected.length() - 1),
+            segment.indexOf('%') < 0 ? segment : new QueryStringDecoder(segment).path());
       } else if (!expected.equals(segment)) {
         return null;
       }

@@ -36,6 +36,9 @@ public final class InFlightBudget {
     private long heldBytes;
     private boolean isEvicted;
 
+    /** Most requests reserve nothing, and so need not take the lock that all threads share. */
+    private volatile boolean hasReserved;
+
     private Lease(@Nullable String tenant, Runnable evictionListener) {
       this.tenant = tenant;
       this.evictionListener = evictionListener;
@@ -43,6 +46,7 @@ public final class InFlightBudget {
 
     /** Fails after an eviction, or unless {@code headroomBytes} of the limit remain free. */
     public boolean tryReserveBytes(long byteCount, long headroomBytes) {
+      hasReserved = true;
       List<Lease> evicted;
       synchronized (InFlightBudget.this) {
         if (byteCount > 0 && exceedsShare(limitBytes - headroomBytes)) {
@@ -67,6 +71,9 @@ public final class InFlightBudget {
 
     /** Releases at most what this lease holds. A lease that then holds nothing stops waiting. */
     public void releaseBytes(long byteCount) {
+      if (!hasReserved) {
+        return;
+      }
       synchronized (InFlightBudget.this) {
         addHeldBytes(-Math.min(byteCount, heldBytes));
         if (heldBytes == 0) {
@@ -98,6 +105,9 @@ public final class InFlightBudget {
 
     /** Marks the held bytes as waiting for the client. It does not restart a current wait. */
     public void startWaiting() {
+      if (!hasReserved) {
+        return;
+      }
       synchronized (InFlightBudget.this) {
         if (heldBytes > 0) {
           waitStartNsByLease.putIfAbsent(this, clockNs.getAsLong());
@@ -114,6 +124,9 @@ public final class InFlightBudget {
     }
 
     public void stopWaiting() {
+      if (!hasReserved) {
+        return;
+      }
       synchronized (InFlightBudget.this) {
         waitStartNsByLease.remove(this);
       }

@@ -23,8 +23,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** {@code PUT /v1/producers/{producer}/batches/{sequence}}. */
 public final class IngressRoutes implements RouteHandler {
-  private record Acknowledgement(int accepted) {}
-
   private record ShadowAnswer(boolean saved, int observed, String detail) {}
 
   private final LimitsConfig limits;
@@ -83,7 +81,10 @@ public final class IngressRoutes implements RouteHandler {
       return completedFuture(createShadowResponse(batch.getMessageCount()));
     }
     ApiResponse acknowledgement =
-        ApiResponse.ofJson(new Acknowledgement(batch.getMessageCount()))
+        ApiResponse.ofBytes(
+                200,
+                "application/json",
+                ("{\"accepted\":" + batch.getMessageCount() + "}\n").getBytes(UTF_8))
             .withHeader(ChunkBodies.OFFER_HEADER, chunksOffer);
     return writer
         .saveBatch(

@@ -5,7 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Searches byte arrays eight bytes at a time. Each method returns the index of the first match from
+ * Searches byte arrays eight bytes at a time. Each search returns the index of the first match from
  * {@code start}, or {@code end} if there is none.
  */
 public final class ByteSearch {
@@ -15,6 +15,18 @@ public final class ByteSearch {
   private static final long HIGH_BITS = 0x8080808080808080L;
 
   private ByteSearch() {}
+
+  /** Returns the 8 bytes from {@code start} in little-endian order, with 0 from {@code end} on. */
+  public static long readWord(byte[] bytes, int start, int end) {
+    if (start <= end - Long.BYTES) {
+      return (long) WORDS.get(bytes, start);
+    }
+    long word = 0;
+    for (int index = end - 1; index >= start; index--) {
+      word = (word << Byte.SIZE) | (bytes[index] & 0xFF);
+    }
+    return word;
+  }
 
   public static int findNewline(byte[] bytes, int start, int end) {
     int index = start;

@@ -24,10 +24,14 @@ public final class JsonLineScanner {
   }
 
   private static final String[] FIELD_NAMES = {"match", "player", "text", "id", "time_ms", "lang"};
-  private static final byte[][] QUOTED_NAMES =
+
+  /** Each name and its closing quote, as the low bytes of a word. */
+  private static final long[] NAME_WORDS =
       Arrays.stream(FIELD_NAMES)
-          .map(name -> (name + '"').getBytes(US_ASCII))
-          .toArray(byte[][]::new);
+          .map(name -> Arrays.copyOf((name + '"').getBytes(US_ASCII), Long.BYTES))
+          .mapToLong(bytes -> ByteSearch.readWord(bytes, 0, Long.BYTES))
+          .toArray();
+
   private static final int MATCH = 0;
   private static final int PLAYER = 1;
   private static final int TEXT = 2;
@@ -127,8 +131,11 @@ public final class JsonLineScanner {
 
   private int scanName() {
     position++;
+    long word = ByteSearch.readWord(body, position, end);
     for (int field = 0; field < UNKNOWN_FIELD; field++) {
-      if (skipBytes(QUOTED_NAMES[field])) {
+      int unusedBytes = Long.numberOfLeadingZeros(NAME_WORDS[field]) / Byte.SIZE;
+      if (((word ^ NAME_WORDS[field]) << (unusedBytes * Byte.SIZE)) == 0) {
+        position += Long.BYTES - unusedBytes;
         return field;
       }
     }

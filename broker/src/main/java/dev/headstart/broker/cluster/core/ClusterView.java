@@ -41,6 +41,9 @@ public final class ClusterView {
   private final Map<GroupId, ReplicaRun> runs;
   private final ShardTable shards;
 
+  /** Every batch asks for it, so it is computed once. */
+  private volatile @Nullable Boolean isDiskFull;
+
   ClusterView(
       Incarnation incarnation,
       @Nullable Topology topology,
@@ -220,6 +223,15 @@ public final class ClusterView {
 
   /** True if a group that takes data has no majority without a nearly full disk. */
   public boolean isDiskFull() {
+    Boolean known = isDiskFull;
+    if (known == null) {
+      known = computeIsDiskFull();
+      isDiskFull = known;
+    }
+    return known;
+  }
+
+  private boolean computeIsDiskFull() {
     for (Topology.Placement placement :
         topology == null ? List.<Topology.Placement>of() : topology.placements()) {
       List<Integer> replicaIds = placement.replicaIds();
