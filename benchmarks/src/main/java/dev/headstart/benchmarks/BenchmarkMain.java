@@ -3,6 +3,7 @@ package dev.headstart.benchmarks;
 import dev.headstart.benchmarks.cluster.BurstCommand;
 import dev.headstart.benchmarks.cluster.ClientCommand;
 import dev.headstart.benchmarks.cluster.FollowersCommand;
+import dev.headstart.benchmarks.cluster.IngestCommand;
 import dev.headstart.benchmarks.cluster.LimitCommand;
 import dev.headstart.benchmarks.cluster.ReadersCommand;
 import dev.headstart.benchmarks.cluster.RetentionCommand;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       BurstCommand.class,
       LimitCommand.class,
       ClientCommand.class,
+      IngestCommand.class,
       ReadersCommand.class,
       FollowersCommand.class,
       KafkaCommand.class,

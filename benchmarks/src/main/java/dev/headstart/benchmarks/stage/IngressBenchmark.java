@@ -14,6 +14,12 @@ public class IngressBenchmark {
     return SampleBatches.parseBody(batches.getNextBatch().body());
   }
 
+  /** Replaces both {@link #parseBatch} and {@link #compressBatch}. */
+  @Benchmark
+  public Object ingestBinaryBatch(SampleBatches batches) {
+    return SampleBatches.parseChunks(batches.getNextBatch().binaryBody()).compressBlocks();
+  }
+
   /** The least that Jackson can do: find the tokens, and neither validate nor copy a value. */
   @Benchmark
   public int skipTokens(SampleBatches batches) throws IOException {

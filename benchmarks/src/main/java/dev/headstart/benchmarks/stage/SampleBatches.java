@@ -5,6 +5,8 @@ import dev.headstart.broker.ingress.ParsedBatch;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.LimitsConfig;
+import dev.headstart.core.message.ChunkBodies;
+import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.ZstdBlocks;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -25,7 +27,11 @@ public class SampleBatches {
   /** One batch in each form that it takes in a broker. */
   @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
   record Batch(
-      byte[] body, ParsedBatch parsed, List<byte[]> blocks, List<byte[]> compressedBlocks) {}
+      byte[] body,
+      byte[] binaryBody,
+      ParsedBatch parsed,
+      List<byte[]> blocks,
+      List<byte[]> compressedBlocks) {}
 
   private record Message(String match, String player, String id, String text) {}
 
@@ -55,8 +61,24 @@ public class SampleBatches {
       ParsedBatch parsed = parseBody(body);
       List<byte[]> blocks = parsed.getMessageBlocks();
       batches.add(
-          new Batch(body, parsed, blocks, blocks.stream().map(ZstdBlocks::compress).toList()));
+          new Batch(
+              body,
+              encodeChunks(blocks),
+              parsed,
+              blocks,
+              blocks.stream().map(ZstdBlocks::compress).toList()));
     }
+  }
+
+  private static byte[] encodeChunks(List<byte[]> blocks) {
+    MessageBlockWriter messages = new MessageBlockWriter();
+    blocks.forEach(block -> messages.appendEncoded(block, 0, block.length, 0));
+    return ChunkBodies.encodeBody(messages, ClusterConfig.DEFAULTS.shards(), new byte[0]);
+  }
+
+  static ParsedBatch parseChunks(byte[] body) {
+    return ParsedBatch.parseChunks(
+        body, LimitsConfig.DEFAULTS, ClusterConfig.DEFAULTS.shards(), byteCount -> {});
   }
 
   Batch getNextBatch() {
