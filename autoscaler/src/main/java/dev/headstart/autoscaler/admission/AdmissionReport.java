@@ -6,23 +6,31 @@ import java.util.Map;
 /**
  * What one broker's gate tells every other gate, and the controller, about one interval.
  *
- * @param offeredCounts messages per match that requested admission
- * @param largeBatchCount the part of {@code admittedCount} that belongs to large batches
- * @param unannouncedCount the part of {@code admittedCount} that no {@link AdmissionNotice} covered
+ * @param totals the cumulative counts at the interval's end
+ * @param offeredCount messages of ordinary batches that were within their tenants' ceilings
+ * @param shortResource the resource that this gate's refusals for capacity name
  * @param maxWaitMs the longest predicted wait for a worker at which this gate admits a burst
  * @param connectedWorkerCount healthy workers that accept tasks from this broker
  */
 public record AdmissionReport(
-    String brokerId,
+    AdmissionNotice totals,
     long durationMs,
-    Map<String, Double> offeredCounts,
+    FlowCounts tenants,
+    FlowCounts matches,
+    double offeredCount,
     double admittedCount,
-    double largeBatchCount,
-    double unannouncedCount,
     Map<Refusal.Reason, Double> refusedCounts,
+    Refusal.Resource shortResource,
     PipelineReading pipeline,
     long maxWaitMs,
     int connectedWorkerCount) {
+  /** Messages by tenant or by match. Zero counts are omitted. */
+  public record FlowCounts(Map<String, Long> offered, Map<String, Long> refused) {}
+
+  public String getBrokerId() {
+    return totals.brokerId();
+  }
+
   public double getRefusedCount(Refusal.Reason reason) {
     return refusedCounts.getOrDefault(reason, 0.0);
   }

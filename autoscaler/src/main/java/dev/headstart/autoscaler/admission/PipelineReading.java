@@ -11,6 +11,7 @@ import java.util.Map;
  *     unfinished saves
  * @param scoringP99Ms the highest recent 99th percentile of those shards, from a message's commit
  *     to its score's; 0 without traffic
+ * @param workerBusyMs the time that all workers have spent on this broker's tasks in the interval
  * @param outputBlocked whether a shard waits for a failing text, so that new messages would be late
  *     however short the backlog is
  */
@@ -19,20 +20,5 @@ public record PipelineReading(
     long backlogAgeMs,
     long longestSaveMs,
     long scoringP99Ms,
-    boolean outputBlocked) {
-  /** Creates a reading of a broker whose output no text blocks. */
-  public PipelineReading(
-      Map<Integer, Double> backlogByShard,
-      long backlogAgeMs,
-      long longestSaveMs,
-      long scoringP99Ms) {
-    this(backlogByShard, backlogAgeMs, longestSaveMs, scoringP99Ms, /* outputBlocked= */ false);
-  }
-
-  /**
-   * Describes the leader of shard 0, or a broker that leads nothing if {@code backlogCount} is 0.
-   */
-  public static PipelineReading ofBacklog(double backlogCount) {
-    return new PipelineReading(backlogCount == 0 ? Map.of() : Map.of(0, backlogCount), 0, 0, 0);
-  }
-}
+    double workerBusyMs,
+    boolean outputBlocked) {}

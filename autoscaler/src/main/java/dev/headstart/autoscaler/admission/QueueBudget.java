@@ -68,11 +68,16 @@ final class QueueBudget {
     }
   }
 
+  /** Returns the time from admission to a committed score that the deadline allows. */
+  long getMaxLatencyMs() {
+    return Math.round((1 - CLIENT_SHARE_OF_DEADLINE) * deadlineMs);
+  }
+
   /** Returns the limit on the whole backlog, as time at the fleet's capacity. */
   long getMaxBacklogMs() {
     // Once the fleet is saturated, a task also waits on its worker for one of each other broker.
     long reorderingMs = (long) peerCount * TaskProtocol.TASK_DURATION_MS;
-    double budgetMs = (1 - CLIENT_SHARE_OF_DEADLINE) * deadlineMs - overheadMs - reorderingMs;
+    double budgetMs = getMaxLatencyMs() - overheadMs - reorderingMs;
     return Math.round(Math.max(budgetMs, MIN_BUDGET_OF_DEADLINE * deadlineMs));
   }
 

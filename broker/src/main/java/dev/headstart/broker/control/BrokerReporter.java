@@ -9,6 +9,7 @@ import dev.headstart.broker.control.controller.LoadReport;
 import dev.headstart.broker.dispatch.DispatchStatistics;
 import dev.headstart.broker.dispatch.WorkerStatistics;
 import dev.headstart.broker.shard.ShardStatistics;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -23,6 +24,7 @@ public final class BrokerReporter {
   private final AdmissionGate admission;
   private Map<String, WorkerStatistics> previousWorkers = Map.of();
   private long lastDispatchMs;
+  private Map<String, Long> previousBusyMicros = Map.of();
   private int simulatedWorkerCount;
 
   public BrokerReporter(int brokerId, TrafficSampler sampler, AdmissionGate admission, long nowMs) {
@@ -53,6 +55,7 @@ public final class BrokerReporter {
             ledShards.stream().mapToLong(ShardStatistics::ageMs).min().orElse(0),
             longestSaveMs,
             ledShards.stream().mapToLong(ShardStatistics::latencyP99Ms).max().orElse(0),
+            measureBusyMs(dispatcher.workers()),
             dispatcher.outputBlocked());
     List<WorkerStatistics> workers = dispatcher.workers();
     List<String> failingIds =
@@ -90,6 +93,19 @@ public final class BrokerReporter {
         producersDelayed,
         sampler.drain(admissionReport.durationMs()),
         dispatch);
+  }
+
+  /** Returns the workers' time on this broker's tasks since the previous call. */
+  private double measureBusyMs(List<WorkerStatistics> workers) {
+    Map<String, Long> busyMicros = new HashMap<>();
+    long totalMicros = 0;
+    for (WorkerStatistics worker : workers) {
+      long previousMicros = previousBusyMicros.getOrDefault(worker.workerId(), 0L);
+      totalMicros += Math.max(0, worker.busyMicros() - previousMicros);
+      busyMicros.put(worker.workerId(), worker.busyMicros());
+    }
+    previousBusyMicros = busyMicros;
+    return totalMicros / 1000.0;
   }
 
   /** The dispatcher's counters restart at 0 when a worker reconnects. */

@@ -67,6 +67,7 @@ public final class ControlService implements AutoCloseable {
   private final CeilingOverride ceilingOverride;
   private final TenantTracker tenants;
   private final AdmissionGate admission;
+  private final AdmissionDriver admissionDriver;
   private final ReportRelay relay = new ReportRelay();
   private final SamplingGate gate;
   private final BrokerReporter reporter;
@@ -102,12 +103,7 @@ public final class ControlService implements AutoCloseable {
             config.node().dataDirectory().resolve("controller-epoch"), diskTimer::executeTask);
     TrafficSampler sampler = new TrafficSampler(Integer.toString(brokerId));
     long nowMs = IntervalTimer.getNowMs();
-    admission =
-        new AdmissionGate(
-            Integer.toString(brokerId),
-            config.admission(),
-            config.autoscaler().workerRate().perSecond(),
-            nowMs);
+    admission = new AdmissionGate(Integer.toString(brokerId), config, nowMs);
     ceilingOverride =
         new CeilingOverride(
             config.node().dataDirectory().resolve("ceiling-override"),
@@ -117,6 +113,8 @@ public final class ControlService implements AutoCloseable {
         new TenantTracker(config, client, shards.getHistory()::getTimeMs, diskTimer::executeTask);
     double initialCeiling = ceilingOverride.getCeiling();
     admission.setCeiling(initialCeiling);
+    admission.setTenants(getTenants().current());
+    admissionDriver = new AdmissionDriver(context, admission, shards);
     history = new HistoryRecorder(brokerId, shards.getHistory());
 
     shadowQueue =
@@ -126,9 +124,7 @@ public final class ControlService implements AutoCloseable {
             sampler,
             admission,
             history,
-            notice -> context.rpc().broadcast(ControlMethods.ANNOUNCE_ADMISSION, notice),
-            () -> replication.getBrokers().stream().anyMatch(broker -> broker.id() == brokerId),
-            shards.getHistory()::getTimeMs);
+            () -> replication.getBrokers().stream().anyMatch(broker -> broker.id() == brokerId));
     reporter = new BrokerReporter(brokerId, sampler, admission, nowMs);
 
     status = new StatusSource(config, initialCeiling, replication, shards, layout, agents);
@@ -156,6 +152,7 @@ public final class ControlService implements AutoCloseable {
     replication.register(
         GroupId.Kind.CONTROL, (group, directory, snapshot) -> service.openReplica(group, snapshot));
     service.reportTimer.scheduleRepeating(0, service::finishInterval);
+    service.admissionDriver.start();
     return service;
   }
 
@@ -218,6 +215,7 @@ public final class ControlService implements AutoCloseable {
   @Override
   public void close() {
     reportTimer.close();
+    admissionDriver.close();
     diskTimer.close();
     getRunner().ifPresent(ControllerRunner::close);
     client.close();
@@ -316,7 +314,9 @@ public final class ControlService implements AutoCloseable {
       long nowMs = IntervalTimer.getNowMs();
       admission.setCeiling(update.ceiling());
       ceilingOverride.recordCeiling(update.ceiling());
-      tenants.acceptUpdate(update.tenants());
+      if (tenants.acceptUpdate(update.tenants())) {
+        admission.setTenants(getTenants().current());
+      }
       admission.acceptOutlook(update.outlook(), nowMs);
       status.acceptUpdate(update, nowMs);
       FunctionCalls calls = functionCalls;

@@ -3,6 +3,7 @@ package dev.headstart.broker.control;
 import static dev.headstart.core.task.LoopGuard.runGuarded;
 
 import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.core.task.LoopGuard;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +46,11 @@ final class IntervalTimer implements AutoCloseable {
         },
         delayMs,
         TimeUnit.MILLISECONDS);
+  }
+
+  /** Runs {@code task} repeatedly, {@code delayMs} after each run, whatever the interval. */
+  void repeatTask(long delayMs, Runnable task) {
+    LoopGuard.scheduleRepeating(executor, delayMs, task);
   }
 
   void executeTask(Runnable task) {

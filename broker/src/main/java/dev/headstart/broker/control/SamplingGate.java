@@ -1,7 +1,6 @@
 package dev.headstart.broker.control;
 
 import dev.headstart.autoscaler.admission.AdmissionGate;
-import dev.headstart.autoscaler.admission.AdmissionNotice;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.history.HistoryRecorder;
 import dev.headstart.broker.http.ApiException;
@@ -20,10 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** Connects ingress to the detectors' sampler and to the admission gate. Thread-safe. */
 final class SamplingGate implements IngressGate {
@@ -68,24 +64,21 @@ final class SamplingGate implements IngressGate {
   private final TrafficSampler sampler;
   private final AdmissionGate admission;
   private final HistoryRecorder history;
-  private final Consumer<AdmissionNotice> noticeSender;
   private final BooleanSupplier isMember;
-  private final LongSupplier clusterTimeMs;
   private final AcknowledgementMonitor acknowledgements = new AcknowledgementMonitor();
+
+  /** A wait for admission delays a producer too, but is no part of the time to save a batch. */
+  private final AcknowledgementMonitor waits = new AcknowledgementMonitor();
 
   SamplingGate(
       TrafficSampler sampler,
       AdmissionGate admission,
       HistoryRecorder history,
-      Consumer<AdmissionNotice> noticeSender,
-      BooleanSupplier isMember,
-      LongSupplier clusterTimeMs) {
-    this.clusterTimeMs = clusterTimeMs;
+      BooleanSupplier isMember) {
     this.isMember = isMember;
     this.sampler = sampler;
     this.admission = admission;
     this.history = history;
-    this.noticeSender = noticeSender;
   }
 
   @Override
@@ -117,25 +110,21 @@ final class SamplingGate implements IngressGate {
   @Override
   public CompletableFuture<Optional<Refusal>> admitBatch(OfferedBatch batch) {
     requireMembership();
-    long delayMs =
-        admission.getAdmissionDelayMs(
-            batch.getMessageCount(), clusterTimeMs.getAsLong(), IntervalTimer.getNowMs());
-    return delayMs == 0
-        ? CompletableFuture.completedFuture(decideBatch(batch))
-        : CompletableFuture.supplyAsync(
-            () -> decideBatch(batch),
-            CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS));
-  }
-
-  private Optional<Refusal> decideBatch(OfferedBatch batch) {
-    Optional<Refusal> refusal =
-        admission.admit(batch.getMessageCountsByMatch(), IntervalTimer.getNowMs());
-    admission.pollNotice().ifPresent(noticeSender);
-    return refusal;
+    CompletableFuture<Optional<Refusal>> decision =
+        admission.admitBatch(batch.getMessageCountsByMatch(), IntervalTimer.getNowMs());
+    if (decision.isDone()) {
+      return decision;
+    }
+    long waitId = waits.beginSave(IntervalTimer.getNowMs());
+    // The thread that decides must not go on to compress the batch.
+    return decision.whenCompleteAsync(
+        (refusal, failure) -> waits.endSave(waitId, false, IntervalTimer.getNowMs()));
   }
 
   @Override
-  public void finishBatch(int messageCount, boolean isSaved) {}
+  public void finishBatch(int messageCount) {
+    admission.finishBatch(messageCount);
+  }
 
   @Override
   public boolean isLargeBatch(OfferedBatch batch) {
@@ -145,19 +134,17 @@ final class SamplingGate implements IngressGate {
   @Override
   public Optional<Refusal> admitLargeBatch(OfferedBatch batch) {
     requireMembership();
-    return admission.admitLargeBatch(batch.getMessageCount(), IntervalTimer.getNowMs());
+    return admission.admitLargeBatch(batch.getMessageCountsByMatch(), IntervalTimer.getNowMs());
   }
 
   @Override
   public int admitPart(int remainingCount) {
-    int count = admission.admitPart(remainingCount, IntervalTimer.getNowMs());
-    admission.pollNotice().ifPresent(noticeSender);
-    return count;
+    return admission.admitPart(remainingCount, IntervalTimer.getNowMs());
   }
 
   @Override
   public void refundPart(int messageCount) {
-    admission.refundPart(messageCount);
+    admission.refundPart(messageCount, IntervalTimer.getNowMs());
   }
 
   @Override
@@ -200,7 +187,10 @@ final class SamplingGate implements IngressGate {
 
   /** Returns how this broker has delayed its producers since the previous call. */
   AcknowledgementMonitor.Delays pollDelays(long nowMs) {
-    return acknowledgements.pollDelays(nowMs);
+    AcknowledgementMonitor.Delays saves = acknowledgements.pollDelays(nowMs);
+    return new AcknowledgementMonitor.Delays(
+        waits.pollDelays(nowMs).producersDelayed() || saves.producersDelayed(),
+        saves.longestSaveMs());
   }
 
   /** Only members hear of the workers, the load and the ceiling. A 503 moves the client on. */

@@ -107,8 +107,7 @@ final class BatchWriter {
                     ? refuseBatch(attempt, batch, false, refusal.get())
                     : CompletableFuture.completedFuture(batch)
                         .thenCompose(admitted -> saveAdmittedBatch(attempt, admitted, false))
-                        .whenComplete(
-                            (receipt, failure) -> gate.finishBatch(messageCount, failure == null)));
+                        .whenComplete((receipt, failure) -> gate.finishBatch(messageCount)));
   }
 
   /** The gate is asked last, because it charges the tenant for a batch that it admits. */

@@ -24,7 +24,7 @@ public interface IngressGate {
   CompletableFuture<Optional<Refusal>> admitBatch(OfferedBatch batch);
 
   /** Must be called once for each batch that {@link #admitBatch} admits, when its save ends. */
-  void finishBatch(int messageCount, boolean isSaved);
+  void finishBatch(int messageCount);
 
   /** Returns whether {@code batch}, if saved at once, would get others refused or late. */
   boolean isLargeBatch(OfferedBatch batch);

@@ -48,7 +48,7 @@ final class ShadowObserver {
     if (refusal.isPresent()) {
       countRefusal(refusal.get().reason(), batch.getMessageCountsByMatch());
     } else {
-      gate.finishBatch(batch.getMessageCount(), /* isSaved= */ true);
+      gate.finishBatch(batch.getMessageCount());
     }
   }
 

@@ -7,7 +7,7 @@ import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.signal.MatchDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.ingress.OfferedBatch;
-import dev.headstart.core.config.AdmissionConfig;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.message.MessageBlockWriter;
 import java.util.HashMap;
 import java.util.List;
@@ -45,11 +45,9 @@ class SamplingGateTest {
 
     new SamplingGate(
             sampler,
-            new AdmissionGate("0", AdmissionConfig.DEFAULTS, 1000, 0),
+            new AdmissionGate("0", HeadstartConfig.DEFAULTS, 0),
             /* history= */ null,
-            notice -> {},
-            () -> true,
-            () -> 0)
+            () -> true)
         .sampleBatch(
             new Batch(
                 totalCount,

@@ -4,7 +4,7 @@ import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.admission.AdmissionReport;
 import dev.headstart.autoscaler.admission.PipelineReading;
 import dev.headstart.autoscaler.signal.TrafficDigest;
-import dev.headstart.core.config.AdmissionConfig;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.Refusal;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,9 +34,13 @@ final class AdmittedLoad {
     this.fleet = fleet;
     this.workerCount = workerCount;
     this.random = random;
+    HeadstartConfig config =
+        HeadstartConfig.DEFAULTS.with("autoscaler.worker_rate", (long) assumedWorkerRate + "/s");
     boolean clocksSynchronized = random.nextBoolean();
     for (int index = 0; index < brokerCount; index++) {
-      gates.add(new AdmissionGate("b" + index, AdmissionConfig.DEFAULTS, assumedWorkerRate, 0));
+      gates.add(new AdmissionGate("b" + index, config, 0));
+      scheduleTick(gates.get(index), random.nextInt((int) AdmissionGate.TICK_MS));
+      scheduleProgress(gates.get(index));
       scheduleReport(
           index, clocksSynchronized ? 0 : random.nextInt((int) TrafficDigest.INTERVAL_MS));
     }
@@ -55,17 +59,47 @@ final class AdmittedLoad {
 
   private void offerBatch(int count) {
     AdmissionGate gate = gates.get(random.nextInt(gates.size()));
-    Optional<Refusal> refusal = gate.admit(Map.of("m1", count), fleet.getNowMs());
+    long offeredMs = fleet.getNowMs();
+    var unused =
+        gate.admitBatch(Map.of("m1", count), fleet.getNowMs())
+            .thenAccept(refusal -> applyDecision(gate, count, offeredMs, refusal));
+  }
+
+  private void applyDecision(
+      AdmissionGate gate, int count, long offeredMs, Optional<Refusal> refusal) {
+    long waitMs = fleet.getNowMs() - offeredMs;
     if (refusal.isPresent()) {
       gate.recordRefusal(refusal.get().reason(), count);
       refusedCount += count;
     } else {
       admittedCount += count;
-      fleet.scheduleAction(SAVE_MS, () -> fleet.offerBatch(count));
-      gate.pollNotice()
-          .ifPresent(
-              notice -> sendToGates(peer -> peer.acceptPeerNotice(notice, fleet.getNowMs())));
+      fleet.scheduleAction(
+          SAVE_MS,
+          () -> {
+            fleet.offerBatch(count, waitMs);
+            gate.finishBatch(count);
+          });
     }
+  }
+
+  private void scheduleTick(AdmissionGate gate, long delayMs) {
+    fleet.scheduleAction(
+        (double) delayMs,
+        () -> {
+          gate.advanceTime(fleet.getNowMs(), fleet.getNowMs())
+              .ifPresent(
+                  notice -> sendToGates(peer -> peer.acceptPeerNotice(notice, fleet.getNowMs())));
+          scheduleTick(gate, AdmissionGate.TICK_MS);
+        });
+  }
+
+  private void scheduleProgress(AdmissionGate gate) {
+    fleet.scheduleAction(
+        MAX_READING_AGE_MS,
+        () -> {
+          gate.recordProgress(fleet.readProgress(), fleet.getNowMs());
+          scheduleProgress(gate);
+        });
   }
 
   private void scheduleReport(int index, long extraDelayMs) {

@@ -1,6 +1,7 @@
 package dev.headstart.broker.dispatch;
 
 import dev.headstart.autoscaler.admission.PipelineReading;
+import dev.headstart.autoscaler.admission.ShardProgress;
 import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
@@ -13,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /** Several schedulers that share workers across a network, in virtual time. */
@@ -26,6 +28,7 @@ final class SharedFleet {
         new TaskScheduler(AdmissionConfig.DEFAULTS.deadline(), text -> {});
     final FeedQueue feed = new FeedQueue(0, this::recordScores);
     final NavigableMap<Long, Long> offeredMsByOffset = new TreeMap<>();
+    final NavigableMap<Long, Long> waitMsByOffset = new TreeMap<>(Map.of(0L, 0L));
     final double trafficShare;
     long endOffset;
     long scoredCount;
@@ -52,7 +55,8 @@ final class SharedFleet {
       scoredCount += scores.length;
       long latencyMs = getNowMs() - offeredMsByOffset.floorEntry(firstOffset).getValue();
       recentMaxLatencyMs = Math.max(recentMaxLatencyMs, latencyMs);
-      latenciesMs.recordValueWithCount(latencyMs, scores.length);
+      latenciesMs.recordValueWithCount(
+          latencyMs + waitMsByOffset.floorEntry(firstOffset).getValue(), scores.length);
     }
   }
 
@@ -106,13 +110,17 @@ final class SharedFleet {
     }
   }
 
-  /** Spreads {@code count} messages over the brokers by their shares of the traffic. */
-  void offerBatch(int count) {
+  /**
+   * Spreads {@code count} messages over the brokers by their shares of the traffic. Their latency
+   * includes {@code waitMs}.
+   */
+  void offerBatch(int count, long waitMs) {
     double cumulativeShare = 0;
     int offeredCount = 0;
     for (Broker broker : brokers) {
       cumulativeShare += broker.trafficShare;
       int brokerCount = (int) Math.round(cumulativeShare * count) - offeredCount;
+      broker.waitMsByOffset.put(broker.endOffset, waitMs);
       broker.offerMessages(brokerCount);
       offeredCount += brokerCount;
     }
@@ -126,7 +134,18 @@ final class SharedFleet {
         Map.of(brokerIndex, (double) (broker.endOffset - broker.scoredCount)),
         ageMs,
         saveMs,
-        latencyMs);
+        latencyMs,
+        /* workerBusyMs= */ 250.0 * workerCount / brokers.size(),
+        /* outputBlocked= */ false);
+  }
+
+  List<ShardProgress> readProgress() {
+    return IntStream.range(0, brokers.size())
+        .mapToObj(
+            index ->
+                new ShardProgress(
+                    index, brokers.get(index).endOffset, brokers.get(index).scoredCount, 0))
+        .toList();
   }
 
   long countReissuedTasks() {

@@ -86,7 +86,7 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Override
-  public void finishBatch(int messageCount, boolean isSaved) {
+  public void finishBatch(int messageCount) {
     finishedCount.addAndGet(messageCount);
   }
 

@@ -1,18 +1,13 @@
 package dev.headstart.simulator.cluster;
 
-import dev.headstart.autoscaler.admission.AdmissionGate;
-import dev.headstart.autoscaler.admission.AdmissionReport;
 import dev.headstart.autoscaler.admission.CapacityOutlook;
-import dev.headstart.autoscaler.admission.PipelineReading;
 import dev.headstart.autoscaler.feedback.BacklogReading;
 import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.function.FunctionDirective;
 import dev.headstart.autoscaler.function.FunctionSizing;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
-import dev.headstart.core.config.AdmissionConfig;
 import dev.headstart.core.config.HeadstartConfig;
-import dev.headstart.core.control.Refusal;
 import dev.headstart.simulator.traffic.Interval;
 import dev.headstart.simulator.traffic.Workload;
 import dev.headstart.workload.Names;
@@ -20,7 +15,6 @@ import dev.headstart.workload.report.Report;
 import dev.headstart.workload.report.ReportBuilder;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * One run in virtual time: the production admission gate in front of a fluid queue and a fleet that
@@ -32,9 +26,6 @@ public final class SimulatedCluster {
    */
   private static final long DRAIN_TIMEOUT_MS = 600_000;
 
-  /** After this long below the ceiling, the gate's token bucket is full again. */
-  private static final long GATE_RECOVERY_MS = 60_000;
-
   private final Workload workload;
   private final ScalingPolicy policy;
   private final ReportBuilder report;
@@ -44,16 +35,13 @@ public final class SimulatedCluster {
   private final long overflowWaitMs;
   private final ScoringQueue queue;
   private final FailoverSchedule failovers;
-  private final AdmissionGate gate;
-  private final AdmissionConfig admission;
-  private long gatedUntilMs;
+  private final SimulatedIngress ingress;
 
   public SimulatedCluster(
       Workload workload, HeadstartConfig config, ScalingPolicy policy, ReportBuilder report) {
     this.workload = workload;
     this.policy = policy;
     this.report = report;
-    admission = config.admission();
     fleet = new SimulatedFleet(config, policy.getOpeningFleet());
     provider = new SimulatedProvider(config, policy.getOpeningFleet().instanceCount());
     overflowWaitMs = FunctionDirective.getOverflowWaitMs(config.functions());
@@ -62,10 +50,9 @@ public final class SimulatedCluster {
     queue = new ScoringQueue(report, machines);
     long stallMs = config.simulation().failoverStall().toMillis();
     failovers = new FailoverSchedule(stallMs > 0 ? workload.listBursts() : List.of(), stallMs);
-    gate =
-        new AdmissionGate("1", config.admission(), config.autoscaler().workerRate().perSecond(), 0);
+    ingress = new SimulatedIngress(config, machines, queue, report);
     if (policy.getOpeningFleet().instanceCount() > 0) {
-      gate.acceptOutlook(
+      ingress.acceptOutlook(
           new CapacityOutlook(
               config.autoscaler().workerRate().perSecond(),
               policy.getOpeningFleet().hotCount(),
@@ -81,18 +68,16 @@ public final class SimulatedCluster {
     double maxWork = 0;
     long overflowCount = 0;
     double offeredRate = 1000.0 * interval.countMessages() / Interval.DURATION_MS;
-    // The gate takes a third of a baseline's run time, so it is bypassed while it cannot refuse.
-    if (admission.refuseOverCapacity() || offeredRate > admission.ceiling().perSecond()) {
-      gatedUntilMs = interval.startMs() + GATE_RECOVERY_MS;
-    }
+    ingress.startInterval(offeredRate, interval.startMs());
     for (int step = 0; step < Interval.STEP_COUNT; step++) {
       long nowMs = interval.startMs() + step * Interval.STEP_MS;
       fleet.advanceTime(nowMs);
       provider.advanceTime(nowMs);
+      ingress.startStep(nowMs);
       double offeredWork = 0;
       for (Map.Entry<String, long[]> entry : interval.countsByMatch().entrySet()) {
         offeredWork += entry.getValue()[step] * machines.computeWork(interval.meanTextBytes());
-        offerBatch(entry.getKey(), entry.getValue()[step], interval.meanTextBytes(), nowMs);
+        ingress.offerBatch(entry.getKey(), entry.getValue()[step], interval.meanTextBytes(), nowMs);
       }
       maxWork += getStepCapacity();
       if (!failovers.isStalled(
@@ -105,26 +90,20 @@ public final class SimulatedCluster {
     BacklogReading backlog =
         queue.readBacklog(
             1000.0 * (scored.messageCount + overflowCount) / Interval.DURATION_MS, endMs);
-    double capacityRefusedCount = 0;
-    if (endMs <= gatedUntilMs) {
-      AdmissionReport admission =
-          gate.createReport(
-              new PipelineReading(
-                  Map.of(0, backlog.messageCount()), 0, 0, backlog.oldestMessageAgeMs()),
-              fleet.getPools().getCount(PoolState.HOT),
-              endMs);
-      capacityRefusedCount = admission.getRefusedCount(Refusal.Reason.CAPACITY);
-    }
+    double utilization = maxWork == 0 ? 1 : Math.min(1, scored.work / maxWork);
+    double capacityRefusedCount =
+        ingress.finishInterval(
+            backlog, utilization, fleet.getPools().getCount(PoolState.HOT), endMs);
     runPolicy(
         interval,
         new ClusterMetrics(
             offeredRate,
-            maxWork == 0 ? 1 : Math.min(1, scored.work / maxWork),
+            utilization,
             (double) scored.messageCount,
             scored.textByteCount,
             backlog,
             capacityRefusedCount,
-            gate.getMaxWaitMs(),
+            ingress.getMaxWaitMs(),
             provider.takeReading(endMs)),
         endMs);
   }
@@ -133,8 +112,9 @@ public final class SimulatedCluster {
   public Report finishRun() {
     long endMs = workload.getDurationS() * 1000L;
     for (long nowMs = endMs;
-        !queue.isEmpty() && nowMs < endMs + DRAIN_TIMEOUT_MS;
+        (!queue.isEmpty() || ingress.hasWaitingBatch(nowMs)) && nowMs < endMs + DRAIN_TIMEOUT_MS;
         nowMs += Interval.STEP_MS) {
+      ingress.startStep(nowMs);
       queue.scoreMessages(
           getStepCapacity() + provider.getStepCapacity(), new ScoringQueue.ScoredTotals(), nowMs);
     }
@@ -162,22 +142,6 @@ public final class SimulatedCluster {
     return fleet.getPools().getHotCapacity() * Interval.STEP_MS / 1000;
   }
 
-  private void offerBatch(String match, long count, double meanTextBytes, long nowMs) {
-    if (count == 0) {
-      return;
-    }
-    int second = (int) (nowMs / 1000);
-    report.addOffered(match, second, count);
-    Optional<Refusal> refusal =
-        nowMs < gatedUntilMs ? gate.admit(Map.of(match, count), nowMs) : Optional.empty();
-    if (refusal.isPresent()) {
-      gate.recordRefusal(refusal.get().reason(), (double) count);
-      report.addRefused(match, second, count);
-    } else {
-      queue.addMessages(match, count, meanTextBytes, nowMs);
-    }
-  }
-
   private void runPolicy(Interval interval, ClusterMetrics metrics, long nowMs) {
     int second = (int) (interval.startMs() / 1000);
     ScalingPolicy.Response response = policy.decideActions(interval, metrics, fleet, nowMs);
@@ -190,7 +154,7 @@ public final class SimulatedCluster {
               action.describeReason()));
     }
     if (response.outlook() != null) {
-      gate.acceptOutlook(response.outlook(), nowMs);
+      ingress.acceptOutlook(response.outlook(), nowMs);
     }
     provider.acceptDirective(response.functions());
     interval.events().forEach(report::addEvent);

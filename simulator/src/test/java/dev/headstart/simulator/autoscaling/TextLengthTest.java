@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The closed loop with a scorer whose time grows with the length of a text. */
 class TextLengthTest {
@@ -53,9 +52,6 @@ class TextLengthTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Admission counts messages at the earlier texts' rate",
-      withExceptions = AssertionError.class)
   void scoresAcknowledgedMessagesOnTimeWhenTextsSuddenlyGetLonger() throws IOException {
     Report.Totals totals = simulateLengthChange(1000).totals();
 

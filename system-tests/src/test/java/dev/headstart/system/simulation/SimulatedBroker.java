@@ -59,8 +59,7 @@ final class SimulatedBroker implements ControllerOutput {
         new BrokerReporter(
             id,
             sampler,
-            new AdmissionGate(
-                process.machine, config.admission(), SimulatedWorker.RATE, clock.getNowMs()),
+            new AdmissionGate(process.machine, config, clock.getNowMs()),
             clock.getNowMs());
     controller = new Controller(id, () -> "simulated", config, this, clock.getNowMs());
     process.repeatAction(ADMISSION_INTERVAL_MS, this::admitMessages);

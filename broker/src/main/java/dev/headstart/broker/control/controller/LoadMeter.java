@@ -110,14 +110,14 @@ final class LoadMeter {
     intervals.forEach(
         interval ->
             durationsMs.merge(
-                interval.report().brokerId(), interval.report().durationMs(), Long::sum));
+                interval.report().getBrokerId(), interval.report().durationMs(), Long::sum));
     return intervals.stream()
         .map(Interval::report)
         .mapToDouble(
             report ->
                 1000
                     * count.applyAsDouble(report)
-                    / durationsMs.getOrDefault(report.brokerId(), 1L))
+                    / durationsMs.getOrDefault(report.getBrokerId(), 1L))
         .sum();
   }
 

@@ -1,5 +1,6 @@
 package dev.headstart.broker.control.controller;
 
+import dev.headstart.autoscaler.admission.AdmissionNotice;
 import dev.headstart.autoscaler.admission.AdmissionReport;
 import dev.headstart.autoscaler.admission.PipelineReading;
 import dev.headstart.autoscaler.signal.MatchDigest;
@@ -13,6 +14,7 @@ import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.Refusal;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
@@ -95,14 +97,15 @@ final class ControllerHarness implements ControllerOutput {
               0,
               1,
               new AdmissionReport(
-                  "0",
+                  new AdmissionNotice("0", 0, nowMs, 0, 0, 0, 0, 0, 0, Map.of()),
                   250,
-                  Map.of("m1", offeredPerInterval),
+                  new AdmissionReport.FlowCounts(Map.of(), Map.of()),
+                  new AdmissionReport.FlowCounts(Map.of(), Map.of()),
                   offeredPerInterval,
-                  0,
-                  0,
+                  offeredPerInterval,
                   Map.of(),
-                  PipelineReading.ofBacklog(0),
+                  Refusal.Resource.WORKERS,
+                  new PipelineReading(Map.of(), 0, 0, 0, 0, /* outputBlocked= */ false),
                   1600,
                   0),
               producersDelayed,

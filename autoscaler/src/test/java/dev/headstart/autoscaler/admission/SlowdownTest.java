@@ -1,0 +1,282 @@
+package dev.headstart.autoscaler.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.headstart.core.control.Refusal;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Offers 300,000 messages/s to 630 workers, behind brokers that save at a given rate. */
+class SlowdownTest {
+  private static final double RATE = 300_000;
+  private static final int BATCH_SIZE = 300;
+
+  private final LoadSource source = new LoadSource("m1", RATE).withBatchSize(BATCH_SIZE);
+  private ModelCluster cluster = new ModelCluster(1, 630);
+
+  private void offerLoad(double seconds, double savedShare) {
+    cluster.pipeline.saveRate = savedShare * RATE;
+    cluster.offerLoad(seconds, source);
+  }
+
+  private void assertOnTime() {
+    assertThat(source.lateCount).as("late messages").isLessThan(source.scoredCount / 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.15, 0.25, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9})
+  void admitsWhatASlowBrokerSavesOnTime(double savedShare) {
+    offerLoad(30, 2);
+    offerLoad(40, savedShare);
+
+    offerLoad(120, savedShare);
+    assertOnTime();
+    assertThat((double) source.scoredCount).isGreaterThan(0.95 * 120 * RATE * savedShare);
+
+    offerLoad(3, 2);
+    offerLoad(30, 2);
+    assertThat(source.refusedCount).as("after the slowdown").isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0.4", "3, 0.4", "12, 0.4", "3, 0.2", "3, 0.7", "3, 0.95"})
+  void admitsOnlyWhatIsOnTimeFromTheStartOfASlowdown(int gateCount, double savedShare) {
+    cluster = new ModelCluster(gateCount, 630);
+    offerLoad(30, 2);
+
+    offerLoad(40, savedShare);
+    assertOnTime();
+    assertThat((double) source.scoredCount).isGreaterThan(0.95 * 40 * RATE * savedShare);
+    assertThat(source.resources).containsExactly(Refusal.Resource.BROKERS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 250, 400})
+  void isOnTimeWhileSlowDisksCommitRarely(long commitIntervalMs) {
+    cluster = new ModelCluster(3, 630);
+    offerLoad(30, 2);
+
+    cluster.pipeline.commitIntervalMs = commitIntervalMs;
+    offerLoad(90, 0.3);
+    assertOnTime();
+    assertThat((double) source.scoredCount).isGreaterThan(0.9 * 90 * RATE * 0.3);
+  }
+
+  @Test
+  void isOnTimeWhileTheRateOfSlowBrokersVaries() {
+    cluster = new ModelCluster(3, 630);
+    offerLoad(30, 2);
+    Random random = new Random(1);
+    long lateCount = 0;
+    long scoredCount = 0;
+
+    for (int step = 0; step < 600; step++) {
+      offerLoad(0.1, 0.2 + 0.4 * random.nextDouble());
+      lateCount += source.lateCount;
+      scoredCount += source.scoredCount;
+    }
+
+    assertThat(lateCount).isLessThan(scoredCount / 100);
+    assertThat((double) scoredCount).isGreaterThan(0.95 * 60 * RATE * 0.4);
+  }
+
+  @Test
+  void admitsOnlyWhatIsOnTimeWhileANewBrokerIsCold() {
+    offerLoad(6, 0.3);
+
+    assertOnTime();
+  }
+
+  @Test
+  void isOnTimeTenSecondsIntoASlowdown() {
+    offerLoad(30, 2);
+    offerLoad(10, 0.5);
+
+    offerLoad(30, 0.5);
+    assertThat(source.lateCount).isZero();
+    assertThat(source.scoredCount).isGreaterThan(14_000L * BATCH_SIZE);
+  }
+
+  @Test
+  void namesTheWorkersAndStaysOnTimeWhenTheyBecomeSlow() {
+    cluster = new ModelCluster(3, 630);
+    offerLoad(30, 2);
+
+    cluster.pipeline.workerSpeed = 0.15;
+    offerLoad(40, 2);
+    assertOnTime();
+    assertThat(source.resources).containsExactly(Refusal.Resource.WORKERS);
+  }
+
+  @Test
+  void staysOnTimeWhenWorkersAreAddedBehindSlowBrokers() {
+    offerLoad(30, 2);
+    offerLoad(10, 0.4);
+
+    cluster.pipeline.workerCount = 1000;
+    offerLoad(10, 0.4);
+    assertThat(source.lateCount).isZero();
+  }
+
+  @Test
+  void sparesASteadyMatchWhileABurstExceedsWhatTheBrokersSave() {
+    cluster = new ModelCluster(3, 630);
+    cluster.pipeline.saveRate = RATE / 2;
+    LoadSource steady = new LoadSource("steady", RATE / 10);
+    cluster.offerLoad(20, steady);
+
+    cluster.offerLoad(40, steady, source);
+    assertThat(steady.refusedCount + steady.lateCount).isZero();
+    assertThat(source.refusedCount).isPositive();
+    assertOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1100, 1400})
+  void refusesNothingAtAHighSteadyLatencyAfterASlowdown(long steadyScoringMs) {
+    cluster.pipeline.scoringLatencyMs = steadyScoringMs;
+    offerLoad(30, 2);
+    offerLoad(40, 0.4);
+    offerLoad(60, 2);
+
+    offerLoad(30, 2);
+    assertThat(source.refusedCount).isZero();
+    assertThat(source.lateCount).isZero();
+  }
+
+  /** A flush of 380,000 messages raises the latency by 600 ms. */
+  @ParameterizedTest
+  @CsvSource({
+    "1000, 90000, 300, 10, 50",
+    "2000, 90000, 300, 10, 50",
+    "2000, 90000, 300, 10, 1100",
+    "6000, 600000, 600000, 10, 50",
+    "5000, 380000, 300, 10, 50",
+    "2000, 90000, 300, 400, 450",
+    "5000, 380000, 300, 400, 450"
+  })
+  void stopsRefusingPeriodicFlushesAfterASlowdown(
+      long periodMs, int flushCount, int batchSize, long saveMs, long scoringMs) {
+    offerLoad(30, 2);
+    offerLoad(20, 0.4);
+    long recoveryMs = cluster.nowMs;
+    cluster.pipeline.saveRate = Double.POSITIVE_INFINITY;
+    cluster.pipeline.saveLatencyMs = saveMs;
+    cluster.pipeline.scoringLatencyMs = scoringMs;
+    source.rate = 4 * BATCH_SIZE;
+    LoadSource flushes =
+        new LoadSource("m1", 1000.0 * flushCount / periodMs)
+            .withBatchSize(batchSize)
+            .withLargeBatches()
+            .withFlushPeriod(periodMs);
+
+    cluster.offerLoad(60, List.of(source, flushes));
+
+    assertThat(Math.max(source.lastRefusalMs, flushes.lastRefusalMs) - recoveryMs)
+        .isLessThan(12_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.01, 0.02, 0.03})
+  void staysOnTimeWhileSavesAreFarSlowerThanTheFleet(double savedShare) {
+    offerLoad(30, 2);
+    offerLoad(8, 0.2);
+    offerLoad(250, savedShare);
+
+    offerLoad(120, savedShare);
+    assertOnTime();
+    assertThat((double) source.scoredCount).isGreaterThan(0.9 * 120 * RATE * savedShare);
+  }
+
+  @Test
+  void keepsRefusingWhileASlowdownTurnsIntoAStall() {
+    offerLoad(30, 2);
+    offerLoad(8, 0.1);
+    offerLoad(0.5, 0);
+
+    offerLoad(5, 0);
+    assertThat(source.admittedCount).isZero();
+    assertThat(source.reasons).containsExactly(Refusal.Reason.CAPACITY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0.6", "1, 2", "3, 0.6", "3, 2", "12, 0.6"})
+  void refusesNothingDuringAndAfterAFailover(int gateCount, double stallSeconds) {
+    cluster = new ModelCluster(gateCount, 630);
+    offerLoad(30, 2);
+    offerLoad(stallSeconds, 0);
+    assertThat(source.refusedCount).isZero();
+
+    offerLoad(30, 2);
+    assertThat(source.refusedCount).isZero();
+  }
+
+  /** The fleet has 5% of headroom, and the backlog that the planner allows at a peak. */
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 0.05", "3, 0.2", "3, 0.67", "12, 0", "12, 0.2"})
+  void refusesNothingInAPlannedStallOfAllOrSomeScoringAtAPeak(int gateCount, double stallSpeed) {
+    cluster = new ModelCluster(gateCount, 315);
+    cluster.offerLoad(30, source);
+    long plannedWaitMs = cluster.gates.get(0).getMaxWaitMs() - 900;
+    source.rate = 315_000 * (1 + plannedWaitMs / 2000.0);
+    cluster.offerLoad(2, source);
+    source.rate = RATE;
+    cluster.pipeline.workerSpeed = stallSpeed;
+    cluster.offerLoad(0.6, source);
+    assertThat(source.refusedCount).isZero();
+
+    cluster.pipeline.workerSpeed = 1;
+    cluster.offerLoad(30, source);
+    assertThat(source.refusedCount + source.lateCount).isZero();
+  }
+
+  @Test
+  void refusesNothingWhenProducersCatchUpAfterAPlannedStallAtAPeak() {
+    cluster = new ModelCluster(3, 315);
+    cluster.offerLoad(30, source);
+    source.rate = 315_000 * (1 + (cluster.gates.get(0).getMaxWaitMs() - 900) / 2000.0);
+    cluster.offerLoad(2, source);
+    cluster.pipeline.workerSpeed = 0;
+    cluster.pipeline.saveRate = 0;
+    source.rate = RATE;
+    cluster.offerLoad(0.05, source);
+    // Each producer waits for the acknowledgement of its batch.
+    cluster.offerLoad(0.55);
+    cluster.pipeline.workerSpeed = 1;
+    cluster.pipeline.saveRate = Double.POSITIVE_INFINITY;
+
+    source.rate = 6.5 * RATE;
+    cluster.offerLoad(0.1, source);
+    assertThat(source.refusedCount).isZero();
+
+    source.rate = RATE;
+    cluster.offerLoad(10, source);
+    assertThat(source.refusedCount).isZero();
+  }
+
+  @Test
+  void refusesNothingWhileTheLatencyIsRaisedForAFewSeconds() {
+    offerLoad(30, 2);
+    cluster.pipeline.scoringLatencyMs = 1500;
+    offerLoad(2.5, 2);
+    assertThat(source.refusedCount).isZero();
+
+    cluster.pipeline.scoringLatencyMs = 50;
+    offerLoad(10, 2);
+    assertThat(source.refusedCount).isZero();
+  }
+
+  @Test
+  void refusesNothingOnceTheBatchesOfOneOutageAreSaved() {
+    offerLoad(30, 2);
+    offerLoad(20, 0);
+    offerLoad(4, 2);
+
+    offerLoad(30, 2);
+    assertThat(source.refusedCount).isZero();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.headstart.broker.control;
+
+import dev.headstart.autoscaler.admission.AdmissionGate;
+import dev.headstart.autoscaler.admission.ShardProgress;
+import dev.headstart.autoscaler.admission.WindowStatus;
+import dev.headstart.broker.BrokerContext;
+import dev.headstart.broker.shard.ShardService;
+import io.micrometer.core.instrument.Gauge;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/** Gives the admission gate its clock ticks and the shards' counts, and sends its notices. */
+final class AdmissionDriver implements AutoCloseable {
+  private final BrokerContext context;
+  private final AdmissionGate gate;
+  private final ShardService shards;
+  private final IntervalTimer timer = new IntervalTimer("admission");
+  private long nextProgressMs = Long.MIN_VALUE;
+
+  AdmissionDriver(BrokerContext context, AdmissionGate gate, ShardService shards) {
+    this.context = context;
+    this.gate = gate;
+    this.shards = shards;
+  }
+
+  void start() {
+    registerGauge("window.messages", "Messages that may be unscored", WindowStatus::size);
+    registerGauge(
+        "unscored.messages", "Messages that are in the window", WindowStatus::unscoredCount);
+    registerGauge(
+        "capacity", "Messages per second that the window is sized for", WindowStatus::capacity);
+    registerGauge(
+        "waiting.messages",
+        "Messages that wait on this broker for room in the window",
+        WindowStatus::waitingCount);
+    timer.repeatTask(AdmissionGate.TICK_MS, this::runTick);
+  }
+
+  @Override
+  public void close() {
+    timer.close();
+  }
+
+  private void runTick() {
+    long nowMs = IntervalTimer.getNowMs();
+    if (nowMs >= nextProgressMs) {
+      nextProgressMs = nowMs + AdmissionGate.PROGRESS_INTERVAL_MS;
+      gate.recordProgress(listProgress(), nowMs);
+    }
+    gate.advanceTime(shards.getHistory().getTimeMs(), nowMs)
+        .ifPresent(notice -> context.rpc().broadcast(ControlMethods.ANNOUNCE_ADMISSION, notice));
+  }
+
+  /** A shadow cluster saves nothing, so its shards show no progress and no drain rate. */
+  private List<ShardProgress> listProgress() {
+    return shards.getStatistics().stream()
+        .map(
+            shard ->
+                new ShardProgress(
+                    shard.shard(), shard.admittedCount(), shard.scoredCount(), shard.ageMs()))
+        .toList();
+  }
+
+  private void registerGauge(
+      String name, String description, ToDoubleFunction<WindowStatus> value) {
+    Gauge.builder(
+            "headstart.admission." + name,
+            () -> value.applyAsDouble(gate.getStatus(IntervalTimer.getNowMs())))
+        .description(description)
+        .register(context.meters());
+  }
+}
