@@ -29,6 +29,47 @@ public final class ByteStringTable {
     return (int) slots[findSlot(computeHash(bytes, start, end), bytes, start, end)] - 1;
   }
 
+  /**
+   * Returns {@link #findId} for each of the non-empty strings between consecutive {@code starts}. A
+   * lookup has three dependent cache misses. Here each is in a loop of its own, in which the
+   * processor overlaps those of many strings.
+   */
+  public int[] findIds(byte[] bytes, int[] starts) {
+    int[] ids = new int[starts.length - 1];
+    int[] hashes = new int[ids.length];
+    for (int index = 0; index < ids.length; index++) {
+      hashes[index] = computeHash(bytes, starts[index], starts[index + 1]);
+    }
+    int mask = slots.length - 1;
+    long[] firstContents = new long[ids.length];
+    for (int index = 0; index < ids.length; index++) {
+      firstContents[index] = slots[hashes[index] & mask];
+    }
+    for (int index = 0; index < ids.length; index++) {
+      long content = firstContents[index];
+      for (int slot = hashes[index] + 1;
+          content != 0 && getHash(content) != hashes[index];
+          slot++) {
+        content = slots[slot & mask];
+      }
+      ids[index] = (int) content - 1;
+    }
+    byte[] lastBytes = new byte[ids.length];
+    for (int index = 0; index < ids.length; index++) {
+      lastBytes[index] = arena[Math.max(0, getEnd(Math.max(0, ids[index])) - 1)];
+    }
+    for (int index = 0; index < ids.length; index++) {
+      int id = ids[index];
+      int end = starts[index + 1];
+      if (id != NO_ID
+          && (lastBytes[index] != bytes[end - 1]
+              || !Arrays.equals(arena, getStart(id), getEnd(id), bytes, starts[index], end))) {
+        ids[index] = findId(bytes, starts[index], end);
+      }
+    }
+    return ids;
+  }
+
   /** Returns the id of the string, which it adds if necessary. */
   public int addString(byte[] bytes, int start, int end) {
     int hash = computeHash(bytes, start, end);

@@ -135,6 +135,11 @@ public final class ChunkKeys {
     return keyStarts[keyIndex + 1];
   }
 
+  /** Returns the id of each distinct key in {@code table}; see {@link ByteStringTable#findId}. */
+  public int[] findIds(ByteStringTable table) {
+    return table.findIds(keyBytes, keyStarts);
+  }
+
   public MessageKey copyKey(int keyIndex) {
     return MessageKey.wrap(
         Arrays.copyOfRange(keyBytes, getKeyStart(keyIndex), getKeyEnd(keyIndex)));

@@ -53,14 +53,19 @@ public final class SeriesTotals {
     }
   }
 
-  /** Returns the kind of {@code score}. Only the kinds below {@link #ERROR} enter the sum. */
+  /**
+   * Returns the kind of {@code score}, which is an index into the counts of {@link #fromCounts}.
+   */
   public static int classifyScore(float score) {
     if (Float.isNaN(score)) {
       return ERROR;
     }
+    // A branch on the sign of a score would be unpredictable.
+    int isPositive = Float.floatToRawIntBits(NEUTRAL_LIMIT - score) >>> (Integer.SIZE - 1);
+    int isNegative = Float.floatToRawIntBits(NEUTRAL_LIMIT + score) >>> (Integer.SIZE - 1);
     return ScoreCodes.isUnreadable(score)
         ? UNREADABLE
-        : (score > NEUTRAL_LIMIT ? POSITIVE : 0) + (score < -NEUTRAL_LIMIT ? NEGATIVE : 0);
+        : isPositive * POSITIVE + isNegative * NEGATIVE;
   }
 
   /** From {@code start} on, {@code counts} has the count of each kind of score. */

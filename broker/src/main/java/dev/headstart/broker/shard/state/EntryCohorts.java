@@ -3,22 +3,19 @@ package dev.headstart.broker.shard.state;
 import dev.headstart.core.history.LateCommit;
 import dev.headstart.core.history.LatencyStage;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The messages that the latest entry has scored, by match and timing. Only the leader reads them,
  * so they are in no checkpoint. Used by the apply thread only.
  */
 final class EntryCohorts {
-  /** The messages from {@code firstIndex} to that of the next cohort. */
-  private record Cohort(int firstIndex, MessageTiming timing) {}
+  /** Messages with one timing. {@code counts} has pairs of a match id and a count. */
+  @SuppressWarnings("ArrayRecordComponent") // Cohorts are never compared.
+  private record Cohort(MessageTiming timing, int[] counts) {}
 
   private final KeyDictionary dictionary;
   private final List<Cohort> cohorts = new ArrayList<>();
-  private int[] matchIds = new int[16];
-  private int messageCount;
 
   EntryCohorts(KeyDictionary dictionary) {
     this.dictionary = dictionary;
@@ -26,56 +23,41 @@ final class EntryCohorts {
 
   void beginEntry() {
     cohorts.clear();
-    messageCount = 0;
   }
 
-  /** Sets the timing of the messages that are added next. */
-  void openCohort(MessageTiming timing) {
-    cohorts.add(new Cohort(messageCount, timing));
-  }
-
-  void addMessage(int keyId) {
-    if (messageCount == matchIds.length) {
-      matchIds = KeyDictionary.growArray(matchIds, messageCount);
+  void addCohort(MessageTiming timing, MatchCounts matches) {
+    int[] counts = new int[2 * matches.getSize()];
+    for (int index = 0; index < matches.getSize(); index++) {
+      counts[2 * index] = matches.getMatchId(index);
+      counts[2 * index + 1] = matches.getCount(index);
     }
-    matchIds[messageCount++] = dictionary.getMatchId(keyId);
+    cohorts.add(new Cohort(timing, counts));
   }
 
   /** Returns the messages that the entry's {@code commitMs} have moved past {@code deadlineMs}. */
   List<LateCommit> findLateCommits(long commitMs, long deadlineMs) {
     LateCommits late = new LateCommits();
-    for (int index = 0; index < cohorts.size(); index++) {
-      MessageTiming timing = cohorts.get(index).timing;
+    for (Cohort cohort : cohorts) {
+      MessageTiming timing = cohort.timing;
       int loggedLatencyMs = LatencyBuckets.roundLatency(timing.latencyMs());
       int latencyMs = LatencyBuckets.roundLatency(timing.latencyMs() + commitMs);
       long[] loggedStageMs = timing.stageMs();
       if (loggedLatencyMs <= deadlineMs && latencyMs > deadlineMs && loggedStageMs != null) {
         long[] stageMs = loggedStageMs.clone();
         stageMs[LatencyStage.COMMIT.index] += commitMs;
-        countByMatch(index)
-            .forEach(
-                (matchId, count) ->
-                    late.addRow(
-                        new LateCommit(
-                            dictionary.getMatch(matchId).name(),
-                            timing.offeredSecond(),
-                            timing.isRetried(),
-                            loggedLatencyMs,
-                            latencyMs,
-                            LatencyBuckets.findLongestStage(stageMs),
-                            count)));
+        for (int index = 0; index < cohort.counts.length; index += 2) {
+          late.addRow(
+              new LateCommit(
+                  dictionary.getMatch(cohort.counts[index]).name(),
+                  timing.offeredSecond(),
+                  timing.isRetried(),
+                  loggedLatencyMs,
+                  latencyMs,
+                  LatencyBuckets.findLongestStage(stageMs),
+                  cohort.counts[index + 1]));
+        }
       }
     }
     return late.listRows();
-  }
-
-  private Map<Integer, Integer> countByMatch(int cohortIndex) {
-    int endIndex =
-        cohortIndex + 1 < cohorts.size() ? cohorts.get(cohortIndex + 1).firstIndex : messageCount;
-    Map<Integer, Integer> counts = new LinkedHashMap<>();
-    for (int index = cohorts.get(cohortIndex).firstIndex; index < endIndex; index++) {
-      counts.merge(matchIds[index], 1, Integer::sum);
-    }
-    return counts;
   }
 }

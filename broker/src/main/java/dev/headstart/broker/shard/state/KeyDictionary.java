@@ -19,10 +19,22 @@ final class KeyDictionary {
    */
   record Match(int id, String name, String normalizedName) {}
 
+  /** The parts that keep key ids. */
+  enum Holder {
+    KEY_TABLE(1),
+    OPEN_SECOND(2);
+
+    private final byte bit;
+
+    Holder(int bit) {
+      this.bit = (byte) bit;
+    }
+  }
+
   private final ByteStringTable keys = new ByteStringTable();
   private final ByteStringTable matchNames = new ByteStringTable();
   private int[] matchIdsByKey = new int[16];
-  private byte[] holderCountsByKey = new byte[16];
+  private byte[] holderBitsByKey = new byte[16];
   private Match[] matches = new Match[16];
   private int[] keyCountsByMatch = new int[16];
 
@@ -48,14 +60,26 @@ final class KeyDictionary {
     return keys.findId(bytes, 0, bytes.length);
   }
 
-  void retainKey(int id) {
-    holderCountsByKey[id]++;
+  /** Has no effect if {@code holder} has already retained the key. */
+  void retainKey(int id, Holder holder) {
+    holderBitsByKey[id] |= holder.bit;
   }
 
-  void releaseKey(int id) {
-    if (--holderCountsByKey[id] == 0) {
+  void releaseKey(int id, Holder holder) {
+    holderBitsByKey[id] &= (byte) ~holder.bit;
+    if (holderBitsByKey[id] == 0) {
       removeKey(id);
     }
+  }
+
+  /** Returns a number above every key id. */
+  int getKeyIdLimit() {
+    return matchIdsByKey.length;
+  }
+
+  /** Returns a number above every match id. */
+  int getMatchIdLimit() {
+    return matches.length;
   }
 
   int getMatchId(int keyId) {
@@ -81,7 +105,7 @@ final class KeyDictionary {
     int matchId = matchNames.addString(bytes, start, MessageKey.findFieldEnd(bytes, start));
     if (id == matchIdsByKey.length) {
       matchIdsByKey = growArray(matchIdsByKey, id);
-      holderCountsByKey = Arrays.copyOf(holderCountsByKey, matchIdsByKey.length);
+      holderBitsByKey = Arrays.copyOf(holderBitsByKey, matchIdsByKey.length);
     }
     if (matchId == matches.length) {
       keyCountsByMatch = growArray(keyCountsByMatch, matchId);

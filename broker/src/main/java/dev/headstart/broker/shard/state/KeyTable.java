@@ -118,13 +118,6 @@ public final class KeyTable {
     return dictionary;
   }
 
-  /** Keeps a new key's id until {@link #putRows}, which must follow once for each call. */
-  void prepareRow(int id) {
-    if (!hasRow(id)) {
-      dictionary.retainKey(id);
-    }
-  }
-
   long getSequence(int id) {
     return hasRow(id) ? values[FIELD_COUNT * id + SEQUENCE] : 0;
   }
@@ -133,7 +126,10 @@ public final class KeyTable {
     return hasRow(id) ? Double.longBitsToDouble(values[FIELD_COUNT * id + SCORE_BITS]) : Double.NaN;
   }
 
-  /** Stores the state that {@code run} has for each of the first {@code count} ids. */
+  /**
+   * Stores the state that {@code run} has for each of the first {@code count} ids, which the caller
+   * has retained for this table.
+   */
   void putRows(int[] ids, int count, ScoreRun run, long endOffset, long clockMs) {
     synchronized (dictionary) {
       for (int index = 0; index < count; index++) {
@@ -177,7 +173,7 @@ public final class KeyTable {
           for (int count = reader.readInt(); count > 0; count--) {
             Row row = Row.readFrom(reader);
             int id = dictionary.resolveKey(row.key());
-            prepareRow(id);
+            dictionary.retainKey(id, KeyDictionary.Holder.KEY_TABLE);
             putRow(id, row.sequence(), row.score(), row.endOffset(), row.clockMs());
           }
         });
@@ -213,7 +209,7 @@ public final class KeyTable {
       }
       ageOrder.removeId(rows, id);
       values[FIELD_COUNT * id + SEQUENCE] = 0;
-      dictionary.releaseKey(id);
+      dictionary.releaseKey(id, KeyDictionary.Holder.KEY_TABLE);
     }
   }
 

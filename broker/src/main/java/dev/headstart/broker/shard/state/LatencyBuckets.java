@@ -139,16 +139,16 @@ final class LatencyBuckets {
     return copy;
   }
 
-  void addMessage(MessageTiming timing, boolean isError) {
-    if (isError) {
-      long otherBits = timing.bucketKey() & ((1L << INDEX_SHIFT) - 1);
-      addCount((long) ERROR_INDEX << INDEX_SHIFT | otherBits, 1);
-      return;
-    }
-    addCount(timing.bucketKey(), 1);
+  void addError(MessageTiming timing) {
+    long otherBits = timing.bucketKey() & ((1L << INDEX_SHIFT) - 1);
+    addCount((long) ERROR_INDEX << INDEX_SHIFT | otherBits, 1);
+  }
+
+  void addMessages(MessageTiming timing, int count) {
+    addCount(timing.bucketKey(), count);
     long[] stageMs = timing.stageMs();
     for (int index = 0; stageMs != null && index < stageMs.length; index++) {
-      stageSumsMs[index] += stageMs[index];
+      stageSumsMs[index] += count * stageMs[index];
     }
   }
 

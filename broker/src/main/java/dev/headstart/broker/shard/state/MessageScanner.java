@@ -1,10 +1,11 @@
 package dev.headstart.broker.shard.state;
 
+import dev.headstart.broker.shard.ByteStringTable;
 import dev.headstart.broker.shard.ChunkKeys;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the keys of a shard's messages in offset order. It holds one chunk, so its memory does not
@@ -22,8 +23,8 @@ final class MessageScanner {
   private long chunkTimeMs;
   private ChunkKeys chunkKeys = new ChunkKeys.Builder().build();
 
-  /** By the index of a key in the chunk, its id + 1, or 0 until a message has it. */
-  private int[] idCodes = {};
+  /** By the index of a key in the chunk. Null until they are needed. */
+  private int @Nullable [] keyIds;
 
   MessageScanner(
       SegmentLog messages, FileRepairer repairer, KeyDictionary dictionary, long firstOffset) {
@@ -33,24 +34,38 @@ final class MessageScanner {
     this.offset = firstOffset;
   }
 
-  /** Returns the id of the next message's key, which the caller must retain if it is new. */
-  int readKeyId() throws IOException {
+  /** Returns how many messages the next one's chunk has from that one on. */
+  int countChunkRest() throws IOException {
     loadChunkIfExhausted();
-    int index = chunkKeys.getKeyIndex((int) (offset++ - chunkFirstOffset));
-    if (idCodes[index] == 0) {
-      idCodes[index] =
-          1
-              + dictionary.resolveKey(
-                  chunkKeys.getKeyBytes(),
-                  chunkKeys.getKeyStart(index),
-                  chunkKeys.getKeyEnd(index));
+    return (int) (chunkEndOffset - offset);
+  }
+
+  /**
+   * Returns the key ids of the next {@code count} messages, which must be in one chunk. The caller
+   * must retain them.
+   */
+  int[] readKeyIds(int count) throws IOException {
+    loadChunkIfExhausted();
+    int[] ids = keyIds == null ? chunkKeys.findIds(dictionary.getKeys()) : keyIds;
+    keyIds = ids;
+    int[] messageIds = new int[count];
+    int firstIndex = (int) (offset - chunkFirstOffset);
+    for (int index = 0; index < count; index++) {
+      int key = chunkKeys.getKeyIndex(firstIndex + index);
+      if (ids[key] == ByteStringTable.NO_ID) {
+        ids[key] =
+            dictionary.resolveKey(
+                chunkKeys.getKeyBytes(), chunkKeys.getKeyStart(key), chunkKeys.getKeyEnd(key));
+      }
+      messageIds[index] = ids[key];
     }
-    return idCodes[index] - 1;
+    offset += count;
+    return messageIds;
   }
 
   /** Must be called after keys may have expired, because their ids are then reused. */
   void forgetKeyIds() {
-    Arrays.fill(idCodes, 0);
+    keyIds = null;
   }
 
   /** Returns the log clock at which the next message was admitted. That message must exist. */
@@ -74,7 +89,7 @@ final class MessageScanner {
   private void loadChunk() throws IOException {
     SegmentRecord record = repairer.readRecord(messages, offset);
     chunkKeys = ChunkKeys.findKeys(record).orElseGet(() -> scanKeys(record.decompressPayload()));
-    idCodes = new int[chunkKeys.getKeyCount()];
+    keyIds = null;
     chunkFirstOffset = record.getFirstOffset();
     chunkEndOffset = record.getEndOffset();
     chunkClockMs = record.getClockMs();

@@ -6,9 +6,11 @@ import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesTotals;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.message.Utf8Slice;
+import dev.headstart.core.record.ScoreCodes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,7 @@ final class OpenSecond {
   }
 
   private final KeyDictionary dictionary;
+  private final MatchCounts scoredMatches;
   private final List<Section> sections = new ArrayList<>();
   private @Nullable Section[] sectionsByMatchId = new Section[16];
 
@@ -65,19 +68,55 @@ final class OpenSecond {
 
   OpenSecond(KeyDictionary dictionary) {
     this.dictionary = dictionary;
+    scoredMatches = new MatchCounts(dictionary);
   }
 
-  /** {@code countsErrors} is false for an entry of a release whose series had no error count. */
-  void addMessage(int keyId, float score, MessageTiming timing, boolean countsErrors) {
-    int row = openRow(keyId);
-    int kind = SeriesTotals.classifyScore(score);
-    if (kind != SeriesTotals.ERROR || countsErrors) {
-      rows.counts[KIND_COUNT * row + kind]++;
+  /**
+   * Adds messages with one timing, whose scores begin at {@code scores[start]}.
+   *
+   * @param countsErrors false for an entry of a release whose series had no error count
+   */
+  void addMessages(
+      int[] keyIds, float[] scores, int start, MessageTiming timing, boolean countsErrors) {
+    // Short loops let the processor overlap the cache misses of several messages.
+    growArrays();
+    int[] messageRows = new int[keyIds.length];
+    for (int index = 0; index < keyIds.length; index++) {
+      messageRows[index] = rowCodesByKeyId[keyIds[index]] - 1;
     }
-    if (kind < SeriesTotals.ERROR) {
-      rows.scoreSums[row] += score;
+    for (int index = 0; index < keyIds.length; index++) {
+      if (messageRows[index] < 0) {
+        messageRows[index] = openRow(keyIds[index]);
+      }
     }
-    openSection(keyId, row).latencies.addMessage(timing, kind == SeriesTotals.ERROR);
+    int[] counts = rows.counts;
+    double[] scoreSums = rows.scoreSums;
+    int[] scoredKeyIds = new int[keyIds.length];
+    int scoredCount = 0;
+    for (int index = 0; index < keyIds.length; index++) {
+      float score = scores[start + index];
+      int row = messageRows[index];
+      int kind = SeriesTotals.classifyScore(score);
+      if (kind == SeriesTotals.ERROR) {
+        counts[KIND_COUNT * row + kind] += countsErrors ? 1 : 0;
+        getSection(dictionary.getMatchId(keyIds[index])).latencies.addError(timing);
+      } else {
+        counts[KIND_COUNT * row + kind]++;
+        scoreSums[row] += ScoreCodes.toScore(score);
+        scoredKeyIds[scoredCount++] = keyIds[index];
+      }
+    }
+    scoredMatches.countKeys(scoredKeyIds, scoredCount);
+    for (int index = 0; index < scoredMatches.getSize(); index++) {
+      getSection(scoredMatches.getMatchId(index))
+          .latencies
+          .addMessages(timing, scoredMatches.getCount(index));
+    }
+  }
+
+  /** Returns the messages of the latest {@link #addMessages} that have a score. */
+  MatchCounts getScoredMatches() {
+    return scoredMatches;
   }
 
   void restoreSection(SeriesSection stored) {
@@ -85,10 +124,11 @@ final class OpenSecond {
       int keyId =
           dictionary.resolveKey(
               MessageKey.of(Utf8Slice.of(stored.match()), Utf8Slice.of(storedRow.player())));
+      growArrays();
       int row = openRow(keyId);
       storedRow.totals().copyCounts(rows.counts, KIND_COUNT * row);
       rows.scoreSums[row] = storedRow.totals().getScoreSum();
-      Section section = openSection(keyId, row);
+      Section section = getSection(dictionary.getMatchId(keyId));
       if (section.rowCount == 1) {
         section.latencies = stored.readLatencies();
       }
@@ -126,17 +166,28 @@ final class OpenSecond {
     sections.clear();
     for (int row = 0; row < rowCount; row++) {
       rowCodesByKeyId[rows.keyIds[row]] = 0;
-      dictionary.releaseKey(rows.keyIds[row]);
+      dictionary.releaseKey(rows.keyIds[row], KeyDictionary.Holder.OPEN_SECOND);
     }
     Arrays.fill(rows.counts, 0, KIND_COUNT * rowCount, 0);
     Arrays.fill(rows.scoreSums, 0, rowCount, 0);
     rowCount = 0;
   }
 
+  private void growArrays() {
+    if (rowCodesByKeyId.length < dictionary.getKeyIdLimit()) {
+      rowCodesByKeyId = Arrays.copyOf(rowCodesByKeyId, dictionary.getKeyIdLimit());
+    }
+    if (sectionsByMatchId.length < dictionary.getMatchIdLimit()) {
+      sectionsByMatchId = Arrays.copyOf(sectionsByMatchId, dictionary.getMatchIdLimit());
+    }
+  }
+
+  private Section getSection(int matchId) {
+    return Objects.requireNonNull(sectionsByMatchId[matchId]);
+  }
+
   private int openRow(int keyId) {
-    return keyId < rowCodesByKeyId.length && rowCodesByKeyId[keyId] != 0
-        ? rowCodesByKeyId[keyId] - 1
-        : addRow(keyId);
+    return rowCodesByKeyId[keyId] == 0 ? addRow(keyId) : rowCodesByKeyId[keyId] - 1;
   }
 
   private int addRow(int keyId) {
@@ -144,10 +195,9 @@ final class OpenSecond {
       rows = rows.resize(2 * rowCount + 16);
     }
     int row = rowCount++;
-    rowCodesByKeyId = KeyDictionary.growArray(rowCodesByKeyId, keyId);
     rowCodesByKeyId[keyId] = row + 1;
     rows.keyIds[row] = keyId;
-    dictionary.retainKey(keyId);
+    dictionary.retainKey(keyId, KeyDictionary.Holder.OPEN_SECOND);
     Section section = openSection(keyId, row);
     rows.nextRows[section.lastRow] = row;
     section.lastRow = row;
@@ -157,9 +207,6 @@ final class OpenSecond {
 
   private Section openSection(int keyId, int row) {
     int matchId = dictionary.getMatchId(keyId);
-    if (matchId >= sectionsByMatchId.length) {
-      sectionsByMatchId = Arrays.copyOf(sectionsByMatchId, 2 * matchId);
-    }
     Section section = sectionsByMatchId[matchId];
     if (section == null) {
       section = new Section(dictionary.getMatch(matchId), row);

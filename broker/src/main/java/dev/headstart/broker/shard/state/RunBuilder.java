@@ -11,40 +11,50 @@ import org.jspecify.annotations.Nullable;
 final class RunBuilder {
   private final KeyTable keys;
   private final MatchIndex matchIndex;
+  private final MatchCounts matches;
   private final int[] keyIds = new int[ScoreRun.MAX_MESSAGES];
   private final char[] keyIndexes = new char[ScoreRun.MAX_MESSAGES];
 
   /** The key's index in the run + 1, or 0 for a key that is not in it. */
   private int[] indexCodesByKeyId = new int[16];
 
-  /** The {@link #runNumber} of the latest run with the match. */
-  private long[] runNumbersByMatchId = new long[16];
-
-  private long runNumber;
   private int keyCount;
   private int messageCount;
 
   RunBuilder(KeyTable keys, MatchIndex matchIndex) {
     this.keys = keys;
+    matches = new MatchCounts(keys.getDictionary());
     this.matchIndex = matchIndex;
-  }
-
-  int getKeyCount() {
-    return keyCount;
   }
 
   int getMessageCount() {
     return messageCount;
   }
 
-  void addMessage(int keyId) {
-    if (keyId >= indexCodesByKeyId.length || indexCodesByKeyId[keyId] == 0) {
-      indexCodesByKeyId = KeyDictionary.growArray(indexCodesByKeyId, keyId);
-      keyIds[keyCount++] = keyId;
-      indexCodesByKeyId[keyId] = keyCount;
-      keys.prepareRow(keyId);
+  boolean isFull(int maxKeyCount) {
+    return messageCount == ScoreRun.MAX_MESSAGES || keyCount == maxKeyCount;
+  }
+
+  /** Adds messages from {@code start} on until the run is full, and returns the next index. */
+  int addMessages(int[] messageKeyIds, int start, int maxKeyCount) {
+    KeyDictionary dictionary = keys.getDictionary();
+    if (indexCodesByKeyId.length < dictionary.getKeyIdLimit()) {
+      indexCodesByKeyId = Arrays.copyOf(indexCodesByKeyId, dictionary.getKeyIdLimit());
     }
-    keyIndexes[messageCount++] = (char) (indexCodesByKeyId[keyId] - 1);
+    int index = start;
+    // Whether a key is new is unpredictable, so the loop has no branch on it.
+    for (; index < messageKeyIds.length && !isFull(maxKeyCount); index++) {
+      int keyId = messageKeyIds[index];
+      int code = indexCodesByKeyId[keyId];
+      int newCount = (code - 1) >>> (Integer.SIZE - 1);
+      keyIds[keyCount] = keyId;
+      keyCount += newCount;
+      code += newCount * keyCount;
+      indexCodesByKeyId[keyId] = code;
+      keyIndexes[messageCount++] = (char) (code - 1);
+      dictionary.retainKey(keyId, KeyDictionary.Holder.KEY_TABLE);
+    }
+    return index;
   }
 
   /** Returns the run of the added messages, with each key's state before it. */
@@ -62,18 +72,12 @@ final class RunBuilder {
   /** Stores the states of {@code run}, whose scores must all be folded, and starts the next run. */
   void finishRun(ScoreRun run, long firstOffset, long clockMs) {
     long endOffset = firstOffset + messageCount;
-    KeyDictionary dictionary = keys.getDictionary();
-    runNumber++;
     for (int index = 0; index < keyCount; index++) {
       indexCodesByKeyId[keyIds[index]] = 0;
-      int matchId = dictionary.getMatchId(keyIds[index]);
-      if (matchId >= runNumbersByMatchId.length) {
-        runNumbersByMatchId = Arrays.copyOf(runNumbersByMatchId, 2 * matchId);
-      }
-      if (runNumbersByMatchId[matchId] != runNumber) {
-        runNumbersByMatchId[matchId] = runNumber;
-        matchIndex.addRun(dictionary.getMatch(matchId).name(), firstOffset, endOffset);
-      }
+    }
+    matches.countKeys(keyIds, keyCount);
+    for (int index = 0; index < matches.getSize(); index++) {
+      matchIndex.addRun(matches.getMatch(index).name(), firstOffset, endOffset);
     }
     keys.putRows(keyIds, keyCount, run, endOffset, clockMs);
     keyCount = 0;

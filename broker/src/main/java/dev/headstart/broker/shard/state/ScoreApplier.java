@@ -51,16 +51,19 @@ final class ScoreApplier {
       SegmentLog.RollPolicy policy,
       boolean isCurrentFormat)
       throws IOException {
-    if (command.firstOffset() <= scoreLog.getEndOffset()) {
-      scanner.forgetKeyIds();
-      while (scoreLog.getEndOffset() < command.getEndOffset()) {
-        appendRun(
-            command,
-            (int) (scoreLog.getEndOffset() - command.firstOffset()),
-            clockMs,
-            timeMs,
-            policy,
-            isCurrentFormat);
+    if (command.firstOffset() > scoreLog.getEndOffset()) {
+      return;
+    }
+    scanner.forgetKeyIds();
+    int maxKeyCount = isCurrentFormat ? Integer.MAX_VALUE : ScoreRun.MAX_RELEASED_KEYS;
+    for (long offset = scoreLog.getEndOffset(); offset < command.getEndOffset(); ) {
+      int[] keyIds = addToSeries(command, offset, clockMs, timeMs, isCurrentFormat);
+      offset += keyIds.length;
+      for (int index = 0; index < keyIds.length; ) {
+        index = builder.addMessages(keyIds, index, maxKeyCount);
+        if (builder.isFull(maxKeyCount) || offset == command.getEndOffset()) {
+          appendRun(command, clockMs, timeMs, policy, isCurrentFormat);
+        }
       }
     }
   }
@@ -69,15 +72,34 @@ final class ScoreApplier {
     return entryCohorts;
   }
 
+  /**
+   * Takes the messages from {@code offset} on that share a chunk and a timing, and returns their
+   * key ids.
+   */
+  private int[] addToSeries(
+      ShardCommand.Scores command, long offset, long clockMs, long timeMs, boolean isCurrentFormat)
+      throws IOException {
+    long receivedMs = scanner.peekTimeMs();
+    series.openSecond(receivedMs, clockMs);
+    long endOffset = Math.min(command.getEndOffset(), arrivalTimes.findTimingBoundary(offset));
+    int[] keyIds = scanner.readKeyIds((int) Math.min(scanner.countChunkRest(), endOffset - offset));
+    if (receivedMs != SegmentRecord.NO_TIME) {
+      MessageTiming timing = arrivalTimes.computeTiming(offset, receivedMs, timeMs);
+      OpenSecond totals = series.getOpenTotals();
+      int start = (int) (offset - command.firstOffset());
+      totals.addMessages(keyIds, command.scores(), start, timing, isCurrentFormat);
+      entryCohorts.addCohort(timing, totals.getScoredMatches());
+    }
+    return keyIds;
+  }
+
   private void appendRun(
       ShardCommand.Scores command,
-      int start,
       long clockMs,
       long timeMs,
       SegmentLog.RollPolicy policy,
-      boolean isCurrentFormat)
-      throws IOException {
-    addMessages(command, start, clockMs, timeMs, isCurrentFormat);
+      boolean isCurrentFormat) {
+    int start = (int) (scoreLog.getEndOffset() - command.firstOffset());
     int count = builder.getMessageCount();
     ScoreRun run =
         builder.createRun(
@@ -90,40 +112,6 @@ final class ScoreApplier {
     // The table changes first, so that a summary is never behind output that a consumer has read.
     builder.finishRun(run, scoreLog.getEndOffset(), clockMs);
     scoreLog.append(count, clockMs, timeMs, payload, policy);
-  }
-
-  /** Adds the messages of one run to the builder, and to the series. */
-  private void addMessages(
-      ShardCommand.Scores command, int start, long clockMs, long timeMs, boolean isCurrentFormat)
-      throws IOException {
-    float[] scores = command.scores();
-    int end = Math.min(scores.length, start + ScoreRun.MAX_MESSAGES);
-    int maxKeyCount = isCurrentFormat ? Integer.MAX_VALUE : ScoreRun.MAX_RELEASED_KEYS;
-    OpenSecond openSecond = series.getOpenTotals();
-    long receivedMs = SegmentRecord.NO_TIME;
-    MessageTiming timing = null;
-    long timingEndOffset = 0;
-    for (int index = start; index < end && builder.getKeyCount() < maxKeyCount; index++) {
-      if (scanner.peekTimeMs() != receivedMs) {
-        receivedMs = scanner.peekTimeMs();
-        timing = null;
-        series.openSecond(receivedMs, clockMs);
-      }
-      int keyId = scanner.readKeyId();
-      builder.addMessage(keyId);
-      if (receivedMs != SegmentRecord.NO_TIME) {
-        long offset = command.firstOffset() + index;
-        if (timing == null || offset >= timingEndOffset) {
-          timing = arrivalTimes.computeTiming(offset, receivedMs, timeMs);
-          timingEndOffset = arrivalTimes.findTimingBoundary(offset);
-          entryCohorts.openCohort(timing);
-        }
-        openSecond.addMessage(keyId, scores[index], timing, isCurrentFormat);
-        if (!Float.isNaN(scores[index])) {
-          entryCohorts.addMessage(keyId);
-        }
-      }
-    }
   }
 
   private void foldScores(ScoreRun run, int count) {
