@@ -4,6 +4,8 @@ import dev.headstart.benchmarks.cluster.BurstCommand;
 import dev.headstart.benchmarks.cluster.ClientCommand;
 import dev.headstart.benchmarks.cluster.FollowersCommand;
 import dev.headstart.benchmarks.cluster.IngestCommand;
+import dev.headstart.benchmarks.cluster.IdleCommand;
+import dev.headstart.benchmarks.cluster.KeysCommand;
 import dev.headstart.benchmarks.cluster.LimitCommand;
 import dev.headstart.benchmarks.cluster.ReadersCommand;
 import dev.headstart.benchmarks.cluster.RetentionCommand;
@@ -27,6 +29,8 @@ import picocli.CommandLine.ScopeType;
       DispatchCommand.class,
       BurstCommand.class,
       LimitCommand.class,
+      KeysCommand.class,
+      IdleCommand.class,
       ClientCommand.class,
       IngestCommand.class,
       ReadersCommand.class,

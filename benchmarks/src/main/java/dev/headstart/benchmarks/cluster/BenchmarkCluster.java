@@ -82,6 +82,11 @@ public final class BenchmarkCluster implements AutoCloseable {
   /** Returns once the fleet and its reserve are up. */
   public static BenchmarkCluster start(HeadstartConfig base, ClusterOptions options)
       throws IOException, InterruptedException, GeneralSecurityException {
+    return start(base, options, ClusterConfig.REPLICA_COUNT);
+  }
+
+  static BenchmarkCluster start(HeadstartConfig base, ClusterOptions options, int brokerCount)
+      throws IOException, InterruptedException, GeneralSecurityException {
     ResourceStack resources = new ResourceStack();
     NodeLifecycle.closeOnExit(resources);
     Path directory = resources.add(ScratchDirectory.create()).path();
@@ -96,7 +101,6 @@ public final class BenchmarkCluster implements AutoCloseable {
               "security.credentials_directory",
               generator.getCredentials("broker").directory().toString());
     }
-    int brokerCount = ClusterConfig.REPLICA_COUNT;
     LocalCluster cluster =
         resources.add(
             new LocalCluster(

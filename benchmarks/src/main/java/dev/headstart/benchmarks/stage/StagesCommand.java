@@ -39,10 +39,11 @@ public final class StagesCommand implements Callable<Integer> {
       printSizes(textsFile);
       for (RunResult result : new Runner(createOptions(textsFile)).run()) {
         Statistics times = result.getPrimaryResult().getStatistics();
+        String mix = result.getParams().getParam("mix");
         System.out.printf(
             Locale.ROOT,
             "%-22s %7.1f ns/message (%.1f to %.1f)%n",
-            result.getPrimaryResult().getLabel(),
+            result.getPrimaryResult().getLabel() + (mix == null ? "" : " " + mix),
             times.getPercentile(50),
             times.getMin(),
             times.getMax());
