@@ -8,11 +8,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * readers wait for it; acknowledgements do not. Not thread-safe.
  */
 final class AnnouncementTimer {
-  /** Slightly above the default {@code storage.entry_interval}. */
-  private static final long MAX_DELAY_NS = MILLISECONDS.toNanos(12);
+  /** At longer gaps a heartbeat separates the entries anyway. */
+  private static final long MAX_AWAITED_GAP_NS = MILLISECONDS.toNanos(50);
 
+  private static final long MIN_DELAY_NS = MILLISECONDS.toNanos(12);
   private static final int GAP_SAMPLE_COUNT = 8;
-  private static final long MAX_GAP_NS = 10 * MAX_DELAY_NS;
+  private static final long MAX_GAP_NS = MILLISECONDS.toNanos(120);
 
   private long lastEntryNs;
   private long meanGapNs = MAX_GAP_NS;
@@ -28,6 +29,7 @@ final class AnnouncementTimer {
 
   /** Returns the time until an announcement is allowed. */
   long getDelayNs(long nowNs) {
-    return meanGapNs > 2 * MAX_DELAY_NS ? 0 : Math.max(0, lastEntryNs + MAX_DELAY_NS - nowNs);
+    long delayNs = Math.max(MIN_DELAY_NS, meanGapNs + meanGapNs / 4);
+    return meanGapNs > MAX_AWAITED_GAP_NS ? 0 : Math.max(0, lastEntryNs + delayNs - nowNs);
   }
 }

@@ -173,6 +173,7 @@ final class EntryBatcher implements AutoCloseable {
         .get()
         .forEach(lossId -> submissions.add(new Submission(new ShardCommand.CommitGap(lossId))));
     long entryBytes = 0;
+    pacer.recordCommandCount(queue.size());
     while (!queue.isEmpty()
         && (entryBytes == 0 || entryBytes + queue.element().lengthBytes() <= TARGET_ENTRY_BYTES)) {
       entryBytes += queue.element().lengthBytes();

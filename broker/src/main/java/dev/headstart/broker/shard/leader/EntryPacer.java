@@ -3,9 +3,11 @@ package dev.headstart.broker.shard.leader;
 import java.time.Duration;
 
 /**
- * A token bucket that limits a shard to one log entry per {@code storage.entry_interval} on
- * average. While commits take longer, the interval follows them, which saves CPU on brokers that
- * lack it. Not thread-safe.
+ * A token bucket that limits a group to one log entry per interval on average. Waiting saves CPU
+ * only if commands share entries, so each command of the recent entries allows 10 ms, up to {@code
+ * storage.entry_interval}. A lone producer thus waits least. While commits take longer, the
+ * interval follows them, which saves CPU on brokers that lack it. See journal/entry-batching.md.
+ * Not thread-safe.
  */
 public final class EntryPacer {
   /** A batch takes three commits in a row: registration, messages and scores. */
@@ -14,12 +16,17 @@ public final class EntryPacer {
   private static final int MAX_INTERVAL_MULTIPLIER = 3;
   private static final int COMMIT_LATENCY_SAMPLE_COUNT = 16;
 
-  private final long minIntervalNs;
+  private static final int COMMAND_SAMPLE_COUNT = 8;
+  private static final long INTERVAL_PER_COMMAND_NS = Duration.ofMillis(10).toNanos();
+
+  private final long configuredIntervalNs;
+  private long earnedIntervalNs;
   private long meanCommitLatencyNs;
   private long bucketFullAtNs;
 
   public EntryPacer(Duration entryInterval, long nowNs) {
-    minIntervalNs = entryInterval.toNanos();
+    configuredIntervalNs = entryInterval.toNanos();
+    earnedIntervalNs = configuredIntervalNs;
     bucketFullAtNs = nowNs;
   }
 
@@ -41,7 +48,14 @@ public final class EntryPacer {
     meanCommitLatencyNs += (latencyNs - meanCommitLatencyNs) / COMMIT_LATENCY_SAMPLE_COUNT;
   }
 
+  /** Records how many clients' commands an entry had. */
+  public void recordCommandCount(int count) {
+    earnedIntervalNs += (count * INTERVAL_PER_COMMAND_NS - earnedIntervalNs) / COMMAND_SAMPLE_COUNT;
+  }
+
   long getIntervalNs() {
+    long minIntervalNs =
+        Math.min(configuredIntervalNs, Math.max(INTERVAL_PER_COMMAND_NS, earnedIntervalNs));
     return Math.max(
         minIntervalNs, Math.min(meanCommitLatencyNs, MAX_INTERVAL_MULTIPLIER * minIntervalNs));
   }

@@ -27,6 +27,16 @@ class EntryPacerTest {
     assertThat(delaysMs).containsExactly(0L, 0L, 0L, 10L, 10L, 10L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 10", "1, 10", "2, 20", "3, 25", "500, 25"})
+  void onlySharedEntriesEarnTheConfiguredInterval(int commandCount, double expectedMs) {
+    EntryPacer shared = new EntryPacer(Duration.ofMillis(25), 0);
+    for (int index = 0; index < 100; index++) {
+      shared.recordCommandCount(commandCount);
+    }
+    assertThat(shared.getIntervalNs() / 1e6).isCloseTo(expectedMs, within(0.1));
+  }
+
   @Test
   void entriesThatSkipThePacerLeaveNoDebt() {
     for (int index = 0; index < 100; index++) {
