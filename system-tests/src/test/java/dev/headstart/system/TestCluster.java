@@ -43,6 +43,7 @@ public final class TestCluster implements AutoCloseable {
   /** Returns four {@code paced} workers that are always hot, and a ceiling of 3,800/s. */
   public static HeadstartConfig createPacedConfig() {
     return LocalProfile.createCappedFleetConfig(4, 1000)
+        .with("cluster.shards", "3")
         .with("worker.scorer", "paced")
         .with("autoscaler.min_workers", "4")
         .with("autoscaler.cold_start", "3s")

@@ -71,7 +71,8 @@ class ConnectPluginTest {
     credentials.generateCredentials(List.of("127.0.0.1"));
     headstart =
         new LocalCluster(
-            LocalCluster.configureFreePorts(LocalProfile.createCappedFleetConfig(3, 1000), 3)
+            LocalCluster.configureFreePorts(
+                    LocalProfile.createCappedFleetConfig(3, 1000).with("cluster.shards", "3"), 3)
                 .with("worker.scorer", "paced")
                 .with("autoscaler.min_workers", "3")
                 .with(

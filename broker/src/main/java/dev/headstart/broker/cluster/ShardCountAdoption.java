@@ -11,8 +11,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Gives a broker the shard count of the backup that was restored to its cluster. The methods block,
- * and no {@link ClusterService} may be open.
+ * Gives a broker the shard count of its cluster, if {@code cluster.shards} is unset or a restored
+ * backup has replaced it. The methods block, and no {@link ClusterService} may be open.
  */
 public final class ShardCountAdoption {
   private static final Pattern SHARD_DIRECTORY = Pattern.compile("shard-([0-9]{1,4})");
@@ -27,15 +27,20 @@ public final class ShardCountAdoption {
   }
 
   /**
-   * Returns {@code config} with the stored shard count of a restore, and deletes the replicas of
+   * Returns {@code config} with the stored shard count. After a restore, it deletes the replicas of
    * the shards beyond it, which the restore has found empty.
    */
   public static HeadstartConfig applyShardCount(HeadstartConfig config) throws IOException {
     Path file = getTopologyFile(config);
-    int shardCount =
-        TopologyFile.readTopology(file).map(saved -> saved.restore().shardCount()).orElse(0);
-    if (shardCount == 0) {
+    Topology saved = TopologyFile.readTopology(file).orElse(null);
+    if (saved == null) {
       return config;
+    }
+    int shardCount = saved.restore().shardCount();
+    if (shardCount == 0) {
+      return config.cluster().configuredShards().isPresent()
+          ? config
+          : config.with("cluster.shards", Integer.toString(saved.getShardCount()));
     }
     for (String name : StateFiles.listFileNames(file.resolveSibling("."))) {
       Matcher shard = SHARD_DIRECTORY.matcher(name);

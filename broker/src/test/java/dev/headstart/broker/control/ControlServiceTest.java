@@ -96,6 +96,7 @@ class ControlServiceTest {
   void startBroker(@TempDir Path directory) throws Exception {
     HeadstartConfig config =
         HeadstartConfig.DEFAULTS
+            .with("cluster.shards", "3")
             .with("node.data_directory", directory.toString())
             .with("admission.ceiling", "10k/s")
             .with("autoscaler.signals.warning_events", "[goal, wicket, try]")

@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
  * The {@code cluster} section, identical on every node.
  *
  * @param brokers the brokers that form the cluster
- * @param shards the shard count, fixed when the cluster is created
+ * @param configuredShards the shard count, fixed when the cluster is created; if it is empty, a
+ *     broker takes that of its cluster
  * @param lanes the count of active lanes; see {@link #getLaneCount}
  * @param singleMachine lets replicas share a machine, which gives up the two-machine promise; only
  *     {@code headstart local} should set it
@@ -20,13 +21,17 @@ import java.util.stream.IntStream;
  */
 public record ClusterConfig(
     List<BrokerAddress> brokers,
-    int shards,
+    @ConfigKey("shards") Optional<Integer> configuredShards,
     Optional<Integer> lanes,
     boolean singleMachine,
     boolean shadow) {
   public static final int DEFAULT_PORT = 7400;
   public static final int REPLICA_COUNT = 3;
   private static final int MAX_SHARDS = 16;
+
+  /** Each shard pays for its own log entries; see journal/shard-count.md. */
+  private static final int DEFAULT_SHARDS = 1;
+
   private static final int MAX_LANES = 64;
 
   /**
@@ -38,7 +43,11 @@ public record ClusterConfig(
 
   public static final ClusterConfig DEFAULTS =
       new ClusterConfig(
-          createLoopbackBrokers(DEFAULT_PORT, REPLICA_COUNT), 3, Optional.empty(), false, false);
+          createLoopbackBrokers(DEFAULT_PORT, REPLICA_COUNT),
+          Optional.empty(),
+          Optional.empty(),
+          false,
+          false);
 
   public ClusterConfig {
     brokers = List.copyOf(brokers);
@@ -54,6 +63,7 @@ public record ClusterConfig(
         hasDistinctAddresses(brokers),
         "brokers",
         "must have distinct addresses; each also listens on its port + 20 and port + 40");
+    int shards = configuredShards.orElse(DEFAULT_SHARDS);
     require(
         shards >= 1 && shards <= MAX_SHARDS,
         "shards",
@@ -63,6 +73,11 @@ public record ClusterConfig(
         laneCount >= 0 && laneCount <= MAX_LANES,
         "lanes",
         "must be between 0 and " + MAX_LANES + ", found " + laneCount);
+  }
+
+  /** Returns the configured shard count, or else that of a new cluster. */
+  public int shards() {
+    return configuredShards.orElse(DEFAULT_SHARDS);
   }
 
   /** Returns how many lanes must be active while the cluster has {@code brokerCount} brokers. */

@@ -40,7 +40,8 @@ final class RecordBinder {
   private RecordBinder() {}
 
   static String getKey(RecordComponent component) {
-    return SnakeCaseStrategy.INSTANCE.translate(component.getName());
+    ConfigKey key = component.getAnnotation(ConfigKey.class);
+    return key == null ? SnakeCaseStrategy.INSTANCE.translate(component.getName()) : key.value();
   }
 
   /** An error at one node. */

@@ -16,8 +16,8 @@ import java.time.Duration;
  *     space
  * @param segmentSize the size at which a segment file is closed and the next one begins
  * @param cacheSize the memory in which a broker keeps the latest messages and scores of all shards
- * @param entryInterval the shortest mean time between log entries of a shard; a longer one saves
- *     CPU and adds latency
+ * @param entryInterval the mean time between the log entries of a shard with several producers; a
+ *     longer one saves CPU and adds latency
  * @param sharedDispatchRate the rate from which the followers of a shard with a backlog send tasks
  *     to workers
  * @param operationTimeout how long a broker retries an operation on a shard before it answers 503
@@ -49,13 +49,13 @@ public record StorageConfig(
           ByteSize.ofGibibytes(1),
           ByteSize.ofMebibytes(64),
           ByteSize.ofMebibytes(192),
-          Duration.ofMillis(10),
+          Duration.ofMillis(25),
           new Rate(150_000),
           Duration.ofSeconds(3),
-          1_000_000,
-          125_000,
-          25_000,
-          4_000_000);
+          3_000_000,
+          375_000,
+          75_000,
+          12_000_000);
 
   public StorageConfig {
     require(retention.compareTo(MIN_RETENTION) >= 0, "retention", "must be at least 1s");

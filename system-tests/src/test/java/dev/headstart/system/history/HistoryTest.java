@@ -155,6 +155,7 @@ class HistoryTest {
 
   private static HeadstartConfig createConfig() {
     return LocalProfile.createCappedFleetConfig(10, 500)
+        .with("cluster.shards", "3")
         .with("worker.scorer", "paced")
         .with("admission.ceiling", CEILING + "/s")
         .with("autoscaler.cold_start", "3s")

@@ -2,6 +2,9 @@ package dev.headstart.system.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.cli.local.NodeProcess;
+import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.io.FileTrees;
 import dev.headstart.system.TestCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -10,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +49,9 @@ class UpgradeTest {
             .filter(line -> !line.isEmpty())
             .toList();
     Map<Path, byte[]> releasedSegments = readSegmentFiles(directory);
-    try (TestCluster cluster = TestCluster.start(directory, TestCluster.createPacedConfig(), 3)) {
+    // These releases made three shards by default, which the cluster must keep.
+    HeadstartConfig config = TestCluster.createPacedConfig().with("cluster.shards", "");
+    try (TestCluster cluster = TestCluster.start(directory, config, 3)) {
       for (URI url : cluster.getNodes().getUrls()) {
         assertThat(readScores(url)).hasSize(90).containsExactlyInAnyOrderElementsOf(expectedLines);
       }
@@ -90,6 +96,15 @@ class UpgradeTest {
                     .filter(bytes -> bytes.length >= expected.length)
                     .filter(
                         bytes -> Arrays.equals(Arrays.copyOf(bytes, expected.length), expected)));
+      }
+      if (release.equals("0.4")) {
+        NodeProcess.stopAll(List.of(cluster.getBroker(2)), Duration.ofSeconds(30));
+        FileTrees.deleteRecursively(cluster.getBroker(2).getDataDirectory());
+        cluster.startStoppedNodes();
+        assertThat(readScores(cluster.getUrl(2)))
+            .as("the output of a broker that has learned the shard count from its peers")
+            .hasSize(91)
+            .containsAll(expectedLines);
       }
     }
   }

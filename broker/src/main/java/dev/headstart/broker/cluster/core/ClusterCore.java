@@ -99,9 +99,7 @@ public final class ClusterCore {
     this.random = random;
     selfId = self.id();
     startedAtNs = nowNs;
-    topology =
-        new TopologyTracker(
-            clusterConfig.shards(), clusterConfig.shadow(), savedTopology, actions::add);
+    topology = new TopologyTracker(clusterConfig, savedTopology, actions::add);
     peers = new PeerTracker(self, clusterConfig.brokers(), actions::add);
     disks = new DiskTracker(selfId, diskRecord, inheritance, actions::add, nowNs);
     moves = new MoveCoordinator(config, actions::add, nowNs);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.headstart.broker.cluster.topology.RestoreState;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.ClusterConfig;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ final class TopologyTracker {
   static final String SHADOW_ID_PREFIX = "shadow-";
 
   private final int shardCount;
+  private final boolean isShardCountConfigured;
   private final boolean isShadow;
   private final Consumer<ClusterAction> actions;
   private final Set<Integer> rejectedIds = new HashSet<>();
@@ -30,10 +32,10 @@ final class TopologyTracker {
   private @Nullable Topology saved;
   private boolean saving;
 
-  TopologyTracker(
-      int shardCount, boolean isShadow, @Nullable Topology saved, Consumer<ClusterAction> actions) {
-    this.shardCount = shardCount;
-    this.isShadow = isShadow;
+  TopologyTracker(ClusterConfig config, @Nullable Topology saved, Consumer<ClusterAction> actions) {
+    shardCount = config.shards();
+    isShardCountConfigured = config.configuredShards().isPresent();
+    isShadow = config.shadow();
     this.saved = saved;
     this.actions = actions;
     if (saved != null) {
@@ -56,16 +58,16 @@ final class TopologyTracker {
 
   /** Throws {@link InvalidInputException} if {@code other} cannot be part of this cluster. */
   void mergeTopology(Topology other) {
-    if (other.getShardCount() != shardCount) {
-      adoptIfRestored(other);
-      throw new InvalidInputException(
-          "cluster.shards is %d, but the cluster was created with %d"
-              .formatted(shardCount, other.getShardCount()));
-    }
-    if (other.clusterId().startsWith(SHADOW_ID_PREFIX) != isShadow) {
+    if (isShadow(other) != isShadow) {
       throw new InvalidInputException(
           "cluster.shadow is %s, but the cluster was created with %s"
               .formatted(isShadow, !isShadow));
+    }
+    if (other.getShardCount() != shardCount) {
+      adoptIfAllowed(other);
+      throw new InvalidInputException(
+          "cluster.shards is %d, but the cluster was created with %d"
+              .formatted(shardCount, other.getShardCount()));
     }
     if (current == null) {
       current = other;
@@ -76,16 +78,25 @@ final class TopologyTracker {
   }
 
   /** Every subsystem depends on the shard count, so this core never uses another one itself. */
-  private void adoptIfRestored(Topology other) {
+  private void adoptIfAllowed(Topology other) {
     RestoreState known = current == null ? RestoreState.NONE : current.restore();
-    if (other.restore().shardCount() > 0
-        && RestoreState.ORDER.compare(other.restore(), known) > 0) {
+    if (acceptsAnyShardCount()
+        || (other.restore().shardCount() > 0
+            && RestoreState.ORDER.compare(other.restore(), known) > 0)) {
       if (current != null) {
         current.checkCompatible(other);
       }
       actions.accept(
           new ClusterAction.AdoptShardCount(current == null ? other : current.merge(other)));
     }
+  }
+
+  private static boolean isShadow(Topology topology) {
+    return topology.clusterId().startsWith(SHADOW_ID_PREFIX);
+  }
+
+  private boolean acceptsAnyShardCount() {
+    return current == null && !isShardCountConfigured;
   }
 
   /** Returns false, and changes nothing, unless the restore is still at {@code expected}. */
@@ -96,7 +107,7 @@ final class TopologyTracker {
     if (changed.getShardCount() == shardCount) {
       mergeTopology(changed);
     } else {
-      adoptIfRestored(changed);
+      adoptIfAllowed(changed);
     }
     return true;
   }
@@ -112,9 +123,10 @@ final class TopologyTracker {
     } catch (InvalidInputException e) {
       boolean isAdopting =
           other != null
-              && current != null
-              && other.clusterId().equals(current.clusterId())
-              && !other.restore().equals(current.restore());
+              && (current == null
+                  ? acceptsAnyShardCount() && isShadow(other) == isShadow
+                  : other.clusterId().equals(current.clusterId())
+                      && !other.restore().equals(current.restore()));
       if (!isAdopting && rejectedIds.add(brokerId)) {
         LOG.error("Ignoring broker {}: {}", brokerId, e.getMessage());
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.cluster.topology.Recovery;
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
@@ -124,7 +125,8 @@ class RecoveryPlannerTest {
   void commandFailsIfOneReplicaNeverStoresTheTerm() {
     cluster.brokers.get(3).highestEpoch = 700;
     RecoveryCommand command = createCommand();
-    TopologyTracker topology = new TopologyTracker(1, false, cluster.topology, action -> {});
+    TopologyTracker topology =
+        new TopologyTracker(ClusterConfig.DEFAULTS, cluster.topology, action -> {});
     assertThatThrownBy(
             () -> {
               for (; cluster.nowNs < SECONDS.toNanos(50); cluster.nowNs += SECONDS.toNanos(1)) {
@@ -212,7 +214,8 @@ class RecoveryPlannerTest {
     setWaitingLog(1, EMPTY_LOG);
     setWaitingLog(2, EMPTY_LOG);
     RecoveryCommand command = createCommand();
-    TopologyTracker topology = new TopologyTracker(1, false, cluster.topology, action -> {});
+    TopologyTracker topology =
+        new TopologyTracker(ClusterConfig.DEFAULTS, cluster.topology, action -> {});
     for (; cluster.nowNs < SECONDS.toNanos(300); cluster.nowNs += SECONDS.toNanos(1)) {
       assertThat(command.advanceCommand(cluster.buildView(0), topology)).isEmpty();
       if (!command.getSteps().isEmpty()) {

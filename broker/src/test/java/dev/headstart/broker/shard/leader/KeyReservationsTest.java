@@ -29,6 +29,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyReservationsTest {
+  private static final StorageConfig LARGE_LIMITS =
+      HeadstartConfig.DEFAULTS
+          .with("storage.max_keys_per_shard", "125000")
+          .with("storage.max_matches_per_shard", "25000")
+          .storage();
+
   private String producer = "careless";
   private String client = "";
   private long requestId;
@@ -96,7 +102,7 @@ class KeyReservationsTest {
 
   @Test
   void roomIdsUnderChangingProducerIdsLeaveAMatchForAnotherClient() {
-    reservations = new KeyReservations(new KeyTable(), StorageConfig.DEFAULTS);
+    reservations = new KeyReservations(new KeyTable(), LARGE_LIMITS);
     for (int index = 0; index < 30_000; index++) {
       client = "10.0.0.1";
       producer = "run " + index;
@@ -112,7 +118,7 @@ class KeyReservationsTest {
       value = "Nothing tells two clients with one address and one token apart",
       withExceptions = AssertionError.class)
   void changingProducerIdsLeaveAMatchForAClientWithTheSameAddressAndToken() {
-    reservations = new KeyReservations(new KeyTable(), StorageConfig.DEFAULTS);
+    reservations = new KeyReservations(new KeyTable(), LARGE_LIMITS);
     client = "10.0.0.1";
     for (int index = 0; index < 30_000; index++) {
       producer = "run " + index;
@@ -124,7 +130,7 @@ class KeyReservationsTest {
 
   @Test
   void freeTextPlayersStopOnlyTheirOwnMatches() {
-    reservations = new KeyReservations(new KeyTable(), StorageConfig.DEFAULTS);
+    reservations = new KeyReservations(new KeyTable(), LARGE_LIMITS);
     assertThat(countAccepted(150_000, index -> reserveKeys(0, "m" + index % 3, "text " + index)))
         .isEqualTo(100_000);
     assertThat(countAccepted(100, index -> reserveKeys(0, "final", "p" + index))).isEqualTo(100);
@@ -132,7 +138,7 @@ class KeyReservationsTest {
 
   @Test
   void roomIdsStopOnlyTheirOwnProducer() {
-    reservations = new KeyReservations(new KeyTable(), StorageConfig.DEFAULTS);
+    reservations = new KeyReservations(new KeyTable(), LARGE_LIMITS);
     assertThat(countAccepted(30_000, index -> reserveKeys(0, "room " + index, "p")))
         .isEqualTo(20_000);
     producer = "gateway";
@@ -141,7 +147,7 @@ class KeyReservationsTest {
 
   @Test
   void roomsWithManyPlayersLeaveKeysForOtherProducers() {
-    reservations = new KeyReservations(new KeyTable(), StorageConfig.DEFAULTS);
+    reservations = new KeyReservations(new KeyTable(), LARGE_LIMITS);
     assertThat(
             countAccepted(130_000, index -> reserveKeys(0, "room " + index / 22, "p" + index % 22)))
         .isEqualTo(103_125);

@@ -54,6 +54,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShardRouterTest {
   private static final HeadstartConfig CONFIG =
       HeadstartConfig.DEFAULTS
+          .with("cluster.shards", "3")
           .with("storage.min_free_disk", "0B")
           .with("storage.cache_size", "8KiB")
           .with("storage.max_keys_per_shard", "50");
