@@ -64,6 +64,7 @@ class MemoryLimitsTest {
             "--set=limits.max_in_flight_size=" + MAX_BODIES_IN_FLIGHT * MAX_BODY_BYTES + "B",
             "--set=limits.max_connections=" + MAX_CONNECTIONS,
             "--set=limits.max_consumers=" + MAX_CONSUMERS,
+            "--set=cluster.shards=3",
             "--set=storage.cache_size=19MiB",
             "--set=storage.max_keys_per_shard=10000",
             "--set=storage.max_matches_per_shard=100",

@@ -12,7 +12,11 @@ import java.util.List;
  * thread-safe.
  */
 final class PendingScores {
-  private static final int MAX_BYTES_PER_ENTRY = 1 << 20;
+  /**
+   * With a million keys, 65,536 scores take about 65 ms to apply. A leader whose entries in flight
+   * took much longer would resign as too slow, exactly while it works off a backlog.
+   */
+  private static final int MAX_BYTES_PER_ENTRY = 256 << 10;
 
   private final Deque<ShardCommand.Scores> proposed = new ArrayDeque<>();
   private final Deque<ShardCommand.Scores> unproposed = new ArrayDeque<>();

@@ -25,7 +25,7 @@ final class EntryCohorts {
     cohorts.clear();
   }
 
-  void addCohort(MessageTiming timing, MatchCounts matches) {
+  void addCohort(MessageTiming timing, KeysByMatch matches) {
     int[] counts = new int[2 * matches.getSize()];
     for (int index = 0; index < matches.getSize(); index++) {
       counts[2 * index] = matches.getMatchId(index);

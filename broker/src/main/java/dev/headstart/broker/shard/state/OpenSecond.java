@@ -56,7 +56,7 @@ final class OpenSecond {
   }
 
   private final KeyDictionary dictionary;
-  private final MatchCounts scoredMatches;
+  private final KeysByMatch scoredMatches;
   private final List<Section> sections = new ArrayList<>();
   private @Nullable Section[] sectionsByMatchId = new Section[16];
 
@@ -68,7 +68,7 @@ final class OpenSecond {
 
   OpenSecond(KeyDictionary dictionary) {
     this.dictionary = dictionary;
-    scoredMatches = new MatchCounts(dictionary);
+    scoredMatches = new KeysByMatch(dictionary);
   }
 
   /**
@@ -115,7 +115,7 @@ final class OpenSecond {
   }
 
   /** Returns the messages of the latest {@link #addMessages} that have a score. */
-  MatchCounts getScoredMatches() {
+  KeysByMatch getScoredMatches() {
     return scoredMatches;
   }
 

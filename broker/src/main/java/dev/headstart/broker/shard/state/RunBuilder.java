@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class RunBuilder {
   private final KeyTable keys;
   private final MatchIndex matchIndex;
-  private final MatchCounts matches;
+  private final KeysByMatch matches;
   private final int[] keyIds = new int[ScoreRun.MAX_MESSAGES];
   private final char[] keyIndexes = new char[ScoreRun.MAX_MESSAGES];
 
@@ -23,7 +23,7 @@ final class RunBuilder {
 
   RunBuilder(KeyTable keys, MatchIndex matchIndex) {
     this.keys = keys;
-    matches = new MatchCounts(keys.getDictionary());
+    matches = new KeysByMatch(keys.getDictionary());
     this.matchIndex = matchIndex;
   }
 

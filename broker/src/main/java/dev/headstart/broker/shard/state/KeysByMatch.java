@@ -1,13 +1,13 @@
 package dev.headstart.broker.shard.state;
 
 /** Counts keys by their matches, in order of each match's first key. Not thread-safe. */
-final class MatchCounts {
+final class KeysByMatch {
   private final KeyDictionary dictionary;
   private int[] countsByMatchId = {};
   private int[] matchIds = {};
   private int size;
 
-  MatchCounts(KeyDictionary dictionary) {
+  KeysByMatch(KeyDictionary dictionary) {
     this.dictionary = dictionary;
   }
 
