@@ -2,6 +2,7 @@ package dev.headstart.autoscaler;
 
 import dev.headstart.autoscaler.feedback.DelayEstimator;
 import dev.headstart.autoscaler.feedback.LearnedValues;
+import dev.headstart.autoscaler.feedback.LoadedRateLimit;
 import dev.headstart.autoscaler.feedback.RampEstimator;
 import dev.headstart.autoscaler.feedback.SignalStatistics;
 import dev.headstart.autoscaler.feedback.TrafficHistory;
@@ -56,6 +57,7 @@ public final class Autoscaler {
   private long wallClockMs;
   private long resetId;
   private WorkerRateEstimator workerRates;
+  private LoadedRateLimit loadedRate;
   private boolean started;
   private long firstDecisionMs;
   private long lastDecisionMs;
@@ -71,6 +73,7 @@ public final class Autoscaler {
     initialState = state;
     ramp = new RampEstimator(config.minRamp().toMillis());
     workerRates = new WorkerRateEstimator(config.workerRate().perSecond());
+    loadedRate = new LoadedRateLimit(config.workerRate().perSecond());
     delays = new DelayEstimator(headstart, LearnedValues.fromConfig(headstart));
     forecaster = new Forecaster(config, statistics, ramp);
     holds = new ReserveHolds(config.idleTimeout().toMillis());
@@ -101,6 +104,11 @@ public final class Autoscaler {
     }
     ageLearnedValues(observation.wallClockMs());
     workerRates.addReports(observation.throughput(), observation.workers());
+    loadedRate.addReports(
+        observation.throughput(),
+        workerRates.getMeanRate(),
+        observation.settings().resolveCeiling(headstart.admission()),
+        nowMs);
     delays.observeWorkers(observation.workers(), firstDecisionMs, nowMs);
     double ceiling = observation.settings().resolveCeiling(headstart.admission());
     forecaster.addInputs(observation.digests(), observation.events(), ceiling, nowMs);
@@ -120,7 +128,7 @@ public final class Autoscaler {
             tiers,
             learned::getResumeMs,
             learned::isHanging,
-            workerRates::getRate);
+            workerId -> getRateScale() * workerRates.getRate(workerId));
     double textSpeedup = workerRates.getShortTextSpeedup();
     PendingCapacity pending = PendingCapacity.estimate(fleet, learned, delays, textSpeedup, nowMs);
     double functionCapacity =
@@ -257,6 +265,7 @@ public final class Autoscaler {
     if (learned != null) {
       ramp.restoreRamp(learned.rampMs());
       workerRates.restoreMeanRate(learned.workerRate());
+      loadedRate.restoreRate(learned.workerRate());
       delays = new DelayEstimator(headstart, learned);
       history.restoreProfile(learned.getTrafficOrEmpty());
     }
@@ -283,6 +292,7 @@ public final class Autoscaler {
     ramp.restoreRamp(0);
     statistics.clearDismissedHits();
     workerRates = new WorkerRateEstimator(headstart.autoscaler().workerRate().perSecond());
+    loadedRate = new LoadedRateLimit(headstart.autoscaler().workerRate().perSecond());
     delays = new DelayEstimator(headstart, LearnedValues.fromConfig(headstart));
     history = new TrafficHistory();
   }
@@ -296,10 +306,14 @@ public final class Autoscaler {
     history.advanceTime(elapsedMs);
   }
 
+  private double getRateScale() {
+    return loadedRate.getScale(workerRates.getMeanRate());
+  }
+
   private LearnedValues getLearnedValues() {
     Map<String, Long> resumeMsByTier = delays.getResumeMsByTier();
     return new LearnedValues(
-        workerRates.getMeanRate(),
+        getRateScale() * workerRates.getMeanRate(),
         delays.getColdStartMs(),
         resumeMsByTier.getOrDefault(tiers.get(0).name(), tiers.get(0).resume().toMillis()),
         resumeMsByTier,

@@ -1,6 +1,8 @@
 package dev.headstart.autoscaler;
 
 import dev.headstart.autoscaler.feedback.BacklogReading;
+import dev.headstart.autoscaler.feedback.WorkerRateEstimator;
+import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.pool.PoolAction;
 import dev.headstart.autoscaler.pool.PoolState;
@@ -38,6 +40,10 @@ final class AutoscalerDriver {
   int launchCount;
   Decision decision;
   double rate = 40_000;
+
+  /** The rate that hot workers report; none reports while it is 0. */
+  double workerRate;
+
   double combinedRate;
   double secondMatchRate;
   double warningShare;
@@ -116,7 +122,7 @@ final class AutoscalerDriver {
                   List.copyOf(events),
                   List.copyOf(workers.values()),
                   1000,
-                  List.of(),
+                  reportThroughput(),
                   backlog,
                   0,
                   1600,
@@ -128,6 +134,20 @@ final class AutoscalerDriver {
       decision.actions().forEach(this::applyAction);
     }
     return decision.phase();
+  }
+
+  private List<WorkerThroughput> reportThroughput() {
+    if (workerRate == 0 || nowMs % 1000 != 0) {
+      return List.of();
+    }
+    double count = Math.min(workerRate, rate / countWorkers(PoolState.HOT));
+    double textByteCount = count * WorkerRateEstimator.REFERENCE_TEXT_BYTES;
+    return workers.values().stream()
+        .filter(worker -> worker.state() == PoolState.HOT)
+        .map(
+            worker ->
+                new WorkerThroughput(worker.id(), count, textByteCount, 1000 * count / workerRate))
+        .toList();
   }
 
   private boolean isReady(PoolWorker worker) {
