@@ -1111,6 +1111,7 @@ components:
         admitted_rate: {type: number}
         refused_rate: {type: number, description: "Includes retries."}
         refused_rate_by_reason: {type: object, additionalProperties: {type: number}}
+        short_resource: {enum: [brokers, workers], description: "What most refusals for capacity name; absent without any."}
         scored_rate: {type: number}
         capacity: {type: number, description: "Of the hot pool."}
         forecast: {type: number, description: "The capacity that the policy aims for."}

@@ -50,6 +50,7 @@ public final class AdmissionGate {
   private double intervalOfferedCount;
   private double intervalAdmittedCount;
   private Map<Refusal.Reason, Double> refusedCounts = new EnumMap<>(Refusal.Reason.class);
+  private double brokerRefusedCount;
   private double clusterOfferedRate;
   private long lastPartMs;
 
@@ -213,8 +214,9 @@ public final class AdmissionGate {
   }
 
   /** Counts messages that got a 429, whichever check refused them. */
-  public synchronized void recordRefusal(Refusal.Reason reason, double messageCount) {
-    refusedCounts.merge(reason, messageCount, Double::sum);
+  public synchronized void recordRefusal(Refusal refusal, double messageCount) {
+    refusedCounts.merge(refusal.reason(), messageCount, Double::sum);
+    brokerRefusedCount += refusal.resource() == Refusal.Resource.BROKERS ? messageCount : 0;
   }
 
   /**
@@ -233,7 +235,7 @@ public final class AdmissionGate {
             intervalOfferedCount,
             Math.max(0, intervalAdmittedCount),
             refusedCounts,
-            window.getShortResource(),
+            brokerRefusedCount,
             pipeline,
             window.getMaxWaitMs(),
             connectedWorkerCount);
@@ -241,6 +243,7 @@ public final class AdmissionGate {
     intervalOfferedCount = 0;
     intervalAdmittedCount = Math.min(0, intervalAdmittedCount);
     refusedCounts = new EnumMap<>(Refusal.Reason.class);
+    brokerRefusedCount = 0;
     gates.addReport(report, nowMs);
     ranking.finishInterval(report.durationMs());
     clusterOfferedRate = gates.sumRates(AdmissionReport::offeredCount);

@@ -8,7 +8,7 @@ import java.util.Map;
  *
  * @param totals the cumulative counts at the interval's end
  * @param offeredCount messages of ordinary batches that were within their tenants' ceilings
- * @param shortResource the resource that this gate's refusals for capacity name
+ * @param brokerRefusedCount the refusals for capacity that name the brokers
  * @param maxWaitMs the longest predicted wait for a worker at which this gate admits a burst
  * @param connectedWorkerCount healthy workers that accept tasks from this broker
  */
@@ -20,7 +20,7 @@ public record AdmissionReport(
     double offeredCount,
     double admittedCount,
     Map<Refusal.Reason, Double> refusedCounts,
-    Refusal.Resource shortResource,
+    double brokerRefusedCount,
     PipelineReading pipeline,
     long maxWaitMs,
     int connectedWorkerCount) {
@@ -33,5 +33,11 @@ public record AdmissionReport(
 
   public double getRefusedCount(Refusal.Reason reason) {
     return refusedCounts.getOrDefault(reason, 0.0);
+  }
+
+  public double getRefusedCount(Refusal.Resource resource) {
+    return resource == Refusal.Resource.BROKERS
+        ? brokerRefusedCount
+        : getRefusedCount(Refusal.Reason.CAPACITY) - brokerRefusedCount;
   }
 }

@@ -104,7 +104,7 @@ class AdmissionGateTest {
   @Test
   void shortensTheWindowOnlyWhenAnOverloadOutlastsTheBurstAllowance() {
     for (long nowMs = 250; nowMs <= 3000; nowMs += 250) {
-      peer.recordRefusal(Refusal.Reason.CAPACITY, CEILING / 4.0);
+      peer.recordRefusal(Refusal.ofCapacity(Refusal.Resource.WORKERS, 500), CEILING / 4.0);
       gate.acceptPeerReport(peer.createReport(readBacklog(900_000), 630, nowMs), nowMs);
       gate.createReport(readBacklog(0), 630, nowMs);
       assertThat(offerBatch(BATCH_SIZE, nowMs).isPresent()).isEqualTo(nowMs > 2000);

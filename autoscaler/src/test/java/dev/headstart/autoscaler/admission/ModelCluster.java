@@ -86,7 +86,7 @@ final class ModelCluster {
         refusal -> {
           source.countDecision(messageCount, refusal, nowMs - offeredMs, nowMs);
           if (refusal.isPresent()) {
-            gate.recordRefusal(refusal.get().reason(), messageCount);
+            gate.recordRefusal(refusal.get(), messageCount);
           } else if (isLarge) {
             saveParts(gate, messageCount, source);
           } else {

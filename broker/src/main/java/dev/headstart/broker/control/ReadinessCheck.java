@@ -142,7 +142,9 @@ final class ReadinessCheck {
     if (load.refusedRateByReason().getOrDefault(Refusal.Reason.CAPACITY, 0.0) > 0) {
       addReason(
           Code.OVER_CAPACITY,
-          "Batches below the ceiling get 429, because they could not be scored in time.");
+          load.shortResource() == Refusal.Resource.BROKERS
+              ? "Batches below the ceiling get 429, because the brokers lack CPU, disk speed or memory. More workers would not help."
+              : "Batches below the ceiling get 429, because the workers could not score them in time.");
     }
     if (load.refusedRateByReason().getOrDefault(Refusal.Reason.CEILING, 0.0) > 0) {
       addReason(Code.OVER_CEILING, "The load is above the ceiling, and the excess gets 429.");

@@ -148,8 +148,8 @@ final class SamplingGate implements IngressGate {
   }
 
   @Override
-  public void recordRefusal(Refusal.Reason reason, double messageCount) {
-    admission.recordRefusal(reason, messageCount);
+  public void recordRefusal(Refusal refusal, double messageCount) {
+    admission.recordRefusal(refusal, messageCount);
   }
 
   @Override

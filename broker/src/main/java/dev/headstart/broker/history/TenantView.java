@@ -152,6 +152,7 @@ public record TenantView(TenantScope scope, Tenants tenants) {
         own.offeredRate() - own.refusedRate(),
         own.refusedRate(),
         Map.of(),
+        null,
         0,
         0,
         0,

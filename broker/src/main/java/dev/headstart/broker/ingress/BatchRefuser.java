@@ -26,6 +26,9 @@ final class BatchRefuser {
   static final Refusal SECOND_LARGE_BATCH_REFUSAL =
       Refusal.ofCapacity(Refusal.Resource.BROKERS, 1000);
 
+  /** For counting only: the response to such a batch is made where its body is refused. */
+  static final Refusal UNREAD_BATCH_REFUSAL = Refusal.ofCapacity(Refusal.Resource.BROKERS, 0);
+
   /** Below the time after which a client tries another broker. */
   private static final long MAX_DISK_REFUSAL_DELAY_MS = 300;
 
@@ -88,7 +91,7 @@ final class BatchRefuser {
                       ageMs,
                       KeyRules.CURRENT,
                       BatchSummary.of(counts, refusedMs));
-              return commitRefusal(attempt, Refusal.Reason.CAPACITY, counts, refusal);
+              return commitRefusal(attempt, UNREAD_BATCH_REFUSAL, counts, refusal);
             });
   }
 
@@ -116,17 +119,18 @@ final class BatchRefuser {
           case DISK -> "a broker has less free disk space than storage.min_free_disk";
         };
     ApiResponse response = ApiException.ofRefusal(refusal, detail).getResponse();
-    return commitRefusal(attempt, refusal.reason(), batch.getMessageCountsByMatch(), response)
+    return commitRefusal(attempt, refusal, batch.getMessageCountsByMatch(), response)
         .thenApply(answer -> new ApiException(detail, answer));
   }
 
   /** Returns {@code response} with the time of the messages' first refusal. */
   private CompletableFuture<ApiResponse> commitRefusal(
       BatchAttempt attempt,
-      Refusal.Reason reason,
+      Refusal refusal,
       Map<String, Integer> countsByMatch,
       ApiResponse response) {
-    refusals.countRefusal(reason, countsByMatch);
+    Refusal.Reason reason = refusal.reason();
+    refusals.countRefusal(refusal, countsByMatch);
     CompletableFuture<ApiResponse> answer =
         shards
             .recordRefusal(attempt, reason, countsByMatch)

@@ -39,7 +39,7 @@ public interface IngressGate {
   void refundPart(int messageCount);
 
   /** Called once for every 429, whichever check caused it. */
-  void recordRefusal(Refusal.Reason reason, double messageCount);
+  void recordRefusal(Refusal refusal, double messageCount);
 
   /** Called once for each batch whose messages get their first 429. */
   void recordFirstRefusal(Refusal.Reason reason, Map<String, ? extends Number> countsByMatch);

@@ -27,9 +27,9 @@ final class RefusalCounter {
     }
   }
 
-  void countRefusal(Refusal.Reason reason, Map<String, ? extends Number> countsByMatch) {
+  void countRefusal(Refusal refusal, Map<String, ? extends Number> countsByMatch) {
     double messageCount = countsByMatch.values().stream().mapToDouble(Number::doubleValue).sum();
-    Objects.requireNonNull(counters.get(reason)).increment(messageCount);
-    gate.recordRefusal(reason, messageCount);
+    Objects.requireNonNull(counters.get(refusal.reason())).increment(messageCount);
+    gate.recordRefusal(refusal, messageCount);
   }
 }

@@ -46,7 +46,7 @@ final class ShadowObserver {
   private void recordDecision(Optional<Refusal> refusal, ParsedBatch batch) {
     gate.recordObservation(batch.getMessageCountsByMatch());
     if (refusal.isPresent()) {
-      countRefusal(refusal.get().reason(), batch.getMessageCountsByMatch());
+      countRefusal(refusal.get(), batch.getMessageCountsByMatch());
     } else {
       gate.finishBatch(batch.getMessageCount());
     }
@@ -57,12 +57,12 @@ final class ShadowObserver {
     if (recentBatches.recordAttempt(producer, sequence)) {
       countsByMatch.forEach(gate::sampleCount);
       gate.recordObservation(countsByMatch);
-      countRefusal(Refusal.Reason.CAPACITY, countsByMatch);
+      countRefusal(BatchRefuser.UNREAD_BATCH_REFUSAL, countsByMatch);
     }
   }
 
-  private void countRefusal(Refusal.Reason reason, Map<String, ? extends Number> countsByMatch) {
-    refusals.countRefusal(reason, countsByMatch);
-    gate.recordFirstRefusal(reason, countsByMatch);
+  private void countRefusal(Refusal refusal, Map<String, ? extends Number> countsByMatch) {
+    refusals.countRefusal(refusal, countsByMatch);
+    gate.recordFirstRefusal(refusal.reason(), countsByMatch);
   }
 }

@@ -2,7 +2,7 @@
 import { UNKNOWN, formatName, formatNumber, formatRate, formatTime } from "./format.js";
 
 const MAX_GROUP_GAP_MS = 60_000;
-const REFUSAL_REASONS = { ceiling: "above the ceiling", capacity: "too few workers", disk: "disks are full" };
+const REFUSAL_REASONS = { ceiling: "above the ceiling", quota: "above a tenant's ceiling", capacity: "too few workers", disk: "disks are full" };
 const LIMIT_EXPLANATIONS = {
   ceiling: "the forecast was cut to the admission ceiling",
   max_peak: "the reserve is sized for autoscaler.max_peak or a fixture's expected peak, below the ceiling",
@@ -71,7 +71,8 @@ function renderTiles({ age_ms, load, workers, cost, ceiling, parameters, readine
   renderTile("latency", isMissed && !isP99Late ? "Deadline missed" : latency,
     `deadline ${formatNumber(parameters.deadline_ms)} ms`, isMissed || isP99Late);
   const refusalReasons = Object.entries(load.refused_rate_by_reason)
-    .filter(([, rate]) => rate >= 0.5).map(([reason]) => REFUSAL_REASONS[reason] ?? reason);
+    .filter(([, rate]) => rate >= 0.5)
+    .map(([reason]) => reason === "capacity" && load.short_resource === "brokers" ? "brokers are too slow" : REFUSAL_REASONS[reason] ?? reason);
   renderTile("refused", formatRate(load.refused_rate), [...refusalReasons, `ceiling ${formatRate(ceiling)}`].join("; "),
     load.refused_rate >= 0.5);
   renderTile("cost", formatCoreHours(cost.core_seconds), `core-hours since creation: ${["hot", "starting", "warm", "broker"]

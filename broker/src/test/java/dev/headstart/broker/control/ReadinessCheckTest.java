@@ -55,10 +55,34 @@ class ReadinessCheckTest {
   }
 
   @Test
+  void refusalsForSlowBrokersDoNotBlameTheWorkers() {
+    Map<Refusal.Reason, Double> refusedRates = Map.of(Refusal.Reason.CAPACITY, 5.0);
+    check.checkLoad(
+        new LoadStatus(
+            0, 0, 5, refusedRates, Refusal.Resource.BROKERS, 0, 0, 0, 0, 0, null, 0, 0, Map.of()),
+        4);
+    assertReadiness(Verdict.NOT_READY, Code.OVER_CAPACITY);
+    assertThat(check.getReadiness().listMessages()).last().asString().contains("the brokers lack");
+  }
+
+  @Test
   void scorerOutageOnEveryWorkerIsNotReady() {
     check.checkLoad(
         new LoadStatus(
-            0, 0, 5, Map.of(Refusal.Reason.CAPACITY, 5.0), 0, 0, 0, 0, 0, null, 4, 1, Map.of()),
+            0,
+            0,
+            5,
+            Map.of(Refusal.Reason.CAPACITY, 5.0),
+            null,
+            0,
+            0,
+            0,
+            0,
+            0,
+            null,
+            4,
+            1,
+            Map.of()),
         4);
     assertReadiness(Verdict.NOT_READY, Code.NO_WORKER, Code.OVER_CAPACITY, Code.TEXTS_QUARANTINED);
   }

@@ -69,7 +69,7 @@ final class AdmittedLoad {
       AdmissionGate gate, int count, long offeredMs, Optional<Refusal> refusal) {
     long waitMs = fleet.getNowMs() - offeredMs;
     if (refusal.isPresent()) {
-      gate.recordRefusal(refusal.get().reason(), count);
+      gate.recordRefusal(refusal.get(), count);
       refusedCount += count;
     } else {
       admittedCount += count;

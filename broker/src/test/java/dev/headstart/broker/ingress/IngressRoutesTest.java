@@ -81,8 +81,8 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Override
-  public void recordRefusal(Refusal.Reason reason, double messageCount) {
-    refusedCounts.merge(reason, messageCount, Double::sum);
+  public void recordRefusal(Refusal cause, double messageCount) {
+    refusedCounts.merge(cause.reason(), messageCount, Double::sum);
   }
 
   @Override

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Cluster-wide load. Rates are messages per second over about the last second.
  *
  * @param refusedRateByReason the parts of {@code refusedRate}
+ * @param shortResource what most refusals for capacity name; null without such refusals
  * @param capacity the rate that the hot workers can score
  * @param forecast the rate for which the policy is providing hot capacity
  * @param workersWithoutAlerts the running workers that the policy would need if no alert were open;
@@ -23,6 +24,7 @@ public record LoadStatus(
     double admittedRate,
     double refusedRate,
     Map<Refusal.Reason, Double> refusedRateByReason,
+    Refusal.@Nullable Resource shortResource,
     double scoredRate,
     double capacity,
     double forecast,
@@ -33,5 +35,5 @@ public record LoadStatus(
     int quarantinedTexts,
     Map<String, Integer> models) {
   public static final LoadStatus EMPTY =
-      new LoadStatus(0, 0, 0, Map.of(), 0, 0, 0, null, 0, null, 0, 0, Map.of());
+      new LoadStatus(0, 0, 0, Map.of(), null, 0, 0, 0, null, 0, null, 0, 0, Map.of());
 }

@@ -107,7 +107,7 @@ final class SimulatedIngress {
   private void applyDecision(
       Optional<Refusal> refusal, String match, long count, double meanTextBytes, long offeredMs) {
     if (refusal.isPresent()) {
-      gate.recordRefusal(refusal.get().reason(), (double) count);
+      gate.recordRefusal(refusal.get(), (double) count);
       report.addRefused(match, (int) (offeredMs / 1000), count);
     } else {
       admittedCount += count;

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Measures cluster-wide rates from the brokers' reports and the shards' counters. */
 final class LoadMeter {
@@ -74,6 +75,7 @@ final class LoadMeter {
         sumRates(AdmissionReport::admittedCount),
         refusedRates.values().stream().mapToDouble(Double::doubleValue).sum(),
         refusedRates,
+        findShortResource(),
         shards.stream().mapToDouble(shard -> measureScoredRate(shard, nowMs)).sum(),
         inputs.hotCapacity(),
         inputs.targetHotCapacity(),
@@ -83,6 +85,15 @@ final class LoadMeter {
         getHighestCount(LoadReport.Dispatch::failingScorers),
         getHighestCount(LoadReport.Dispatch::quarantinedTexts),
         countWorkersByModel());
+  }
+
+  private Refusal.@Nullable Resource findShortResource() {
+    double brokerRate = sumRates(report -> report.getRefusedCount(Refusal.Resource.BROKERS));
+    double workerRate = sumRates(report -> report.getRefusedCount(Refusal.Resource.WORKERS));
+    if (brokerRate + workerRate == 0) {
+      return null;
+    }
+    return brokerRate > workerRate ? Refusal.Resource.BROKERS : Refusal.Resource.WORKERS;
   }
 
   /** Every hot worker is connected to every broker, so the brokers' counts are not added. */

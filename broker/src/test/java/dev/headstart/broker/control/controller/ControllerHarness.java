@@ -14,7 +14,6 @@ import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
-import dev.headstart.core.control.Refusal;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
@@ -104,7 +103,7 @@ final class ControllerHarness implements ControllerOutput {
                   offeredPerInterval,
                   offeredPerInterval,
                   Map.of(),
-                  Refusal.Resource.WORKERS,
+                  0,
                   new PipelineReading(Map.of(), 0, 0, 0, 0, /* outputBlocked= */ false),
                   1600,
                   0),
