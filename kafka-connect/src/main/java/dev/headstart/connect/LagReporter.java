@@ -2,9 +2,8 @@ package dev.headstart.connect;
 
 import dev.headstart.client.RequestRejectedException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -26,7 +25,6 @@ final class LagReporter {
   private static final Logger LOG = LoggerFactory.getLogger(LagReporter.class);
   private static final Duration INTERVAL = Duration.ofMillis(100);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-  private static final int SAMPLE_SIZE = 50;
 
   /** The limit of {@code POST /v1/demand}. */
   private static final long MAX_DEMAND_COUNT = 1_000_000;
@@ -47,9 +45,6 @@ final class LagReporter {
               64 << 10));
   private final Map<TopicPartition, DemandLedger> ledgers = new ConcurrentHashMap<>();
 
-  /** The latest sample of each lagging partition. Confined to the reporting thread. */
-  private final Map<TopicPartition, List<byte[]>> samples = new HashMap<>();
-
   LagReporter(ClusterConnection connection, Map<String, Object> consumerOverrides) {
     this.connection = connection;
     consumerSettings.putAll(consumerOverrides);
@@ -67,11 +62,12 @@ final class LagReporter {
     Consumer<byte[], byte[]> consumer =
         new KafkaConsumer<>(
             consumerSettings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    LagSampler sampler = new LagSampler(consumer);
     try {
       while (true) {
         long startNs = System.nanoTime();
         try {
-          reportPartitions(consumer, Map.copyOf(ledgers));
+          reportPartitions(consumer, sampler, Map.copyOf(ledgers));
         } catch (RetriableException | RequestRejectedException e) {
           LOG.warn("Cannot report the lag of {}: {}", ledgers.keySet(), e.getMessage());
         }
@@ -85,7 +81,9 @@ final class LagReporter {
   }
 
   private void reportPartitions(
-      Consumer<byte[], byte[]> consumer, Map<TopicPartition, DemandLedger> assigned)
+      Consumer<byte[], byte[]> consumer,
+      LagSampler sampler,
+      Map<TopicPartition, DemandLedger> assigned)
       throws RequestRejectedException, InterruptedException {
     if (!consumer.assignment().equals(assigned.keySet())) {
       consumer.assign(assigned.keySet());
@@ -93,40 +91,21 @@ final class LagReporter {
     }
     Map<TopicPartition, Long> endOffsets = consumer.endOffsets(assigned.keySet(), REQUEST_TIMEOUT);
     long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    Map<TopicPartition, Long> demandCounts = new HashMap<>();
+    Set<TopicPartition> lagging = new HashSet<>();
     endOffsets.forEach(
         (partition, endOffset) -> {
           long count =
               Objects.requireNonNull(assigned.get(partition)).recordEndOffset(endOffset, nowMs);
           if (count > 0) {
-            demandCounts.put(partition, Math.min(count, MAX_DEMAND_COUNT));
-            consumer.seek(partition, Math.max(0, endOffset - SAMPLE_SIZE));
+            lagging.add(partition);
+            sampler.addDemand(partition, endOffset, count);
           }
         });
-    readSamples(consumer, demandCounts.keySet());
-    for (Map.Entry<TopicPartition, List<byte[]>> sample : samples.entrySet()) {
-      String target = "/v1/demand?count=" + demandCounts.get(sample.getKey());
-      new BatchBody(sample.getValue())
+    sampler.retainPartitions(lagging);
+    for (LagSampler.Sample sample : sampler.readSamples(INTERVAL)) {
+      String target = "/v1/demand?count=" + Math.min(sample.demandCount(), MAX_DEMAND_COUNT);
+      new BatchBody(sample.values())
           .sendValidLines(body -> connection.sendRequest("POST", target, body));
     }
-  }
-
-  /** A partition whose fetch is late keeps its previous sample. */
-  private void readSamples(Consumer<byte[], byte[]> consumer, Set<TopicPartition> partitions) {
-    samples.keySet().retainAll(partitions);
-    consumer.resume(partitions);
-    long deadlineNs = System.nanoTime() + INTERVAL.toNanos();
-    while (!consumer.paused().containsAll(partitions) && System.nanoTime() < deadlineNs) {
-      var records = consumer.poll(Duration.ofMillis(10));
-      consumer.pause(records.partitions());
-      for (TopicPartition partition : records.partitions()) {
-        List<byte[]> values = new ArrayList<>();
-        records.records(partition).stream()
-            .limit(SAMPLE_SIZE)
-            .forEach(record -> values.add(Objects.requireNonNullElse(record.value(), new byte[0])));
-        samples.put(partition, values);
-      }
-    }
-    consumer.pause(partitions);
   }
 }
