@@ -37,7 +37,7 @@ final class FollowerLoad implements AutoCloseable {
   private final AtomicInteger closedCount = new AtomicInteger();
   private final int followerCount;
 
-  FollowerLoad(List<URI> urls, int followerCount) {
+  FollowerLoad(List<URI> urls, int followerCount, boolean readsHistory) {
     this.followerCount = followerCount;
     Bootstrap bootstrap =
         new Bootstrap()
@@ -58,7 +58,11 @@ final class FollowerLoad implements AutoCloseable {
           index % 10 < 5 ? "" : index % 10 < 9 ? "&player=p" + (1 + index / 10 % 22) : "&by=player";
       String request =
           "GET /v1/matches/m%d/series?from_ms=%d%s HTTP/1.1\r\nHost: %s\r\nAccept: text/event-stream\r\n\r\n"
-              .formatted(1 + index % 3, System.currentTimeMillis(), selection, url.getAuthority());
+              .formatted(
+                  1 + index % 3,
+                  readsHistory ? 0 : System.currentTimeMillis(),
+                  readsHistory ? "&by=player" : selection,
+                  url.getAuthority());
       bootstrap
           .connect(url.getHost(), url.getPort())
           .syncUninterruptibly()

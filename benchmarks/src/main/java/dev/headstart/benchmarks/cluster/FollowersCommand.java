@@ -36,6 +36,12 @@ public final class FollowersCommand implements Callable<Integer> {
   @Option(names = "--duration", paramLabel = "TIME", description = "With --url (default: 60s).")
   Duration duration = Duration.ofMinutes(1);
 
+  @Option(
+      names = "--backfill",
+      description =
+          "Followers connect after one replay, and read every player's rows from the start during a second.")
+  boolean readsHistory;
+
   @Mixin ClusterOptions options = new ClusterOptions();
 
   @Override
@@ -44,16 +50,21 @@ public final class FollowersCommand implements Callable<Integer> {
       throw new InvalidInputException("the followers benchmark does not support --tls");
     }
     if (!urls.isEmpty()) {
-      try (FollowerLoad followers = new FollowerLoad(urls, followerCount)) {
+      try (FollowerLoad followers = new FollowerLoad(urls, followerCount, readsHistory)) {
         Thread.sleep(duration.toMillis());
         System.out.println(followers.formatFigures());
       }
       return 0;
     }
-    try (BenchmarkCluster cluster = BenchmarkCluster.start(LimitCommand.createConfig(), options);
-        FollowerLoad followers = new FollowerLoad(cluster.getNodes().getUrls(), followerCount)) {
+    try (BenchmarkCluster cluster = BenchmarkCluster.start(LimitCommand.createConfig(), options)) {
       PlateauTrace.writeTrace(cluster.getTraceFile(), rate.perSecond(), options.seed);
-      return cluster.replayTrace(1).printVerdict(followers.formatFigures());
+      if (readsHistory) {
+        var unused = cluster.replayTrace(1);
+      }
+      try (FollowerLoad followers =
+          new FollowerLoad(cluster.getNodes().getUrls(), followerCount, readsHistory)) {
+        return cluster.replayTrace(1).printVerdict(followers.formatFigures());
+      }
     }
   }
 }

@@ -29,9 +29,12 @@ public final class LimitCommand implements Callable<Integer> {
       names = "--rates",
       paramLabel = "RATE",
       split = ",",
-      defaultValue = "600k/s,1200k/s,1600k/s,2000k/s,2400k/s,2800k/s,3200k/s",
+      defaultValue = "600k/s,1200k/s,1600k/s,2000k/s,2400k/s,3200k/s,4000k/s,5000k/s,6000k/s",
       description = "The rates to try in turn, until one fails (default: ${DEFAULT-VALUE}).")
   List<Rate> rates = new ArrayList<>();
+
+  @Option(names = "--zipf", description = "Spreads the load over 1,000 matches and 27,000 keys.")
+  boolean isZipf;
 
   @Mixin ClusterOptions options = new ClusterOptions();
 
@@ -42,7 +45,11 @@ public final class LimitCommand implements Callable<Integer> {
     long violationCount = 0;
     try (BenchmarkCluster cluster = BenchmarkCluster.start(createConfig(), options)) {
       for (Rate rate : rates) {
-        PlateauTrace.writeTrace(cluster.getTraceFile(), rate.perSecond(), options.seed);
+        if (isZipf) {
+          PlateauTrace.writeZipfTrace(cluster.getTraceFile(), rate.perSecond(), options.seed);
+        } else {
+          PlateauTrace.writeTrace(cluster.getTraceFile(), rate.perSecond(), options.seed);
+        }
         Measurement measurement = cluster.replayTrace(1);
         Report report = measurement.result().report();
         Report.Totals totals = report.totals();

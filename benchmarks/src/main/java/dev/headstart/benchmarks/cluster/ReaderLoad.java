@@ -1,10 +1,12 @@
 package dev.headstart.benchmarks.cluster;
 
+import com.github.luben.zstd.ZstdInputStream;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.core.codec.ByteSearch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.URLConnection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,6 +25,7 @@ final class ReaderLoad implements AutoCloseable {
   private static final long SAMPLE_INTERVAL_MS = 100;
 
   private final HeadstartClient client;
+  private final boolean usesZstd;
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<AtomicLong> fullReaderCounts = new CopyOnWriteArrayList<>();
   private final AtomicLong maxLagMs = new AtomicLong();
@@ -33,7 +36,8 @@ final class ReaderLoad implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
-  ReaderLoad(HeadstartClient client) {
+  ReaderLoad(HeadstartClient client, boolean usesZstd) {
+    this.usesZstd = usesZstd;
     this.client = client;
   }
 
@@ -43,7 +47,7 @@ final class ReaderLoad implements AutoCloseable {
       URI url = urls.get(index % urls.size()).resolve("/v1/scores");
       AtomicLong recordCount = new AtomicLong();
       fullReaderCounts.add(recordCount);
-      startTask(() -> countRecords(url, recordCount));
+      startTask(() -> countRecords(url, usesZstd, recordCount));
     }
     for (int index = 0; index < filteredReaderCount; index++) {
       URI url = urls.get(index % urls.size()).resolve("/v1/scores?match=m2&follow=false");
@@ -51,11 +55,20 @@ final class ReaderLoad implements AutoCloseable {
           () -> {
             Thread.sleep(CATCH_UP_DELAY_MS);
             while (!executor.isShutdown()) {
-              countRecords(url, filteredRecordCount);
+              countRecords(url, false, filteredRecordCount);
             }
           });
     }
     startTask(this::sampleLag);
+  }
+
+  /** Follows the matches from m1000 downwards. */
+  void startFollowers(int readerCount) {
+    List<URI> urls = client.listBrokerUrls();
+    for (int index = 0; index < readerCount; index++) {
+      URI url = urls.get(index % urls.size()).resolve("/v1/scores?match=m" + (1000 - index));
+      startTask(() -> countRecords(url, false, filteredRecordCount));
+    }
   }
 
   String formatFigures() {
@@ -83,9 +96,13 @@ final class ReaderLoad implements AutoCloseable {
         });
   }
 
-  private void countRecords(URI url, AtomicLong recordCount) throws IOException {
+  private void countRecords(URI url, boolean isCompressed, AtomicLong recordCount)
+      throws IOException {
     byte[] buffer = new byte[64 << 10];
-    try (InputStream body = url.toURL().openStream()) {
+    URLConnection connection = url.toURL().openConnection();
+    connection.setRequestProperty("Accept-Encoding", isCompressed ? "zstd" : "identity");
+    try (InputStream raw = connection.getInputStream();
+        InputStream body = isCompressed ? new ZstdInputStream(raw) : raw) {
       byte previous = 0;
       for (int length = body.read(buffer);
           length > 0 && !executor.isShutdown();

@@ -36,6 +36,16 @@ public final class ReadersCommand implements Callable<Integer> {
           "Readers that read one match from earliest, repeatedly (default: ${DEFAULT-VALUE}).")
   int filteredReaderCount = 100;
 
+  @Option(names = "--zstd", description = "The readers of every record ask for zstd.")
+  boolean usesZstd;
+
+  @Option(
+      names = "--following",
+      paramLabel = "N",
+      description =
+          "Readers that each follow one of the smallest of 1,000 Zipf matches, which then replace the three (default: none).")
+  int followingReaderCount = -1;
+
   @Option(
       names = "--cpus",
       paramLabel = "LIST",
@@ -54,8 +64,13 @@ public final class ReadersCommand implements Callable<Integer> {
     try (BenchmarkCluster cluster = BenchmarkCluster.start(LimitCommand.createConfig(), options);
         HeadstartClient client =
             HeadstartClient.connect(new ClusterProbe(cluster.getNodes()).getClientConfig());
-        ReaderLoad readers = new ReaderLoad(client)) {
-      PlateauTrace.writeTrace(cluster.getTraceFile(), rate.perSecond(), options.seed);
+        ReaderLoad readers = new ReaderLoad(client, usesZstd)) {
+      if (followingReaderCount < 0) {
+        PlateauTrace.writeTrace(cluster.getTraceFile(), rate.perSecond(), options.seed);
+      } else {
+        PlateauTrace.writeZipfTrace(cluster.getTraceFile(), rate.perSecond(), options.seed);
+        readers.startFollowers(followingReaderCount);
+      }
       pinProcesses(cluster.getNodes().getBrokers());
       readers.startReaders(fullReaderCount, filteredReaderCount);
       return cluster.replayTrace(1).printVerdict(readers.formatFigures());
