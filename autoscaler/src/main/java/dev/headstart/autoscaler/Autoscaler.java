@@ -21,6 +21,7 @@ import dev.headstart.autoscaler.pool.PoolTarget;
 import dev.headstart.autoscaler.pool.ReserveHolds;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.config.WarmTier;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ public final class Autoscaler {
   private static final long NO_DECISION = Long.MAX_VALUE;
 
   private final HeadstartConfig headstart;
+  private final Tenants configuredTenants;
   private final List<WarmTier> tiers;
   private final AutoscalerState initialState;
   private final SignalStatistics statistics = new SignalStatistics();
@@ -69,6 +71,7 @@ public final class Autoscaler {
   public Autoscaler(HeadstartConfig headstart, AutoscalerState state) {
     AutoscalerConfig config = headstart.autoscaler();
     this.headstart = headstart;
+    configuredTenants = Tenants.of(headstart.tenants());
     tiers = headstart.listWarmTiers();
     initialState = state;
     ramp = new RampEstimator(config.minRamp().toMillis());
@@ -111,6 +114,7 @@ public final class Autoscaler {
         nowMs);
     delays.observeWorkers(observation.workers(), firstDecisionMs, nowMs);
     double ceiling = observation.settings().resolveCeiling(headstart.admission());
+    forecaster.setTenants(observation.settings().resolveTenants(configuredTenants));
     forecaster.addInputs(observation.digests(), observation.events(), ceiling, nowMs);
     LearnedValues learned = getLearnedValues();
     ClusterForecast forecast =

@@ -7,6 +7,7 @@ import dev.headstart.autoscaler.feedback.TrafficProfile;
 import dev.headstart.autoscaler.forecast.ClusterForecast;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.forecast.Rise;
+import dev.headstart.autoscaler.forecast.TenantRoom;
 import dev.headstart.autoscaler.plan.BurstLimits;
 import dev.headstart.autoscaler.plan.CapacityPlanner;
 import dev.headstart.autoscaler.plan.Supply;
@@ -21,6 +22,7 @@ import dev.headstart.core.config.WarmTier;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
  * Chooses the target of each pool: the largest of the load, the planner's levels and the feedback
@@ -115,8 +117,9 @@ final class CapacityPolicy {
     RuntimeSettings settings = observation.settings();
     double ceiling = inputs.ceiling();
     Supply supply = Supply.create(headstart, learned, ceiling, observation.maxWaitMs());
-    if (forecast.countAlertedMatches() > 1) {
-      supply = supply.allowTwoFailovers(config.failoverStall().toMillis());
+    // A tenant's alerts must not raise the cover for all others.
+    if (Double.isInfinite(forecast.tenantRoom().alertRate())) {
+      supply = selectAlertSupply(forecast, supply);
     }
     double hotCapacity = fleet.getCapacity(PoolState.HOT) + inputs.functionCapacity();
     feedback.addReading(
@@ -241,21 +244,32 @@ final class CapacityPolicy {
             targets.length,
             Math.max(
                 limits.getMinHotCapacity(), load + DRIFT_DEVIATIONS * forecast.driftDeviation()));
-    demand.raiseTo(
-        "cover for a burst without a timely warning",
-        planner.planCover(supply, limits, OptionalLong.empty()));
+    double[] quiet = planner.planCover(supply, limits, OptionalLong.empty());
+    demand.raiseTo("cover for a burst without a timely warning", quiet);
+    TenantRoom room = forecast.tenantRoom();
+    Supply alertSupply =
+        Double.isInfinite(room.alertRate()) ? supply : selectAlertSupply(forecast, supply);
     if (forecast.alertAgeMs().isPresent()) {
       demand.raiseForAlert(
           "hedge against the steepest ramp",
-          planner.planCover(supply, limits, forecast.alertAgeMs()));
+          planWithinRoom(
+              quiet,
+              limits,
+              room.alertRate(),
+              bounded -> planner.planCover(alertSupply, bounded, forecast.alertAgeMs())));
     }
     if (!isRetrying(forecast)) {
       String reason = "rate forecast one resume delay ahead";
-      double[] levels = planner.planRise(supply, limits, forecast.rise());
       if (forecast.rise().onset() == Rise.Onset.WARNED) {
-        demand.raiseForAlert(reason, levels);
+        demand.raiseForAlert(
+            reason,
+            planWithinRoom(
+                quiet,
+                limits,
+                room.riseRate(),
+                bounded -> planner.planRise(alertSupply, bounded, forecast.rise())));
       } else {
-        demand.raiseTo(reason, levels);
+        demand.raiseTo(reason, planner.planRise(supply, limits, forecast.rise()));
       }
     }
     demand.raiseTo("backlog drain", feedback.getDrainCapacity(load, shortage.getCapacityLimit()));
@@ -268,6 +282,23 @@ final class CapacityPolicy {
           limit);
     }
     return demand;
+  }
+
+  private Supply selectAlertSupply(ClusterForecast forecast, Supply supply) {
+    return forecast.countAlertedMatches() > 1
+        ? supply.allowTwoFailovers(config.failoverStall().toMillis())
+        : supply;
+  }
+
+  /**
+   * Plans for a load that can rise by only {@code roomRate}, and adds at most that to {@code
+   * quiet}.
+   */
+  private static double[] planWithinRoom(
+      double[] quiet, BurstLimits limits, double roomRate, Function<BurstLimits, double[]> plan) {
+    double[] levels = plan.apply(limits.limitRise(roomRate));
+    Arrays.setAll(levels, level -> Math.min(levels[level], quiet[level] + roomRate));
+    return levels;
   }
 
   /** A rise stops the shrinking unless the plan already covers its worst case. */

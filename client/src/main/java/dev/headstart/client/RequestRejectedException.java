@@ -46,7 +46,7 @@ public final class RequestRejectedException extends IOException {
 
   /** Returns whether the token was missing, wrong or of another role. */
   public boolean isUnauthorized() {
-    return status == 401 || status == 403;
+    return status == 401 || (status == 403 && lineNumbers.isEmpty());
   }
 
   /**

@@ -157,6 +157,12 @@ final class AuditedOutput implements OffsetStorageReader {
       Map<String, ?> source = record.sourcePartition();
       RecordPosition position = RecordPosition.fromOffset(source, record.sourceOffset());
       SourceRepair repair = repairs.get(source);
+      if (SourceRecords.isProgressRecord(record)) {
+        if (repair == null) {
+          pendingOffsets.put(source, SourceRepair.markOffset(source, record.sourceOffset()));
+        }
+        continue;
+      }
       if (repair != null) {
         record =
             SourceRecords.copyWithOffset(

@@ -74,10 +74,13 @@ final class BatchBody {
     return errorsByIndex.isEmpty();
   }
 
-  /** Returns false unless {@code rejection} is a 400 that names lines which this body includes. */
+  /**
+   * Returns false unless {@code rejection} names lines which this body includes, as a 400 does, and
+   * the 403 for another tenant's match.
+   */
   private boolean excludeRejectedLines(RequestRejectedException rejection) {
     Set<Integer> lines = rejection.getLineNumbers();
-    if (rejection.getStatus() != 400
+    if ((rejection.getStatus() != 400 && rejection.getStatus() != 403)
         || lines.isEmpty()
         || !lines.stream()
             .allMatch(line -> line >= 1 && line <= values.size() && isIncluded(line - 1))) {

@@ -52,7 +52,7 @@ record EventForwarder(
         connection.sendRequest("POST", "/v1/events", body);
         return Map.of();
       } catch (RequestRejectedException e) {
-        if (e.getStatus() == 400 || e.getStatus() == 413) {
+        if (e.getStatus() == 400 || e.getStatus() == 413 || !e.getLineNumbers().isEmpty()) {
           return Map.of(0, e.getDetail());
         } else if (e.getStatus() != 429) {
           throw e;

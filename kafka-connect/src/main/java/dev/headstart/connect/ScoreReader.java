@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -34,6 +35,8 @@ record ScoreReader(
 
   /** No earlier record of the shard has a later time. */
   static final String RECEIVED_MS = "received_ms";
+
+  private static final long IDLE_STORE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
   void readShard(int shard) throws IOException, InterruptedException {
     Map<String, Object> stored = offsets.offset(Map.of("shard", shard));
@@ -76,8 +79,7 @@ record ScoreReader(
                 return consumer.getPosition();
               }
             });
-    queue.addOffsetRecords(
-        List.of(createRecord(shard, start, new SourceRecords.RecordKey("", null), Map.of())));
+    queue.addOffsetRecords(List.of(createOffsetRecord(shard, start)));
     return start.toString();
   }
 
@@ -85,6 +87,8 @@ record ScoreReader(
       throws IOException, InterruptedException {
     try (ScoreConsumer consumer =
         openConsumer(client, shard, Objects.requireNonNull(resumeFrom.get()))) {
+      long storedNs = System.nanoTime();
+      long storedOffset = consumer.getPosition().getOffset(shard);
       while (!Thread.interrupted()) {
         ScorePosition position = consumer.getPosition();
         resumeFrom.set(position.toString());
@@ -96,12 +100,27 @@ record ScoreReader(
           var key = new SourceRecords.RecordKey(message.match(), message.player());
           records.add(createRecord(shard, position, key, message));
         }
+        // A tenant's stream passes the others' records, and retention would remove its last offset.
+        if (records.isEmpty()
+            && canStoreOffsets
+            && position.getOffset(shard) > storedOffset
+            && System.nanoTime() - storedNs >= IDLE_STORE_INTERVAL_NS) {
+          records.add(SourceRecords.toProgressRecord(createOffsetRecord(shard, position)));
+        }
         queue.addRecords(records);
+        if (!records.isEmpty()) {
+          storedNs = System.nanoTime();
+          storedOffset = position.getOffset(shard);
+        }
       }
       throw new InterruptedException();
     } catch (OffsetSequenceException e) {
       throw new ConnectException(e.getMessage(), e);
     }
+  }
+
+  private SourceRecord createOffsetRecord(int shard, ScorePosition position) throws IOException {
+    return createRecord(shard, position, new SourceRecords.RecordKey("", null), Map.of());
   }
 
   private SourceRecord createRecord(

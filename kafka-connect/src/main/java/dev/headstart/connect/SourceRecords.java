@@ -73,4 +73,14 @@ final class SourceRecords {
         record.timestamp(),
         record.headers());
   }
+
+  /** Returns a record that {@link AuditedOutput} does not write, but whose offset it stores. */
+  static SourceRecord toProgressRecord(SourceRecord record) {
+    return record.newRecord(
+        record.topic(), null, null, null, record.valueSchema(), new byte[0], null);
+  }
+
+  static boolean isProgressRecord(SourceRecord record) {
+    return record.value() instanceof byte[] value && value.length == 0;
+  }
 }

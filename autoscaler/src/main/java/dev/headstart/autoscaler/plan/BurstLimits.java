@@ -55,6 +55,12 @@ public record BurstLimits(
         Math.min(ceiling, traffic.estimateUnwarnedRise(config.unwarnedRise() * ceiling)));
   }
 
+  /** Returns these limits for warned bursts that add at most {@code rate} to the load. */
+  public BurstLimits limitRise(double rate) {
+    return new BurstLimits(
+        load, headroom, baseline, ceiling, Math.min(peakRate, load + rate), rampMs, unwarnedRise);
+  }
+
   public double getMinHotCapacity() {
     return load + headroom;
   }

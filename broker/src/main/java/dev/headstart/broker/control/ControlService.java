@@ -110,7 +110,15 @@ public final class ControlService implements AutoCloseable {
             config.admission().ceiling().perSecond(),
             diskTimer::executeTask);
     tenants =
-        new TenantTracker(config, client, shards.getHistory()::getTimeMs, diskTimer::executeTask);
+        new TenantTracker(
+            config,
+            client,
+            shards.getHistory()::getTimeMs,
+            diskTimer::executeTask,
+            current -> {
+              context.tenants().set(current);
+              sampler.setTenants(current);
+            });
     double initialCeiling = ceilingOverride.getCeiling();
     admission.setCeiling(initialCeiling);
     admission.setTenants(getTenants().current());

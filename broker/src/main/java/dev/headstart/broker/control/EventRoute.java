@@ -92,7 +92,7 @@ final class EventRoute {
         request -> {
           Body body = request.parseJsonBody(Body.class);
           MatchEvent event = createEvent(body, maxBytes);
-          request.requireMatches(List.of(event.match()));
+          request.requireMatches(List.of(event.match()), isForeign -> List.of(1));
           long nowMs = clusterTimeMs.getAsLong();
           long timeMs = body.timeMs() == null ? 0 : body.timeMs().asLong();
           long requestId =

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +29,19 @@ final class TenantTracker {
   private final CachedValueFile<TenantSettings> file;
   private final ControlClient client;
   private final LongSupplier clusterTimeMs;
+  private final Consumer<Tenants> changeListener;
   private final AtomicBoolean isRecording = new AtomicBoolean();
   private volatile TenantSettings settings;
 
+  /** {@code changeListener} gets the first tenants, and those of each change. */
   TenantTracker(
       HeadstartConfig config,
       ControlClient client,
       LongSupplier clusterTimeMs,
-      Executor diskExecutor)
+      Executor diskExecutor,
+      Consumer<Tenants> changeListener)
       throws IOException {
+    this.changeListener = changeListener;
     this.client = client;
     this.clusterTimeMs = clusterTimeMs;
     configured = TenantSettings.ofConfigured(Tenants.of(config.tenants()));
@@ -47,6 +52,7 @@ final class TenantTracker {
             configured,
             diskExecutor);
     settings = file.getValue();
+    changeListener.accept(settings.current());
   }
 
   /** Returns the same instance until the settings change. */
@@ -65,6 +71,7 @@ final class TenantTracker {
     file.setValue(next);
     boolean hasChanged = !next.equals(settings);
     if (hasChanged) {
+      changeListener.accept(next.current());
       settings = next;
     }
     return hasChanged;

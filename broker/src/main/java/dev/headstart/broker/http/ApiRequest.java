@@ -12,7 +12,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -171,25 +173,31 @@ public final class ApiRequest {
     return tenantScope == null ? null : tenantScope.getTenantName();
   }
 
-  /** Throws 403 if the token is a tenant's, and one of {@code matches} is not that tenant's. */
-  public void requireMatches(Collection<String> matches) {
+  /**
+   * Throws 403 if the token is a tenant's, and one of {@code matches} is not that tenant's.
+   *
+   * @param findLineNumbers returns the lines of the body whose match a predicate accepts
+   */
+  public void requireMatches(
+      Collection<String> matches, Function<Predicate<String>, List<Integer>> findLineNumbers) {
     TenantScope scope = tenantScope;
-    if (scope != null) {
-      matches.forEach(match -> requireMatch(scope, match));
+    if (scope != null && !matches.stream().allMatch(scope::includesMatch)) {
+      throw createMatchError(scope, findLineNumbers.apply(match -> !scope.includesMatch(match)));
     }
   }
 
   /** The error is the same whoever owns {@code match}, and whether or not it exists. */
-  static void requireMatch(TenantScope scope, String match) {
-    if (!scope.includesMatch(match)) {
-      String prefix = scope.getMatchPrefix();
-      throw new ApiException(
-          403,
-          prefix.isEmpty()
-              ? "the request names a match that does not belong to this token's tenant, "
-                  + scope.getTenantName()
-              : "the request names a match that does not start with \"%s\", the prefix of this token's tenant, %s"
-                  .formatted(prefix, scope.getTenantName()));
-    }
+  static ApiException createMatchError(TenantScope scope, List<Integer> lineNumbers) {
+    String prefix = scope.getMatchPrefix();
+    String detail =
+        (prefix.isEmpty()
+                ? "a match does not belong to"
+                : "a match does not start with \"" + prefix + "\", the prefix of")
+            + " this token's tenant, "
+            + scope.getTenantName();
+    return new ApiException(
+        detail,
+        ApiResponse.ofProblem(
+            403, detail, lineNumbers.isEmpty() ? Map.of() : Map.of("lines", lineNumbers)));
   }
 }

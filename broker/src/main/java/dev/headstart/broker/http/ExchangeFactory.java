@@ -65,7 +65,11 @@ record ExchangeFactory(
       Stream.concat(
               Stream.ofNullable(match.pathParameters().get("match")),
               queryParameters.getOrDefault("match", List.of()).stream())
-          .forEach(name -> ApiRequest.requireMatch(scope, name));
+          .filter(name -> !scope.includesMatch(name))
+          .forEach(
+              name -> {
+                throw ApiRequest.createMatchError(scope, List.of());
+              });
     }
     router.checkGate(match.route());
     rejectUnknownParameters(queryParameters.keySet(), match.route().queryParameterNames());

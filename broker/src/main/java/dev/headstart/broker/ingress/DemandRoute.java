@@ -27,7 +27,7 @@ record DemandRoute(LimitsConfig limits, IngressGate gate) implements RouteHandle
       throw new ApiException(400, "count must be at most " + MAX_COUNT + ", found " + count);
     }
     ParsedBatch sample = ParsedBatch.parseBody(request.getBody(), limits, 1);
-    request.requireMatches(sample.getMessageCountsByMatch().keySet());
+    request.requireMatches(sample.getMessageCountsByMatch().keySet(), sample::findMatchLines);
     int sampleCount = sample.getMessageCount();
     gate.sampleBatch(sample);
     if (count > sampleCount) {

@@ -57,7 +57,11 @@ final class IngressErrors {
 
   private static ApiException createLimitError(
       String setting, String explanation, List<Integer> lineNumbers) {
-    String detail = "the batch would exceed " + setting + explanation;
+    String detail =
+        "the batch would exceed "
+            + setting
+            + explanation
+            + " (with tenants, each has a share of it)";
     return new ApiException(
         detail, ApiResponse.ofProblem(413, detail, Map.of("limit", setting, "lines", lineNumbers)));
   }

@@ -72,7 +72,7 @@ public final class IngressRoutes implements RouteHandler {
     long sequence = getSequence(request);
     ParsedBatch batch = parseBatch(request).withClient(request.identifyClient());
 
-    request.requireMatches(batch.getMessageCountsByMatch().keySet());
+    request.requireMatches(batch.getMessageCountsByMatch().keySet(), batch::findMatchLines);
     estimator.recordBatch(request, batch.getMessageCountsByMatch());
     BatchId id = new BatchId(producer, sequence, batch.getBodyHash());
     boolean isReported = request.getFlag("reported", false);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import net.jpountz.xxhash.StreamingXXHash64;
 import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
@@ -201,6 +202,19 @@ public final class ParsedBatch implements OfferedBatch {
           message.append(fields);
           MessageCursor cursor = new MessageCursor(message.getBuffer(), 0, message.getSize());
           if (cursor.next() && keys.contains(probe.pointAt(message.getBuffer(), cursor))) {
+            lineNumbers.add(lineNumber);
+          }
+        });
+    return lineNumbers;
+  }
+
+  /** Returns the ascending numbers of the lines whose match {@code isSelected} accepts. */
+  List<Integer> findMatchLines(Predicate<String> isSelected) {
+    List<Integer> lineNumbers = new ArrayList<>();
+    source.readMessages(
+        keyRules,
+        (fields, lineNumber) -> {
+          if (isSelected.test(fields.match.toString())) {
             lineNumbers.add(lineNumber);
           }
         });

@@ -109,8 +109,8 @@ function createChart(id, series, { height = 160, withLabels = false, range = (_,
 const charts = [
   createChart("load-chart", [
     createSeries("Offered", "blue", ({ load }) => load.offered_rate, { filled: true }),
-    createSeries("Hot capacity", "green", ({ load }) => load.capacity),
-    createSeries("Forecast", "purple", ({ load }) => load.forecast, { dashed: true }),
+    createSeries("Hot capacity", "green", ({ load }) => (view.status.tenant ? null : load.capacity)),
+    createSeries("Forecast", "purple", ({ load }) => (view.status.tenant ? null : load.forecast), { dashed: true }),
     createSeries("Ceiling", "muted", ({ ceiling }) => ceiling, { dashed: true }),
     createSeries("Refused", "red", ({ load }) => load.refused_rate, { filled: true }),
   ], { height: 250, withLabels: true }),

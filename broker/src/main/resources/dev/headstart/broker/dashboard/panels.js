@@ -52,7 +52,7 @@ function createNameColumn(heading, field) {
   return [heading, (row) => createElement("bdi", {}, row[field] ?? UNKNOWN), "name"];
 }
 
-function renderTiles({ age_ms, load, workers, cost, ceiling, parameters, readiness }) {
+function renderTiles({ tenant, age_ms, load, workers, cost, ceiling, parameters, readiness }) {
   const renderTile = (id, value, detail, isFailed = false) => {
     const tile = document.getElementById(id);
     tile.querySelector("strong").textContent = age_ms == null ? UNKNOWN : value;
@@ -60,7 +60,7 @@ function renderTiles({ age_ms, load, workers, cost, ceiling, parameters, readine
     tile.classList.toggle("failed", isFailed);
   };
   const formatCoreHours = (coreSeconds) => formatNumber(coreSeconds / 3600, 2);
-  renderTile("offered", formatRate(load.offered_rate), `backlog ${formatNumber(load.backlog)}`);
+  renderTile("offered", formatRate(load.offered_rate), tenant == null ? `backlog ${formatNumber(load.backlog)}` : "with retries");
   renderTile("capacity", formatRate(load.capacity), `forecast ${formatRate(load.forecast)}`,
     load.capacity < load.offered_rate);
   renderTile("workers", formatNumber(workers.hot), `${workers.starting} starting, ${workers.warm} warm`);
@@ -103,6 +103,20 @@ function renderMatches({ matches, events }) {
   ]);
 }
 
+/** A tenant's own token sees its figures in the tiles. */
+function renderTenants({ tenant, tenants = [] }) {
+  document.body.classList.toggle("tenant", tenant != null);
+  document.getElementById("tenant-panel").hidden = tenant != null || tenants.length === 0;
+  const needsAttention = (row) => row.refused_rate >= 0.5 || row.alert;
+  renderTable("tenants", [...tenants].sort((left, right) => needsAttention(right) - needsAttention(left)), "", [
+    createNameColumn("Tenant", "tenant"),
+    ["", ({ alert }) => (alert ? createBadge("alert") : "")],
+    ["Offered", (row) => formatRate(row.offered_rate), "number"],
+    ["Refused", (row) => formatRate(row.refused_rate), "number"],
+    ["Ceiling", (row) => (row.ceiling == null ? "none" : formatRate(row.ceiling)), "number"],
+  ]);
+}
+
 function renderBrokers({ brokers, shards, controller }) {
   const listRoles = (id) => [
     ...(controller?.broker_id === id ? ["control"] : []),
@@ -118,7 +132,7 @@ function renderBrokers({ brokers, shards, controller }) {
 export function renderStatus(status) {
   const { phase, policy, controller, fleet, load, parameters, readiness, warnings } = status;
   Object.assign(document.getElementById("phase"), { textContent: phase, className: `badge ${phase}` });
-  document.getElementById("summary").textContent = [
+  document.getElementById("summary").textContent = status.tenant != null ? `tenant ${status.tenant}` : [
     `policy ${policy}`,
     `scorer ${Object.entries(load.models ?? {}).map(([model, count]) => `${model} × ${count}`).join(", ") || parameters.scorer}`,
     `agents ${formatNumber(fleet.agents)}`,
@@ -130,6 +144,7 @@ export function renderStatus(status) {
   document.getElementById("verdict").textContent = formatName(readiness.verdict);
   updateChildren("warnings", warnings.map((warning) => createElement("li", {}, warning)));
   renderTiles(status);
+  renderTenants(status);
   renderMatches(status);
   renderBrokers(status);
 }

@@ -73,7 +73,8 @@ final class InMemoryShardState {
   long refuseBatch(int nowMs, BatchAttempt attempt, String match, Refusal.Reason reason) {
     applyCommands(
         nowMs,
-        new ShardCommand.Refuse(attempt, reason, Map.of(match, attempt.summary().messageCount())));
+        new ShardCommand.Refuse(
+            attempt, reason, Map.of(match, attempt.summary().messageCount()), List.of()));
     return state.getActivity().findRefusalMs(attempt.id());
   }
 

@@ -33,6 +33,7 @@ public final class Tenants {
   private final Map<String, TenantConfig> section;
   private final List<Tenant> tenants;
   private final Map<String, Tenant> tenantsByName = new HashMap<>();
+  private final List<String> prefixes;
   private final Tenant[] inUtf16Order;
   private final Tenant[] inUtf8Order;
   private final byte[][] utf8Prefixes;
@@ -90,6 +91,7 @@ public final class Tenants {
     tenants = List.copyOf(all);
     tenants.forEach(tenant -> tenantsByName.put(tenant.name(), tenant));
     inUtf16Order = sortNamedTenants(Comparator.comparing(Tenant::matchPrefix));
+    prefixes = Arrays.stream(inUtf16Order).map(Tenant::matchPrefix).toList();
     inUtf8Order =
         sortNamedTenants(Comparator.comparing(Tenants::encodePrefix, Arrays::compareUnsigned));
     utf8Prefixes = Arrays.stream(inUtf8Order).map(Tenants::encodePrefix).toArray(byte[][]::new);
@@ -155,6 +157,11 @@ public final class Tenants {
     return tenants;
   }
 
+  /** Returns the prefixes in ascending order. */
+  public List<String> listPrefixes() {
+    return prefixes;
+  }
+
   public Tenant getDefaultTenant() {
     return tenants.get(0);
   }
@@ -177,6 +184,18 @@ public final class Tenants {
       }
     }
     return getDefaultTenant();
+  }
+
+  /**
+   * Returns the one of {@code prefixes}, a part of {@link #listPrefixes}, that starts {@code
+   * match}, or "".
+   */
+  public static String findPrefix(List<String> prefixes, String match) {
+    int index = Collections.binarySearch(prefixes, match);
+    int floorIndex = index >= 0 ? index : -index - 2;
+    return floorIndex >= 0 && match.startsWith(prefixes.get(floorIndex))
+        ? prefixes.get(floorIndex)
+        : "";
   }
 
   public Tenant getOwner(Utf8Slice match) {

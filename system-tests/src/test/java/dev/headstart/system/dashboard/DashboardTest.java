@@ -44,10 +44,12 @@ class DashboardTest {
     CredentialsGenerator generator = new CredentialsGenerator(directory);
     generator.generateCredentials(List.of("127.0.0.1"));
     credentials = generator.getCredentials("broker");
+    generator.addToken("consume", "sky", "sky", List.of());
     cluster =
         TestCluster.start(
             "dashboard",
             TestCluster.createPacedConfig()
+                .with("tenants", "{sky: {match_prefix: sky-, ceiling: 700/s}}")
                 .with("security.credentials_directory", credentials.directory().toString()));
   }
 
@@ -83,6 +85,21 @@ class DashboardTest {
 
     browser.findElement("#sign-out").click();
     browser.waitForText("#connection", "Signed out");
+  }
+
+  @Test
+  void showsAllTenantsToTheOperatorAndOnlyItselfToATenant() throws Exception {
+    signIn();
+    browser.waitForText("#tenants", "700/s");
+    browser.findElement("#sign-out").click();
+    browser.waitForText("#connection", "Signed out");
+
+    submitToken(new Credentials(directory.resolve("consume-sky")).readToken("consume"));
+
+    browser.waitForText("#summary", "tenant sky");
+    browser.waitForText("#refused", "ceiling 700/s");
+    assertThat(Stream.of("#tenants", "#workers", "#cost", "#decisions"))
+        .noneMatch(selector -> browser.findElement(selector).isDisplayed());
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces the limits on keys and matches before a batch is saved.
@@ -23,6 +24,10 @@ import java.util.Set;
  * keys, and producers that have introduced few matches and hold few keys of that fifth. So free
  * text in {@code player} stops only new players of that match, and a room id in {@code match} only
  * new matches of that producer. All producers of one client get at most half of that fifth.
+ *
+ * <p>With tenants, the keys and matches of the requesting match's tenant count twice. That is the
+ * rule of {@link dev.headstart.core.config.FairShare}, and leaves each tenant a last fifth of its
+ * own.
  *
  * <p>A key enters the key table only when its first message is scored. Until then a reservation
  * counts it, so concurrent batches cannot pass a limit together. It ends when every message that
@@ -68,6 +73,9 @@ final class KeyReservations {
   private long nextPruneMs;
   private int keyCountAtLastPrune;
 
+  /** The table's counts as of the last prune, or null if no request has needed them since. */
+  private @Nullable TenantKeyCounts scoredTenantCounts;
+
   KeyReservations(KeyTable table, StorageConfig config) {
     this.table = table;
     this.config = config;
@@ -86,12 +94,16 @@ final class KeyReservations {
       long clockMs,
       long oldestUnscoredClockMs) {
     // Obsolete reservations only make the counts too high, which has no effect below the reserve.
-    if (mayReachReserve(keys.size())) {
+    TenantKeyCounts tenantCounts = new TenantKeyCounts(List.of());
+    if (mayReachReserve(keys.size(), source.tenantPrefixes().isEmpty() ? 1 : 2)) {
       if (clockMs >= nextPruneMs || table.getKeyCount() != keyCountAtLastPrune) {
         releaseObsoleteKeys(Math.min(clockMs, oldestUnscoredClockMs));
       }
       if (clockMs >= nextPruneMs) {
         pruneReservations(clockMs);
+      }
+      if (!source.tenantPrefixes().isEmpty()) {
+        tenantCounts = countTenantKeys(source.tenantPrefixes());
       }
     }
     // Read once, because a reserved key that is scored from now on would count twice.
@@ -115,19 +127,21 @@ final class KeyReservations {
         continue;
       }
       int matchKeyCount = countKeys(reservation.match());
-      int keyCount = scoredKeyCount + reservations.size();
+      TenantKeyCounts.Counts own = tenantCounts.getCounts(reservation.match());
+      int keyCount = scoredKeyCount + reservations.size() + own.keyCount();
       if (isFull(
           keyCount,
           config.maxKeysPerShard(),
           matchKeyCount < GUARANTEED_KEYS_PER_MATCH && hasReserveQuota(source))) {
         excessKeys.add(key);
       } else if (matchKeyCount == 0
-          && !tryReserveMatch(reservation.match(), source, scoredMatchCount)) {
+          && !tryReserveMatch(reservation.match(), source, scoredMatchCount + own.matchCount())) {
         keysOfExcessMatches.add(key);
       } else {
         reservations.put(key, reservation);
         addToCount(reservationCountsByMatch, reservation.match(), 1);
         addedKeys.add(key);
+        tenantCounts.addCounts(reservation.match(), 1, matchKeyCount == 0 ? 1 : 0);
         if (isFull(keyCount, config.maxKeysPerShard(), /* mayUseReserve= */ false)
             && producersByReserveKey.putIfAbsent(key, source) == null) {
           addToReserveKeyCounts(source, 1);
@@ -155,9 +169,21 @@ final class KeyReservations {
     }
   }
 
-  private boolean mayReachReserve(int newKeyCount) {
-    int keyCount = table.getKeyCount() + reservations.size() + newKeyCount;
-    int matchCount = table.getMatchCount() + reservedMatches.size() + newKeyCount;
+  /** Returns the scored and reserved counts. */
+  private TenantKeyCounts countTenantKeys(List<String> prefixes) {
+    if (scoredTenantCounts == null || !scoredTenantCounts.getPrefixes().equals(prefixes)) {
+      scoredTenantCounts = TenantKeyCounts.countTable(table, prefixes);
+    }
+    TenantKeyCounts counts = scoredTenantCounts.createCopy();
+    reservationCountsByMatch.forEach(
+        (match, count) -> counts.addCounts(match, count, reservedMatches.contains(match) ? 1 : 0));
+    return counts;
+  }
+
+  /** Each key and match counts at most {@code weight} times. */
+  private boolean mayReachReserve(int newKeyCount, int weight) {
+    int keyCount = weight * (table.getKeyCount() + reservations.size() + newKeyCount);
+    int matchCount = weight * (table.getMatchCount() + reservedMatches.size() + newKeyCount);
     return isFull(keyCount, config.maxKeysPerShard(), /* mayUseReserve= */ false)
         || isFull(matchCount, config.maxMatchesPerShard(), /* mayUseReserve= */ false);
   }
@@ -203,6 +229,7 @@ final class KeyReservations {
 
   private void releaseObsoleteKeys(long scoredThroughClockMs) {
     keyCountAtLastPrune = table.getKeyCount();
+    scoredTenantCounts = null;
     reservations.entrySet().stream()
         .filter(
             entry ->

@@ -247,7 +247,8 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
   record KeyRequest(KeySource source, long id, List<MessageKey> keys) {
     static KeyRequest readFrom(BinaryReader reader) {
       return new KeyRequest(
-          new KeySource(reader.readString(), reader.readString()),
+          new KeySource(
+              reader.readString(), reader.readString(), reader.readList(BinaryReader::readString)),
           reader.readLong(),
           reader.readList(element -> MessageKey.wrap(element.readBytes())));
     }
@@ -255,6 +256,7 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
     void writeTo(BinaryWriter writer) {
       writer.writeString(source.producer());
       writer.writeString(source.client());
+      writer.writeList(source.tenantPrefixes(), (prefix, element) -> element.writeString(prefix));
       writer.writeLong(id);
       writer.writeList(keys, (key, element) -> element.writeBytes(key.toByteArray()));
     }

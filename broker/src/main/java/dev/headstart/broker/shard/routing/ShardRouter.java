@@ -40,6 +40,7 @@ import dev.headstart.broker.shard.scoring.ChunkScorer;
 import dev.headstart.broker.shard.scoring.ShardPeers;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.message.ShardHash;
@@ -58,6 +59,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The {@link ShardService} of one broker, and the owner of its shard replicas' resources. */
@@ -70,6 +72,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private final PauseDetector pauses;
   private final SeriesRouter series;
   private final LocalReplicas replicas;
+  private final Supplier<Tenants> tenants;
   private final ShardClient leaders;
   private final ShardReports reports;
   private final ReadRouter reads;
@@ -79,6 +82,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   private ShardRouter(
       BrokerContext context, Replication replication, ShardReports reports, Dispatcher dispatcher) {
     HeadstartConfig config = context.config();
+    tenants = context.tenants()::get;
     shardCount = config.cluster().shards();
     clock = resources.add(ClusterClock.start(context.rpc(), System::currentTimeMillis));
     pauses = new PauseDetector(config.storage());
@@ -202,7 +206,9 @@ public final class ShardRouter implements ShardService, AutoCloseable {
                 requestsByShard.put(
                     block.shard(),
                     new LeaderOperation.KeyRequest(
-                        source, ThreadLocalRandom.current().nextLong(), keys));
+                        source.withTenants(tenants.get()),
+                        ThreadLocalRandom.current().nextLong(),
+                        keys));
                 return result;
               });
     }
@@ -261,7 +267,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     return leaders.call(
         LeaderOperation.SUBMIT,
         getHomeShard(attempt.id().producer()),
-        new ShardCommand.Refuse(attempt, reason, countsByMatch));
+        ShardCommand.Refuse.of(attempt, reason, countsByMatch, tenants.get()));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.state;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.LateCommit;
@@ -108,11 +109,20 @@ public final class IngressLog {
     openSecond = timeMs / 1000;
   }
 
-  void addRefusal(String match, Refusal.Reason reason, long count) {
+  /**
+   * Returns the name under which {@code match} counts if it gets no row. Its tenant owns that name.
+   */
+  static String formatOverflowName(List<String> tenantPrefixes, String match) {
+    return Tenants.findPrefix(tenantPrefixes, match) + HistoryNote.OTHER_MATCHES;
+  }
+
+  void addRefusal(String match, List<String> tenantPrefixes, Refusal.Reason reason, long count) {
     RefusalKey key = new RefusalKey(match, reason);
     boolean fits = openRefusals.size() < MAX_ROW_COUNT || openRefusals.containsKey(key);
     openRefusals.merge(
-        fits ? key : new RefusalKey(HistoryNote.OTHER_MATCHES, reason), count, Long::sum);
+        fits ? key : new RefusalKey(formatOverflowName(tenantPrefixes, match), reason),
+        count,
+        Long::sum);
   }
 
   void addLateCommit(LateCommit row) {

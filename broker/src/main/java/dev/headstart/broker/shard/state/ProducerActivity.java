@@ -224,12 +224,18 @@ public final class ProducerActivity {
     }
     refusal
         .countsByMatch()
-        .forEach((match, count) -> log.addRefusal(match, refusal.reason(), isFirst ? count : 0));
+        .forEach(
+            (match, count) ->
+                log.addRefusal(
+                    match, refusal.tenantPrefixes(), refusal.reason(), isFirst ? count : 0));
+    // A tenant above its quota may have to wait, and a wait's mask can match any tenant's matches.
+    if (refusal.reason() == Refusal.Reason.QUOTA) {
+      row.waitStartMs = 0;
+      return isFirst ? Registration.Outcome.NEW : Registration.Outcome.RETRY;
+    }
     recordBlockage(attempt, row, nowMs);
     // Above a ceiling a producer may have to wait, so only the time since then counts.
-    if (row.waitStartMs == 0
-        || refusal.reason() == Refusal.Reason.CEILING
-        || refusal.reason() == Refusal.Reason.QUOTA) {
+    if (row.waitStartMs == 0 || refusal.reason() == Refusal.Reason.CEILING) {
       row.waitStartMs = nowMs;
     }
     return isFirst ? Registration.Outcome.NEW : Registration.Outcome.RETRY;

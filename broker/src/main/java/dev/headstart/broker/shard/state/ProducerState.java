@@ -39,6 +39,7 @@ public final class ProducerState {
   private final ProducerTable appendedBatches;
 
   private final ActiveProducerCounter activeProducers = new ActiveProducerCounter();
+  private final ProducerShares shares = new ProducerShares(activeProducers);
   private final BlockAppender appender;
   private final SegmentLog messages;
   private final ShardClocks clocks;
@@ -101,6 +102,15 @@ public final class ProducerState {
     if (!latest.equals(Optional.of(batch)) && mayBeForgotten(latest, attempt.ageMs())) {
       return new Registration(Registration.Outcome.EVICTED, -1);
     }
+    long retentionMs = retention.getStateRetentionMs(entry.settings());
+    if (latest.isEmpty()
+        && entry.version() >= 6
+        && shares.isExhausted(
+            batch.producer(),
+            entry.settings().maxProducers(),
+            clocks.getProducerClockMs() - retentionMs)) {
+      return new Registration(Registration.Outcome.PRODUCER_LIMIT, -1);
+    }
     if (latest.isEmpty()
         && registeredBatches.countProducers(entry.version()) >= entry.settings().maxProducers()
         && (entry.version() < 6 || !evictRegistration(entry.settings()))) {
@@ -113,11 +123,13 @@ public final class ProducerState {
             row -> false,
             entry.version());
     if (entry.version() >= 6 && registration.outcome() == Registration.Outcome.NEW) {
-      latestRow
-          .filter(row -> row.timeMs() != Receipt.NONE.timeMs())
-          .ifPresent(row -> activeProducers.removeRow(row.clockMs()));
-      activeProducers.addRow(
-          clocks.getProducerClockMs(), retention.getStateRetentionMs(entry.settings()));
+      Optional<Long> replacedClockMs =
+          latestRow
+              .filter(row -> row.timeMs() != Receipt.NONE.timeMs())
+              .map(ProducerTable.Row::clockMs);
+      replacedClockMs.ifPresent(activeProducers::removeRow);
+      activeProducers.addRow(clocks.getProducerClockMs(), retentionMs);
+      shares.addRow(batch.producer(), replacedClockMs, clocks.getProducerClockMs(), retentionMs);
     }
     return registration;
   }
@@ -258,6 +270,7 @@ public final class ProducerState {
         CheckpointSection.REGISTERED_EVICTIONS, registeredBatches::writeEvictions);
     checkpoint.addSection(CheckpointSection.APPENDED_EVICTIONS, appendedBatches::writeEvictions);
     checkpoint.addSection(CheckpointSection.ACTIVE_PRODUCERS, activeProducers::writeTo);
+    shares.captureState(checkpoint);
   }
 
   void restoreState(Checkpoint checkpoint) {
@@ -276,5 +289,6 @@ public final class ProducerState {
         CheckpointSection.REGISTERED_EVICTIONS, registeredBatches::restoreEvictions);
     checkpoint.readSection(CheckpointSection.APPENDED_EVICTIONS, appendedBatches::restoreEvictions);
     checkpoint.readSection(CheckpointSection.ACTIVE_PRODUCERS, activeProducers::restoreFrom);
+    shares.restoreState(checkpoint);
   }
 }

@@ -7,8 +7,8 @@ import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.Refusal;
-import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.LateCommit;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.record.ModelNames;
@@ -312,8 +312,14 @@ public sealed interface ShardCommand {
   /**
    * Counts an attempt that gets 429, on its producer's home shard. The result is {@code NEW} for
    * the first refusal of its messages, and its receipt has that one's time.
+   *
+   * @param tenantPrefixes those that start one of the matches, in ascending order
    */
-  record Refuse(BatchAttempt attempt, Refusal.Reason reason, Map<String, Integer> countsByMatch)
+  record Refuse(
+      BatchAttempt attempt,
+      Refusal.Reason reason,
+      Map<String, Integer> countsByMatch,
+      List<String> tenantPrefixes)
       implements ShardCommand {
     private static final int TYPE = 36;
 
@@ -323,10 +329,29 @@ public sealed interface ShardCommand {
       countsByMatch.forEach(
           (match, count) ->
               bounded.merge(
-                  bounded.size() < IngressLog.MAX_ROW_COUNT ? match : HistoryNote.OTHER_MATCHES,
+                  bounded.size() < IngressLog.MAX_ROW_COUNT
+                      ? match
+                      : IngressLog.formatOverflowName(tenantPrefixes, match),
                   count,
                   Integer::sum));
       countsByMatch = bounded;
+    }
+
+    public static Refuse of(
+        BatchAttempt attempt,
+        Refusal.Reason reason,
+        Map<String, Integer> countsByMatch,
+        Tenants tenants) {
+      return new Refuse(
+          attempt,
+          reason,
+          countsByMatch,
+          countsByMatch.keySet().stream()
+              .map(match -> tenants.getOwner(match).matchPrefix())
+              .filter(prefix -> !prefix.isEmpty())
+              .distinct()
+              .sorted()
+              .toList());
     }
 
     private static Refuse readFields(BinaryReader reader) {
@@ -336,7 +361,7 @@ public sealed interface ShardCommand {
       for (int count = reader.readInt(); count > 0; count--) {
         countsByMatch.put(reader.readString(), reader.readInt());
       }
-      return new Refuse(attempt, reason, countsByMatch);
+      return new Refuse(attempt, reason, countsByMatch, reader.readList(BinaryReader::readString));
     }
 
     @Override
@@ -350,13 +375,17 @@ public sealed interface ShardCommand {
             writer.writeString(match);
             writer.writeInt(count);
           });
+      writer.writeList(tenantPrefixes, (prefix, element) -> element.writeString(prefix));
     }
 
     @Override
     public int getEncodedBytes() {
       return 2 * Byte.BYTES
           + BatchCodec.getEncodedBytes(attempt)
-          + Integer.BYTES
+          + 2 * Integer.BYTES
+          + tenantPrefixes.stream()
+              .mapToInt(prefix -> Integer.BYTES + prefix.getBytes(StandardCharsets.UTF_8).length)
+              .sum()
           + countsByMatch.keySet().stream()
               .mapToInt(match -> 2 * Integer.BYTES + match.getBytes(StandardCharsets.UTF_8).length)
               .sum();

@@ -12,11 +12,14 @@ import dev.headstart.broker.shard.state.KeyTable;
 import dev.headstart.broker.shard.state.LogEntry;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.broker.shard.state.ShardState;
+import dev.headstart.core.config.ConfigLoader;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.StorageConfig;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.message.Utf8Slice;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -26,6 +29,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyReservationsTest {
@@ -37,6 +42,7 @@ class KeyReservationsTest {
 
   private String producer = "careless";
   private String client = "";
+  private Tenants tenants = Tenants.NONE;
   private long requestId;
   private long oldestUnscoredClockMs = Long.MAX_VALUE;
   private KeyReservations reservations =
@@ -180,6 +186,32 @@ class KeyReservationsTest {
     assertThat(countAccepted(22, index -> reserveKeys(2000, "final", "p" + index))).isEqualTo(22);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneTenantLeavesKeysAndMatchesForTheOthers(boolean createsMatches) {
+    tenants = ConfigLoader.parseTenants("{sky: {match_prefix: sky-}, bbc: {match_prefix: bbc-}}");
+    StorageConfig config =
+        HeadstartConfig.DEFAULTS
+            .with("storage.max_keys_per_shard", "1000")
+            .with("storage.max_matches_per_shard", createsMatches ? "100" : "1000")
+            .storage();
+    reservations = new KeyReservations(new KeyTable(), config);
+    List<Long> counts = new ArrayList<>();
+
+    for (String prefix : List.of("sky-", "", "bbc-")) {
+      counts.add(
+          countAccepted(
+              2000,
+              index -> {
+                producer = prefix + index;
+                return reserveKeys(0, prefix + (createsMatches ? index : index / 20), "p" + index);
+              }));
+    }
+
+    assertThat(counts)
+        .isEqualTo(createsMatches ? List.of(50L, 25L, 13L) : List.of(500L, 250L, 125L));
+  }
+
   private static void scoreMessage(ShardState state, ShardFixtures.Message message)
       throws IOException {
     long offset = state.getScoredCount();
@@ -198,7 +230,8 @@ class KeyReservationsTest {
 
   private Optional<StateLimit> reserveKeys(long clockMs, String match, String... players) {
     return reservations.reserveKeys(
-        client.isEmpty() ? KeySource.ofProducer(producer) : new KeySource(producer, client),
+        (client.isEmpty() ? KeySource.ofProducer(producer) : new KeySource(producer, client))
+            .withTenants(tenants),
         ++requestId,
         Stream.of(players).map(player -> createKey(match, player)).toList(),
         clockMs,

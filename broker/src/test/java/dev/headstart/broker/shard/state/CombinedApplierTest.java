@@ -165,7 +165,9 @@ class CombinedApplierTest {
   @Example
   void leavesARefusedBatchToItsOwnCommand() throws IOException {
     Batch refused = Batch.create(0, 1, 1, 2);
-    apply(new ShardCommand.Refuse(refused.toAttempt(), Refusal.Reason.CEILING, Map.of("m", 2)));
+    apply(
+        new ShardCommand.Refuse(
+            refused.toAttempt(), Refusal.Reason.CEILING, Map.of("m", 2), List.of()));
 
     assertThat(apply(combineBatches(List.of(refused), 0)).isAccepted()).isFalse();
     assertThat(apply(new ShardCommand.Register(refused.toAttempt())).outcome())

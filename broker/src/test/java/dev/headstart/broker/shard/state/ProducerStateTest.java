@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.ProducerIds;
 import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.Registration.Outcome;
@@ -29,6 +30,7 @@ class ProducerStateTest {
   private int entryVersion = LogEntry.FORMAT_VERSION;
   private long clockMs = 1;
   private long outageMs;
+  private int maxProducers = 2;
   private long timeStepMs;
 
   @BeforeEach
@@ -94,6 +96,31 @@ class ProducerStateTest {
     assertThat(home.getState().getProducers().getActiveProducerCount()).isEqualTo(1);
     assertThat(home.getState().getProducers().getRegisteredBatches().getProducerCount())
         .isEqualTo(2);
+  }
+
+  @Test
+  void oneTenantLeavesProducersForTheOthers() throws IOException {
+    maxProducers = 16;
+
+    assertThat(registerUntilRefused("sky", "a")).isEqualTo(8);
+    restartReplicas();
+    assertThat(registerUntilRefused("sky", "b")).isZero();
+    assertThat(register(ProducerIds.qualifyId("sky", "a0"), 2, NO_AGE).outcome())
+        .isEqualTo(Outcome.NEW);
+    assertThat(registerUntilRefused("default", "a")).isEqualTo(4);
+    assertThat(registerUntilRefused("bbc", "a")).isEqualTo(2);
+
+    clockMs += 2 * RETENTION_MS;
+    assertThat(registerUntilRefused("sky", "c")).isEqualTo(8);
+  }
+
+  private int registerUntilRefused(String tenant, String idStart) throws IOException {
+    int count = 0;
+    while (register(ProducerIds.qualifyId(tenant, idStart + count), 1, NO_AGE).outcome()
+        != Outcome.PRODUCER_LIMIT) {
+      count++;
+    }
+    return count;
   }
 
   @Test
@@ -217,7 +244,8 @@ class ProducerStateTest {
   }
 
   private Registration applyCommand(TestReplica replica, ShardCommand command) throws IOException {
-    LogEntry.Settings settings = new LogEntry.Settings(RETENTION_MS, 0, 1 << 20, 2, 1, 0);
+    LogEntry.Settings settings =
+        new LogEntry.Settings(RETENTION_MS, 0, 1 << 20, maxProducers, 1, 0);
     return replica
         .apply(
             new LogEntry(
