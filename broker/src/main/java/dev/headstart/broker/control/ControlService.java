@@ -118,10 +118,11 @@ public final class ControlService implements AutoCloseable {
             current -> {
               context.tenants().set(current);
               sampler.setTenants(current);
+              admission.setTenants(current);
             });
     double initialCeiling = ceilingOverride.getCeiling();
     admission.setCeiling(initialCeiling);
-    admission.setTenants(getTenants().current());
+
     admissionDriver = new AdmissionDriver(context, admission, shards);
     history = new HistoryRecorder(brokerId, shards.getHistory());
 
@@ -322,9 +323,7 @@ public final class ControlService implements AutoCloseable {
       long nowMs = IntervalTimer.getNowMs();
       admission.setCeiling(update.ceiling());
       ceilingOverride.recordCeiling(update.ceiling());
-      if (tenants.acceptUpdate(update.tenants())) {
-        admission.setTenants(getTenants().current());
-      }
+      tenants.acceptUpdate(update.tenants());
       admission.acceptOutlook(update.outlook(), nowMs);
       status.acceptUpdate(update, nowMs);
       FunctionCalls calls = functionCalls;

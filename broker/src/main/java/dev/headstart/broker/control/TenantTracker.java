@@ -65,16 +65,14 @@ final class TenantTracker {
     return Objects.requireNonNullElse(stored, configured);
   }
 
-  /** Accepts the controller's value, and returns whether the settings have changed. */
-  synchronized boolean acceptUpdate(@Nullable TenantSettings stored) {
+  /** Accepts the controller's value. */
+  synchronized void acceptUpdate(@Nullable TenantSettings stored) {
     TenantSettings next = resolveSettings(stored);
     file.setValue(next);
-    boolean hasChanged = !next.equals(settings);
-    if (hasChanged) {
+    if (!next.equals(settings)) {
       changeListener.accept(next.current());
       settings = next;
     }
-    return hasChanged;
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.headstart.autoscaler.feedback.WorkerThroughput;
 import dev.headstart.autoscaler.function.FunctionDirective;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.simulator.cluster.ClusterMetrics;
 import dev.headstart.simulator.cluster.ScalingPolicy;
 import dev.headstart.simulator.cluster.SimulatedFleet;
@@ -47,6 +48,7 @@ final class ProductionPolicy implements ScalingPolicy {
         Parameter.ofValues("standing_hedge", 0, 0.5));
   }
 
+  private final Tenants tenants;
   private final Autoscaler autoscaler;
   private final FleetSizing sizing;
 
@@ -71,6 +73,7 @@ final class ProductionPolicy implements ScalingPolicy {
               "autoscaler." + entry.getKey().replaceFirst("_s$", ""),
               Parameter.formatValue(entry.getValue()) + unit);
     }
+    tenants = Tenants.of(config.tenants());
     autoscaler = new Autoscaler(config, AutoscalerState.INITIAL);
 
     sizing = FleetSizing.compute(config, context.workload().getOpeningRate());
@@ -99,7 +102,7 @@ final class ProductionPolicy implements ScalingPolicy {
     }
     Observation observation =
         new Observation(
-            interval.digests(),
+            interval.listDigests(tenants),
             interval.events().stream().map(EventLine::toMatchEvent).toList(),
             fleet.getPools().listViews(),
             fleet.getColdSlotCount(),

@@ -1,9 +1,12 @@
 package dev.headstart.simulator.traffic;
 
 import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.workload.trace.EventLine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What is offered to the cluster during one control interval. It does not depend on the policy,
@@ -37,5 +40,28 @@ public record Interval(
       }
     }
     return total;
+  }
+
+  /**
+   * Returns the digests, of which the first has the counts of {@code tenants}. A workload's
+   * samplers know no tenants.
+   */
+  public List<TrafficDigest> listDigests(Tenants tenants) {
+    if (tenants.isEmpty() || digests.isEmpty()) {
+      return digests;
+    }
+    Map<String, Double> countsByTenant = new TreeMap<>();
+    countsByMatch
+        .keySet()
+        .forEach(
+            match ->
+                countsByTenant.merge(
+                    tenants.getOwner(match).name(), (double) countMessages(match), Double::sum));
+    List<TrafficDigest> counted = new ArrayList<>(digests);
+    TrafficDigest first = digests.get(0);
+    counted.set(
+        0,
+        new TrafficDigest(first.brokerId(), first.durationMs(), first.matches(), countsByTenant));
+    return counted;
   }
 }

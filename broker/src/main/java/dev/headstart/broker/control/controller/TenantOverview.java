@@ -41,9 +41,9 @@ public record TenantOverview(
             .map(match -> tenants.getOwner(match.match()))
             .collect(Collectors.toSet());
     Map<String, Double> offeredRates =
-        meter.measureRates(
-            report -> report.digest() == null ? Map.of() : report.digest().countsByTenant(), nowMs);
-    Map<String, Double> refusedRates = Map.of();
+        meter.measureRates(report -> report.admission().tenants().offered(), nowMs);
+    Map<String, Double> refusedRates =
+        meter.measureRates(report -> report.admission().tenants().refused(), nowMs);
     List<TenantStatus> statuses =
         tenants.listTenants().stream()
             .map(
