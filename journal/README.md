@@ -127,6 +127,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [cloud-faults](cloud-faults.md): An unavailable worker stops counting at once, but is terminated only after a second observation.
 - [ec2-example](ec2-example.md): One EC2 request launches many machines, and each derives its id from its launch index.
 - [kubernetes](kubernetes.md): The pod provisioner makes four REST calls without a client library, and can resize a warm pod's CPU request.
+- [tenants](tenants.md): A prefix of the match attributes everything, routes refuse a tenant's token by default, and a tenant holds no more of a limit than is free.
 - [security](security.md): The authority signs only brokers, so a leaked agent key cannot pose as a broker.
 
 ## Simulation and cost
