@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
       "  PORT                           The port (default: 8080).",
       "  HEADSTART_FUNCTION_HOST        The address to listen on (default: 127.0.0.1).",
       "  HEADSTART_FUNCTION_SECRET      The secret of functions.secret_file; required beyond loopback.",
-      "  HEADSTART_FUNCTION_WARM_UP     The time of scoring sample texts before the first call.",
+      "  HEADSTART_FUNCTION_WARM_UP     The time of scoring sample texts in the first warm-up call.",
       "  HEADSTART_SCORER               As worker.scorer.",
       "  HEADSTART_SCORER_JAR           As worker.scorer_jar.",
       "  HEADSTART_SCORER_TIMEOUT       As worker.scorer_timeout.",

@@ -30,7 +30,7 @@ public final class Lexicon {
    * "war" are neutral. It expects text in lower case and without accents.
    */
   public static Lexicon loadMultilingual() {
-    return new Lexicon(LexiconLoader.loadMultilingualTable());
+    return new Lexicon(LexiconLoader.loadMultilingualTable(DEFAULT.table));
   }
 
   /** Returns the sentiment of {@code text} in [-1, 1], or 0 if it has no sentiment term. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -20,16 +21,14 @@ final class LexiconLoader {
   private static final Pattern WORDS = Pattern.compile("[a-zA-Z0-9]+|[a-z]{2,}[a-z' -]+");
   private static final Pattern NUMBER_OR_LETTER = Pattern.compile("[0-9]+|[a-z]");
 
-  private final TermTable table = new TermTable();
+  private final TermTable table;
 
-  private LexiconLoader() {}
-
-  static TermTable loadEnglishTable() {
-    return createEnglishLoader().table;
+  private LexiconLoader(TermTable table) {
+    this.table = table;
   }
 
-  static TermTable loadMultilingualTable() {
-    LexiconLoader loader = createEnglishLoader();
+  static TermTable loadMultilingualTable(TermTable englishTable) {
+    LexiconLoader loader = new LexiconLoader(englishTable.copyTable());
     for (String[] row : readRows("/dev/headstart/scorer/multilingual-lexicon.tsv", UTF_8)) {
       loader.addTerms(
           row[1],
@@ -40,8 +39,8 @@ final class LexiconLoader {
     return loader.table;
   }
 
-  private static LexiconLoader createEnglishLoader() {
-    LexiconLoader loader = new LexiconLoader();
+  static TermTable loadEnglishTable() {
+    LexiconLoader loader = new LexiconLoader(new TermTable());
     for (String[] row : readRows("/vader_sentiment_lexicon.txt", ISO_8859_1)) {
       loader.addVaderEntry(row[0], new Term(Float.parseFloat(row[1]), 1));
     }
@@ -51,18 +50,24 @@ final class LexiconLoader {
     loader.addTerms(NEGATIONS, new Term(0, -0.74f));
     loader.addTerms(INTENSIFIERS, new Term(0, 1.25f));
     loader.addTerms(DIMINISHERS, new Term(0, 0.6f));
-    return loader;
+    return loader.table;
   }
 
   private static List<String[]> readRows(String resourceName, Charset charset) {
-    return new String(ClassPathResources.readBytes(resourceName), charset)
-        .lines()
-        .filter(line -> !line.isBlank() && !line.startsWith("# "))
-        .map(line -> line.split("\t", -1))
-        .toList();
+    List<String[]> rows = new ArrayList<>();
+    for (String line : ClassPathResources.readLines(resourceName, charset)) {
+      if (!line.isBlank() && !line.startsWith("# ")) {
+        rows.add(line.split("\t", 3));
+      }
+    }
+    return rows;
   }
 
   private void addVaderEntry(String text, Term term) {
+    if (isLowerCaseWord(text)) {
+      addTerm(text, term); // Nearly all entries, which the patterns would only slow down.
+      return;
+    }
     if (NUMBER_OR_LETTER.matcher(text).matches()) {
       return; // VADER lists "86" as negative slang; in a match it is a minute.
     }
@@ -72,6 +77,15 @@ final class LexiconLoader {
       byte[] utf8 = text.getBytes(UTF_8);
       table.put(TermScanner.hashEmoticon(utf8, 0, utf8.length), term);
     }
+  }
+
+  private static boolean isLowerCaseWord(String text) {
+    for (char character : text.toCharArray()) {
+      if (character < 'a' || character > 'z') {
+        return false;
+      }
+    }
+    return text.length() > 1;
   }
 
   /** Expands "buen/o/a" to "bueno" and "buena", and "gut//e" to "gut" and "gute". */

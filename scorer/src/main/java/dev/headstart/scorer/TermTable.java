@@ -14,6 +14,14 @@ final class TermTable {
   private final @Nullable Term[] terms = new Term[CAPACITY];
   private int size;
 
+  TermTable copyTable() {
+    TermTable copy = new TermTable();
+    System.arraycopy(hashes, 0, copy.hashes, 0, CAPACITY);
+    System.arraycopy(terms, 0, copy.terms, 0, CAPACITY);
+    copy.size = size;
+    return copy;
+  }
+
   @Nullable Term get(long hash) {
     return terms[findSlot(hash)];
   }

@@ -14,7 +14,11 @@ public final class WordPieces {
   /** In {@code vocabulary}, a piece that continues a word starts with "##". */
   public WordPieces(Map<String, Integer> vocabulary) {
     this.vocabulary = vocabulary;
-    maxPieceChars = vocabulary.keySet().stream().mapToInt(String::length).max().orElse(0);
+    int maxChars = 0;
+    for (String piece : vocabulary.keySet()) {
+      maxChars = Math.max(maxChars, piece.length());
+    }
+    maxPieceChars = maxChars;
   }
 
   public boolean containsWord(String word) {

@@ -6,6 +6,7 @@ import dev.headstart.scorer.ClassPathResources;
 import dev.headstart.scorer.WordPieces;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -20,10 +21,11 @@ final class ChatTokenizer {
 
   ChatTokenizer(int maxTokens) {
     this.maxTokens = maxTokens;
-    Map<String, Integer> vocabulary = new HashMap<>();
-    new String(ClassPathResources.readBytes(RESOURCE_NAME), UTF_8)
-        .lines()
-        .forEachOrdered(piece -> vocabulary.put(piece, vocabulary.size()));
+    List<String> lines = ClassPathResources.readLines(RESOURCE_NAME, UTF_8);
+    Map<String, Integer> vocabulary = new HashMap<>(2 * lines.size());
+    for (String piece : lines) {
+      vocabulary.put(piece, vocabulary.size());
+    }
     pieces = new WordPieces(vocabulary);
   }
 

@@ -37,9 +37,8 @@ final class ModelReader {
 
   float[] readVector() {
     float[] vector = new float[buffer.getInt()];
-    for (int index = 0; index < vector.length; index++) {
-      vector[index] = buffer.getFloat();
-    }
+    buffer.asFloatBuffer().get(vector);
+    buffer.position(buffer.position() + Float.BYTES * vector.length);
     return vector;
   }
 

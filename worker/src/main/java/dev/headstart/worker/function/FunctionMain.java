@@ -19,8 +19,7 @@ public final class FunctionMain {
     int exitCode = Worker.EXIT_FAILED;
     try {
       FunctionSettings settings = FunctionSettings.fromEnvironment(environment);
-      FunctionScorer scorer = new FunctionScorer(settings.worker());
-      scorer.warmUp(settings.warmUp());
+      FunctionScorer scorer = new FunctionScorer(settings.worker(), settings.warmUp());
       if (settings.runtimeApi().isPresent()) {
         LambdaRuntime runtime = new LambdaRuntime(scorer, settings.runtimeApi().get());
         new Thread(() -> serveInvocations(runtime), "invocations").start();

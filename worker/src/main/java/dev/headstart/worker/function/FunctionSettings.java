@@ -16,7 +16,7 @@ import java.util.function.Function;
 /**
  * The settings of a function instance. Every provider passes them as environment variables.
  *
- * @param warmUp how long the instance scores sample texts before it takes a call
+ * @param warmUp how long the instance scores sample texts in its first warm-up call
  * @param secrets each is accepted, so that one can be replaced without failed calls
  * @param runtimeApi the host and port of Lambda's runtime API, or empty for an HTTP server
  */
@@ -32,7 +32,7 @@ record FunctionSettings(
 
   /** Other scorers wait for a server or run native code, and gain nothing from the compiler. */
   private static final Map<String, Duration> WARM_UP_BY_SCORER =
-      Map.of("minilm", Duration.ofSeconds(2));
+      Map.of("minilm", Duration.ofMillis(1500));
 
   /** Throws {@link InvalidInputException} for an invalid variable. */
   static FunctionSettings fromEnvironment(Map<String, String> environment) {

@@ -33,6 +33,7 @@ final class CalibrationTask {
 
   private static final long MAX_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_ROUNDS = 9;
+  private static final int WARM_UP_ROUNDS = 100;
 
   private CalibrationTask() {}
 
@@ -52,6 +53,14 @@ final class CalibrationTask {
     }
     Collections.sort(durationsNs);
     return RateEstimator.computeRate(TEXTS.size(), durationsNs.get(durationsNs.size() / 2));
+  }
+
+  /**
+   * Gets the default model's loops compiled. A reserve worker would otherwise do that in a burst.
+   */
+  static void warmUpScorer(GuardedScorer scorer) {
+    scorer.callUncapped(
+        Collections.nCopies(WARM_UP_ROUNDS, TEXTS).stream().flatMap(List::stream).toList());
   }
 
   /** Returns the nanoseconds of a call with {@code textCount} texts, or the maximum if it fails. */

@@ -25,29 +25,21 @@ public final class FunctionScorer {
   private final ScorerMonitor monitor = new ScorerMonitor();
   private final GuardedScorer scorer;
   private final CircuitBreaker breaker;
+  private final Duration warmUpDuration;
   private boolean hasAnswered;
 
-  /** Loads the scorer, and waits until it is available. */
-  public FunctionScorer(WorkerConfig config) throws InterruptedException {
+  /**
+   * Loads the scorer, and waits until it is available.
+   *
+   * @param warmUpDuration if the first call has no texts, it scores typical ones for this long, so
+   *     that the instance counts as ready only with compiled code
+   */
+  public FunctionScorer(WorkerConfig config, Duration warmUpDuration) throws InterruptedException {
+    this.warmUpDuration = warmUpDuration;
     scorer = new GuardedScorer(() -> ScorerProcess.loadScorer(config), config, monitor);
     breaker = new CircuitBreaker(scorer, monitor, new Random());
     while (!breaker.selectControlTexts()) {
       Thread.sleep(CircuitBreaker.RECOVERY_INTERVAL_MS);
-    }
-  }
-
-  /** Scores typical texts for {@code duration}, so that the first task runs compiled code. */
-  public synchronized void warmUp(Duration duration) {
-    TextBatch.Builder builder = new TextBatch.Builder();
-    for (int repeat = 0; repeat < WARM_UP_REPEATS; repeat++) {
-      for (String text : CalibrationTask.TEXTS) {
-        byte[] utf8 = text.getBytes(UTF_8);
-        builder.append(utf8, 0, utf8.length);
-      }
-    }
-    TextBatch texts = builder.build();
-    for (long endNs = System.nanoTime() + duration.toNanos(); System.nanoTime() - endNs < 0; ) {
-      scoreTexts(texts);
     }
   }
 
@@ -66,6 +58,9 @@ public final class FunctionScorer {
       if (monitor.isInOutage()) {
         throw new ScorerUnavailableException("the scorer fails on a control text");
       }
+    }
+    if (!hasAnswered && request.texts().getCount() == 0) {
+      warmUpScorer();
     }
     float[] scores = request.texts().getCount() == 0 ? new float[0] : scoreTexts(request.texts());
     TimeUnit.NANOSECONDS.sleep(
@@ -87,6 +82,21 @@ public final class FunctionScorer {
       if (overdueCount > 0) {
         scorer.abortCall();
       }
+    }
+  }
+
+  private void warmUpScorer() {
+    TextBatch.Builder builder = new TextBatch.Builder();
+    for (int repeat = 0; repeat < WARM_UP_REPEATS; repeat++) {
+      for (String text : CalibrationTask.TEXTS) {
+        byte[] utf8 = text.getBytes(UTF_8);
+        builder.append(utf8, 0, utf8.length);
+      }
+    }
+    TextBatch texts = builder.build();
+    for (long endNs = System.nanoTime() + warmUpDuration.toNanos();
+        System.nanoTime() - endNs < 0; ) {
+      scoreTexts(texts);
     }
   }
 

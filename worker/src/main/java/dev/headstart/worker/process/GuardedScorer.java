@@ -1,5 +1,7 @@
 package dev.headstart.worker.process;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.headstart.core.config.WorkerConfig;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.TextOutcome;
@@ -81,6 +83,11 @@ final class GuardedScorer {
       LockSupport.parkNanos(waitNs);
     }
     return scores;
+  }
+
+  /** Scores {@code texts} without the rate cap, and discards the scores. */
+  void callUncapped(List<String> texts) {
+    requireNonNull(scorer).score(texts);
   }
 
   /** Ends the call in progress, if the scorer has a process of its own. */

@@ -7,6 +7,7 @@ import dev.headstart.core.task.ScorerState;
 import dev.headstart.core.task.TaskProtocol;
 import dev.headstart.core.task.TaskRequest;
 import dev.headstart.core.task.WorkerHello;
+import dev.headstart.scorer.Scorers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,6 +73,9 @@ public final class Worker {
     } catch (IllegalArgumentException e) {
       System.err.println(e.getMessage());
       return EXIT_INVALID_SETTINGS;
+    }
+    if (config.scorer().equalsIgnoreCase(Scorers.DEFAULT_NAME)) {
+      CalibrationTask.warmUpScorer(scorer);
     }
     TaskRunner tasks = new TaskRunner(queue, scorer, monitor, this::announceScorerState);
     runner.complete(tasks);

@@ -44,7 +44,7 @@ class FunctionServerTest {
   @AutoClose private final FunctionServer server;
 
   FunctionServerTest() throws Exception {
-    server = new FunctionServer(new FunctionScorer(SETTINGS.worker()), SETTINGS);
+    server = new FunctionServer(new FunctionScorer(SETTINGS.worker(), SETTINGS.warmUp()), SETTINGS);
   }
 
   @Test
