@@ -40,11 +40,13 @@ final class NightCostEstimate {
           "Warnings that raise an alert but precede no burst (default: ${DEFAULT-VALUE}).")
   int decoyCount = 18;
 
-  /** The text for the user, and the verdict. */
-  record Estimate(String description, boolean contractHeld) {}
+  /**
+   * The text for the user, and the night with its outcomes for this configuration and the peak
+   * fleet.
+   */
+  record Estimate(String description, Workload night, Outcome configured, Outcome peakFleet) {}
 
   Estimate estimateCost(HeadstartConfig config, Rate baseline, double coreHourPrice) {
-    checkOptions();
     PlanningNight night =
         new PlanningNight(
             (int) duration.toSeconds(),
@@ -67,7 +69,7 @@ final class NightCostEstimate {
             Locale.ROOT,
             """
         A simulated night of %d min with %d bursts and %d decoys costs %.2f, and %s the contract.
-          %.1f core-hours: %.1f hot, %.1f starting, %.1f warm, %.1f brokers
+          %.1f core-hours: %.1f hot, %.1f starting, %.1f warm, %s%.1f brokers
           %.0f%% of the cost of the peak fleet all night""",
             duration.toMinutes(),
             burstCount,
@@ -78,14 +80,20 @@ final class NightCostEstimate {
             cost.hot() / SECONDS_PER_HOUR,
             cost.starting() / SECONDS_PER_HOUR,
             cost.warm() / SECONDS_PER_HOUR,
+            cost.functions() > 0
+                ? String.format(
+                    Locale.ROOT, "%.1f functions, ", cost.functions() / SECONDS_PER_HOUR)
+                : "",
             cost.broker() / SECONDS_PER_HOUR,
             100 * cost.coreSeconds() / outcomes.get(1).getCoreSeconds());
     return new Estimate(
         description + "\n" + Improvements.describeSavings(workload, simulated),
-        outcomes.get(0).contractHeld());
+        workload,
+        outcomes.get(0),
+        outcomes.get(1));
   }
 
-  private void checkOptions() {
+  void checkOptions() {
     if (duration.toMinutes() < 5 || duration.compareTo(Duration.ofHours(12)) > 0) {
       throw new InvalidInputException("--night must be between 5m and 12h");
     }

@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "plan",
     description = {
-      "Prints the fleet, reserve and disks that the ceiling needs, and their cost.",
+      "Prints the fleet, reserve and disks that the ceiling needs, and a month's cost of each shipped deployment.",
       "Exits 1 if max_workers cannot reach the ceiling, or the simulated night misses the contract."
     })
 final class PlanCommand implements Callable<Integer> {
@@ -46,13 +46,12 @@ final class PlanCommand implements Callable<Integer> {
 
   private static final double HISTORY_BYTES_PER_SECOND = 50e6 / Duration.ofDays(1).toSeconds();
 
-  private static final int HOURS_PER_MONTH = 730;
-
   @Spec @Nullable CommandSpec spec;
 
   @Mixin ConfigOptions configOptions = new ConfigOptions();
 
   @Mixin NightCostEstimate night = new NightCostEstimate();
+  @Mixin MonthCostEstimate month = new MonthCostEstimate();
 
   @Option(
       names = "--baseline",
@@ -114,14 +113,31 @@ final class PlanCommand implements Callable<Integer> {
     }
     checkPrice("--core-hour-price", coreHourPrice);
     checkPrice("--disk-month-price", diskMonthPrice);
+    night.checkOptions();
+    month.checkOptions(night.duration);
     FleetSizing fleet = FleetSizing.compute(config, baseline.perSecond());
     NightCostEstimate.Estimate estimate = night.estimateCost(config, baseline, coreHourPrice);
     printFleet(config, fleet, baseline);
     getOutput().printf("%n%s%n", estimate.description());
-    printDisks(config, meanRateOption == null ? baseline : meanRateOption);
+    double diskCost = printDisks(config, meanRateOption == null ? baseline : meanRateOption);
     printNetwork(ceiling);
+    MonthCostEstimate.Inputs inputs =
+        new MonthCostEstimate.Inputs(
+            estimate.night(),
+            coreHourPrice,
+            diskCost,
+            2.0 * messageSize.bytes(),
+            3.0 * lineSize.bytes() + OUTPUT_FIELD_BYTES);
+    getOutput()
+        .printf(
+            "%n%s%n",
+            month.describeMonth(
+                estimate.configured().trial().config(),
+                inputs,
+                estimate.configured(),
+                estimate.peakFleet()));
     if (fleet.reachesCeiling()) {
-      return estimate.contractHeld() ? ExitCode.OK : ExitCode.SOFTWARE;
+      return estimate.configured().contractHeld() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
     getOutput()
         .printf(
@@ -132,7 +148,7 @@ final class PlanCommand implements Callable<Integer> {
     return ExitCode.SOFTWARE;
   }
 
-  private static void checkPrice(String option, double price) {
+  static void checkPrice(String option, double price) {
     if (!(price >= 0)) {
       throw new InvalidInputException(option + " must not be negative, found " + price);
     }
@@ -173,6 +189,17 @@ final class PlanCommand implements Callable<Integer> {
         Math.min(fleet.peakWorkers(), autoscaler.maxWorkers()),
         Math.max(0, reservedCount - fleet.peakWorkers()),
         fleet.peakCores());
+    if (config.functions().isEnabled()) {
+      getOutput()
+          .printf(
+              "Functions (%s) %s.%n",
+              config.functions().describeTier(),
+              fleet.functions().reliedCapacity() > 0
+                  ? "score the bursts; "
+                      + fleet.functions().quietInstances()
+                      + " instances are ready between them"
+                  : "are not used, because the pools are cheaper");
+    }
     getOutput()
         .printf(
             Locale.ROOT,
@@ -193,8 +220,11 @@ final class PlanCommand implements Callable<Integer> {
             billedCores * coreHourPrice);
   }
 
-  /** One hot key can put nearly all traffic on any broker, so each disk is sized for all of it. */
-  private void printDisks(HeadstartConfig config, Rate meanRate) {
+  /**
+   * One hot key can put nearly all traffic on any broker, so each disk is sized for all of it.
+   * Returns the price of all disks for a month.
+   */
+  private double printDisks(HeadstartConfig config, Rate meanRate) {
     double retentionSeconds = (double) config.storage().retention().toSeconds();
     long segmentBytes =
         Math.round(
@@ -240,8 +270,9 @@ final class PlanCommand implements Callable<Integer> {
             Locale.ROOT,
             "The %d disks cost %.2f per hour, at %s per GiB-month.%n",
             config.cluster().brokers().size(),
-            totalGibibytes * diskMonthPrice / HOURS_PER_MONTH,
+            totalGibibytes * diskMonthPrice / MonthCostEstimate.HOURS_PER_MONTH,
             diskMonthPrice);
+    return totalGibibytes * diskMonthPrice;
   }
 
   /** A hot shard keeps more than its retained intervals while a replica catches up. */

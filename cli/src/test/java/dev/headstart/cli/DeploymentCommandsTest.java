@@ -3,6 +3,8 @@ package dev.headstart.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.cli.credentials.CredentialsGenerator;
+import dev.headstart.core.config.ConfigLoader;
+import dev.headstart.core.config.HeadstartConfig;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -34,6 +36,39 @@ class DeploymentCommandsTest {
   }
 
   @Test
+  @Tag("long")
+  void pricesAMonthOfEachDeploymentAndRecommendsTheCheapest() {
+    assertThat(
+            runCommand(
+                "plan --night 1h --bursts 0 --decoys 0 --nights 10 --core-hour-price 1 --disk-month-price 0 --zone-traffic-price 1 --message-size 64B --line-size 140B"))
+        .isZero();
+    // 1,440 million messages, each with 2 * 64 bytes to replicas and two thirds of 3 * 140 + 100.
+    assertThat(output.toString())
+        .containsPattern(
+            "17520.00 for brokers, 0.00 for disks, 63[5-7]\\.\\d\\d for traffic between 3 zones")
+        .containsPattern("A static fleet, all month +459900.00 +47805[5-7]")
+
+        // Without an alert, no instance needs to exist.
+        .contains(
+            "Kubernetes", "EC2", "holds the contract: Machines, and functions billed per instance");
+  }
+
+  @Test
+  void rejectsMoreNightsThanAMonthHolds() {
+    assertThat(runCommand("plan --night 10h --nights 74")).isEqualTo(2);
+  }
+
+  @Test
+  void ec2DeploymentHasTheTiersOfItsExample() {
+    assertThat(ShippedDeployment.EC2.applySettings(HeadstartConfig.DEFAULTS).warmPool())
+        .isEqualTo(
+            ConfigLoader.loadFile(
+                    Path.of("../examples/ec2/headstart.yaml"), HeadstartConfig.DEFAULTS)
+                .warmPool());
+  }
+
+  @Test
+  @Tag("long")
   void pricesANightWithTheConfiguredTier() {
     String line =
         "plan --night 1h --bursts 0 --decoys 0 --set warm_pool.tiers=[{\"name\":disk,\"kind\":stopped,\"resume\":10s,\"price\":0}]";
