@@ -24,6 +24,7 @@ class ArchitectureTest {
           "simulator",
           "broker",
           "workload",
+          "lambda",
           "worker",
           "client",
           "autoscaler",
@@ -50,6 +51,17 @@ class ArchitectureTest {
           .resideInAnyPackage(higherModules)
           .check(CLASSES);
     }
+  }
+
+  @Test
+  void onlyLambdaDependsOnTheAwsSdk() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.headstart.lambda")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("software.amazon..")
+        .check(CLASSES);
   }
 
   @Test

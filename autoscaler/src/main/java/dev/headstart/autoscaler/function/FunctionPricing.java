@@ -77,6 +77,10 @@ final class FunctionPricing {
     if (reclaimedShare >= MAX_RECLAIMED_SHARE) {
       return false;
     }
+    if (config.autoscaler().maxWorkers() * config.autoscaler().workerRate().perSecond()
+        < limits.ceiling()) {
+      return true; // The pools cannot hold the reserve at any price.
+    }
     return choices.computeIfAbsent(
         new Conditions(
             Math.min(120_000, Math.round(delayMs / 1000.0) * 1000),

@@ -122,9 +122,8 @@ public final class SimulatorCommand implements Callable<Integer> {
           local ->
               System.out.printf(
                   Locale.ROOT,
-                  "provider: starts=%d billed=%.0f metered=%.0f%n",
-                  local.getStartCount(),
-                  local.getCost(),
+                  "provider: %s metered=%.0f%n",
+                  local.describeCalls(),
                   probe.fetchStatus().orElseThrow().cost().functions()));
       return report;
     }

@@ -71,7 +71,7 @@ final class ReadinessCheck {
           "The reserve is released, because no match is live. Load a schedule or send a kickoff event one cold start before the next match.");
     }
     if (fleet.functions() != null) {
-      checkFunctions(fleet.functions());
+      checkFunctions(fleet.functions(), ceiling);
     }
     if (fleet.recentLaunchFailures() > 0) {
       addReason(
@@ -82,15 +82,17 @@ final class ReadinessCheck {
     }
   }
 
-  private void checkFunctions(FunctionStatus functions) {
+  private void checkFunctions(FunctionStatus functions, double ceiling) {
     if (functions.problem() == null) {
       return;
     }
     String fallback =
-        functions.reliedCapacity() > 0
-            ? " Machines hold what exceeds %s."
-                .formatted(new Rate(Math.rint(functions.reliedCapacity())))
-            : " Machines hold the whole reserve.";
+        functions.reliedCapacity() >= ceiling
+            ? ""
+            : functions.reliedCapacity() > 0
+                ? " Machines hold what exceeds %s."
+                    .formatted(new Rate(Math.rint(functions.reliedCapacity())))
+                : " Machines hold the whole reserve.";
     switch (functions.problem()) {
       case UNAVAILABLE ->
           addReason(

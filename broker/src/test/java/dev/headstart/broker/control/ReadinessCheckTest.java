@@ -8,6 +8,7 @@ import dev.headstart.broker.shard.StateUsage;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.FleetStatus;
+import dev.headstart.core.control.FunctionStatus;
 import dev.headstart.core.control.LoadStatus;
 import dev.headstart.core.control.Readiness;
 import dev.headstart.core.control.Readiness.Code;
@@ -16,6 +17,8 @@ import dev.headstart.core.control.Refusal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadinessCheckTest {
   private static final double CEILING = 600_000;
@@ -39,6 +42,27 @@ class ReadinessCheckTest {
             List.of(), null),
         CEILING);
     assertReadiness(Verdict.READY, Code.RESERVE_CAPPED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UNAVAILABLE, FUNCTIONS_UNAVAILABLE, status 429",
+    "RECLAIMS, FUNCTIONS_UNAVAILABLE, keep_alive",
+    "SLOW_STARTS, FUNCTIONS_SLOW, 9000 ms",
+    "BUDGET, FUNCTIONS_BUDGET, 95%"
+  })
+  void functionProblemsNameTheirCauseAndTheFallback(
+      FunctionStatus.Problem problem, Code code, String detail) {
+    FunctionStatus functions =
+        new FunctionStatus(120, 0, 700, 100_000, 100_000, 9000, 2.5, 0.95, problem, "status 429");
+    check.checkFleet(
+        new FleetStatus(
+            21, 1000, 1000, 630_000, false, true, true, 0, 0, 0, 0, 0, null, CEILING, Map.of(),
+            List.of(), functions),
+        CEILING);
+    assertReadiness(Verdict.DEGRADED, code);
+    assertThat(check.getReadiness().listMessages().get(0))
+        .contains(detail, "Machines hold what exceeds 100,000/s");
   }
 
   @Test

@@ -11,7 +11,8 @@ import java.util.Optional;
  *
  * @param kind turns the tier on
  * @param target the URL of an {@code http} function, or the name or ARN of a {@code lambda} one
- * @param start expected time from a call until a new instance answers, used until it is measured
+ * @param start expected time from a call until a new instance answers, unless a longer one is
+ *     measured
  * @param price billed cores of an instance
  * @param overhead time of a call beyond its scoring, as a fraction of the scoring time
  * @param startRate instances that may be started per second, after {@code startBurst} at once

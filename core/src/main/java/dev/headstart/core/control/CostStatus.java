@@ -16,7 +16,7 @@ public record CostStatus(
     double starting,
     double warm,
     double broker,
-    double functions,
+    @JsonInclude(NON_DEFAULT) double functions,
     @JsonInclude(NON_DEFAULT) double estimated) {
   public static final CostStatus ZERO = of(0, 0, 0, 0);
 

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -70,6 +71,9 @@ public final class LocalProvider implements AutoCloseable {
   private final SplittableRandom random = new SplittableRandom(1);
   private final AtomicLong billedNs = new AtomicLong();
   private final AtomicLong startCount = new AtomicLong();
+  private final AtomicLong taskCount = new AtomicLong();
+  private final AtomicLong textCount = new AtomicLong();
+  private final AtomicLong taskNs = new AtomicLong();
   private volatile SimulatedProviderConfig faults = SimulatedProviderConfig.DEFAULTS;
   private int instanceCount;
   private boolean closed;
@@ -116,13 +120,18 @@ public final class LocalProvider implements AutoCloseable {
     return startCount.get();
   }
 
-  public synchronized int getInstanceCount() {
-    return instanceCount;
-  }
-
-  /** Returns the core-seconds that this provider has billed per request. */
-  public double getCost() {
-    return functions.price() * billedNs.get() / 1e9;
+  /**
+   * Describes the starts, the core-seconds billed per request, and the tasks before their overhead.
+   */
+  public String describeCalls() {
+    return String.format(
+        Locale.ROOT,
+        "starts=%d billed=%.0f tasks=%d texts=%d task_seconds=%.0f",
+        startCount.get(),
+        functions.price() * billedNs.get() / 1e9,
+        taskCount.get(),
+        textCount.get(),
+        taskNs.get() / 1e9);
   }
 
   @Override
@@ -179,7 +188,11 @@ public final class LocalProvider implements AutoCloseable {
       try (InputStream input = status == 200 ? call.getInputStream() : call.getErrorStream()) {
         body = input == null ? new byte[0] : input.readAllBytes();
       }
-      if (FunctionRequest.decode(payload).holdMs() == 0) {
+      int count = FunctionRequest.decode(payload).texts().getCount();
+      if (count > 0) {
+        taskCount.incrementAndGet();
+        textCount.addAndGet(count);
+        taskNs.addAndGet(System.nanoTime() - forwardNs);
         TimeUnit.NANOSECONDS.sleep((long) (functions.overhead() * (System.nanoTime() - forwardNs)));
       }
       releaseInstance(instance);

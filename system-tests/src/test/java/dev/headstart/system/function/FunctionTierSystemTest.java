@@ -18,6 +18,10 @@ class FunctionTierSystemTest {
       TestCluster.createPacedConfig()
           .with("autoscaler.min_workers", "1")
           .with("autoscaler.max_warm_workers", "0")
+          // Machines that start in time for a burst would be cheaper than functions.
+          .with("autoscaler.min_lead", "10s")
+          .with("autoscaler.cold_start", "12s")
+          .with("agent.cold_start_delay", "12s")
           .with("functions", "{kind: http, start: 3s, keep_alive: 4s, idle_timeout: 8s}")
           .with("functions.hourly_budget", "1000000");
 
