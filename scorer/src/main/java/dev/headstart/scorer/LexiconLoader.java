@@ -80,8 +80,8 @@ final class LexiconLoader {
   }
 
   private static boolean isLowerCaseWord(String text) {
-    for (char character : text.toCharArray()) {
-      if (character < 'a' || character > 'z') {
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) < 'a' || text.charAt(index) > 'z') {
         return false;
       }
     }
