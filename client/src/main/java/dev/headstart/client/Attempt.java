@@ -118,6 +118,12 @@ final class Attempt implements Closeable {
       return response.getCode();
     } catch (IOException | IllegalStateException e) {
       throw translateFailure(e);
+    } catch (RuntimeException e) {
+      // A cancellation that races with connecting can appear as a NullPointerException.
+      if (httpRequest.isCancelled()) {
+        throw translateFailure(e);
+      }
+      throw e;
     }
   }
 

@@ -1,14 +1,10 @@
 package dev.headstart.client;
 
-import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.message.ChunkBodies;
-import dev.headstart.core.message.JsonLineScanner;
 import dev.headstart.core.message.MessageBlockWriter;
-import dev.headstart.core.message.MessageFields;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Arrays;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.apache.hc.core5.http.ContentType;
@@ -46,33 +42,10 @@ sealed interface BatchPayload {
       return new ByteArrayEntity(compressed.toByteArray(), JSON_LINES, "gzip");
     }
 
-    /**
-     * The annotation lists the blank lines, by which {@link LineSequencer} and the Kafka sink tell
-     * batches with equal messages apart. A later release rebuilds such a batch to complete it, so
-     * the messages and the annotation of lines that are converted today must never change.
-     */
     @Override
     public @Nullable HttpEntity encodeChunks(FormatNegotiator.Offer offer) {
-      JsonLineScanner scanner = new JsonLineScanner(lines, length, offer.maxLineBytes());
-      MessageFields fields = new MessageFields();
-      MessageBlockWriter messages = new MessageBlockWriter(length);
-      BinaryWriter annotation = new BinaryWriter(0);
-      while (true) {
-        switch (scanner.scanLine(fields)) {
-          case MESSAGE -> messages.append(fields);
-          case BLANK -> {
-            annotation.writeInt(scanner.getLineNumber());
-            annotation.writeBytes(
-                Arrays.copyOfRange(lines, scanner.getLineStart(), scanner.getLineEnd()));
-          }
-          case DECLINED -> {
-            return null;
-          }
-          case END -> {
-            return createEntity(messages, offer, annotation.toByteArray());
-          }
-        }
-      }
+      byte[] body = LineConverter.convertLines(lines, length, offer);
+      return body == null ? null : new ByteArrayEntity(body, CHUNKS);
     }
   }
 
@@ -86,15 +59,10 @@ sealed interface BatchPayload {
 
     @Override
     public @Nullable HttpEntity encodeChunks(FormatNegotiator.Offer offer) {
-      return createEntity(messages, offer, new byte[0]);
+      return messages.getCount() == 0
+          ? null
+          : new ByteArrayEntity(
+              ChunkBodies.encodeBody(messages, offer.shardCount(), new byte[0]), CHUNKS);
     }
-  }
-
-  private static @Nullable HttpEntity createEntity(
-      MessageBlockWriter messages, FormatNegotiator.Offer offer, byte[] annotation) {
-    return messages.getCount() == 0
-        ? null
-        : new ByteArrayEntity(
-            ChunkBodies.encodeBody(messages, offer.shardCount(), annotation), CHUNKS);
   }
 }

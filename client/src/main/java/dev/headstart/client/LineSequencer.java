@@ -2,6 +2,7 @@ package dev.headstart.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.headstart.core.codec.ByteSearch;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -61,8 +62,10 @@ final class LineSequencer {
   /** Adds the first {@code length} bytes of {@code jsonLines}, whose lines end with line feeds. */
   void addSavedLines(byte[] jsonLines, int length) {
     digest.update(jsonLines, 0, length);
-    for (int index = 0; index < length; index++) {
-      savedLineCount += jsonLines[index] == '\n' ? 1 : 0;
+    for (int index = ByteSearch.findNewline(jsonLines, 0, length);
+        index < length;
+        index = ByteSearch.findNewline(jsonLines, index + 1, length)) {
+      savedLineCount++;
     }
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.hc.client5.http.classic.HttpClient;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,29 @@ class AttemptTest {
   private static final Request WRITE =
       new Request(
           Role.PRODUCE, "PUT", "/", new ByteArrayEntity(new byte[1], ContentType.TEXT_PLAIN));
+
+  @Test
+  void anyFailureAfterACancellationIsAFailedAttempt() throws IOException {
+    try (StubBroker broker = new StubBroker(StubBroker.ACCEPTED);
+        HttpTransport transport = new HttpTransport(StubBroker.createConfig(broker));
+        Attempt attempt =
+            transport.createAttempt(transport.endpoints.listEndpoints().get(0), WRITE, TIMEOUT)) {
+      InvocationHandler cancelWhileConnecting =
+          (proxy, method, arguments) -> {
+            attempt.checkTimeout(System.nanoTime() + TIMEOUT.toNanos(), transport.endpoints);
+            throw new NullPointerException("Connection");
+          };
+      HttpClient http =
+          (HttpClient)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {HttpClient.class},
+                  cancelWhileConnecting);
+
+      assertThatThrownBy(() -> attempt.sendRequest(http))
+          .isInstanceOf(SocketTimeoutException.class);
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -7,8 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.client.BatchSender.RefusalPolicy;
 import dev.headstart.client.StubBroker.Reply;
+import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.message.ChunkBodies;
+import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.ZstdBlocks;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -118,6 +123,30 @@ class FormatNegotiatorTest {
 
       assertThat(formats).containsExactly("4 json", first, second, "6 binary");
     }
+  }
+
+  @Test
+  void convertsALargeBatchInSlicesThatKeepItsOrderAndLineNumbers() {
+    StringBuilder text = new StringBuilder();
+    MessageBlockWriter expected = new MessageBlockWriter();
+    for (int index = 0; index < 50_000; index++) {
+      text.append("{\"match\":\"m\",\"text\":\"goal ").append(index).append("\"}\n");
+      expected.append("m", null, null, "goal " + index, MessageBatch.NO_TIME);
+    }
+    byte[] lines = (text + "\n").getBytes(UTF_8);
+    FormatNegotiator.Offer offer = new FormatNegotiator.Offer(3, 100);
+
+    BinaryReader body =
+        new BinaryReader(ByteBuffer.wrap(LineConverter.convertLines(lines, lines.length, offer)));
+
+    ByteArrayOutputStream messages = new ByteArrayOutputStream();
+    while (body.readInt() > 0) {
+      messages.writeBytes(ZstdBlocks.decompress(body.readBytes()));
+    }
+    assertThat(messages.toByteArray()).isEqualTo(expected.toByteArray());
+    assertThat(ByteBuffer.wrap(body.readBytes()).getInt()).isEqualTo(50_001);
+    lines[lines.length - 3] = ']';
+    assertThat(LineConverter.convertLines(lines, lines.length, offer)).isNull();
   }
 
   @Test

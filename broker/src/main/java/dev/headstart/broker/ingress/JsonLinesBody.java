@@ -27,7 +27,8 @@ final class JsonLinesBody implements MessageSource {
   @Override
   public void readMessages(KeyRules keyRules, MessageVisitor visitor) {
     MessageFields fields = new MessageFields();
-    JsonLineScanner scanner = new JsonLineScanner(body, body.length, limits.maxLineSize().bytes());
+    JsonLineScanner scanner =
+        new JsonLineScanner(body, 0, body.length, limits.maxLineSize().bytes());
     long maxIdentifierBytes = limits.maxIdentifierSize().bytes();
     for (LineKind kind = scanner.scanLine(fields);
         kind != LineKind.END;

@@ -147,7 +147,7 @@ class JsonLinesBodyTest {
   void scansUsualLinesWithoutTheFullParser(String line) {
     byte[] body = line.getBytes(UTF_8);
 
-    assertThat(new JsonLineScanner(body, body.length, 1000).scanLine(new MessageFields()))
+    assertThat(new JsonLineScanner(body, 0, body.length, 1000).scanLine(new MessageFields()))
         .isEqualTo(JsonLineScanner.LineKind.MESSAGE);
   }
 }

@@ -2,6 +2,7 @@ package dev.headstart.cli.client;
 
 import dev.headstart.client.Producer;
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.codec.ByteSearch;
 import dev.headstart.core.io.UserFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -81,14 +82,11 @@ final class LineInput {
     }
     List<byte[]> lines = new ArrayList<>();
     int start = 0;
-    for (int index = 0; index < count; index++) {
-      if (chunk[index] == '\n') {
-        if (lineNumber++ >= firstLine) {
-          line.write(chunk, start, index - start);
-          lines.add(line.toByteArray());
-          line.reset();
-        }
-        start = index + 1;
+    for (int end; (end = ByteSearch.findNewline(chunk, start, count)) < count; start = end + 1) {
+      if (lineNumber++ >= firstLine) {
+        line.write(chunk, start, end - start);
+        lines.add(line.toByteArray());
+        line.reset();
       }
     }
     if (lineNumber >= firstLine) {

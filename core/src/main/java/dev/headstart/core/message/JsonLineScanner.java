@@ -54,13 +54,14 @@ public final class JsonLineScanner {
   private int unescapedLength;
   private int position;
   private int lineStart;
-  private int lineEnd = -1;
+  private int lineEnd;
   private int lineNumber;
 
-  /** Scans the first {@code length} bytes of {@code body}. */
-  public JsonLineScanner(byte[] body, int length, long maxLineBytes) {
+  /** Scans {@code body} from {@code start}, where a line starts, to {@code end}. */
+  public JsonLineScanner(byte[] body, int start, int end, long maxLineBytes) {
     this.body = body;
-    end = length;
+    this.end = end;
+    lineEnd = start - 1;
     this.maxLineBytes = maxLineBytes;
   }
 
