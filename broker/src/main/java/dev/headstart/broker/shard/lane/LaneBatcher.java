@@ -116,6 +116,7 @@ final class LaneBatcher {
     queuedBytes -= entryBytes;
     entriesInFlight++;
     pacer.recordEntry(nowNs);
+    pacer.recordCommandCount(submissions.size());
     return submissions;
   }
 

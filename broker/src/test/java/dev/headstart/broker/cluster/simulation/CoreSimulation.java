@@ -10,15 +10,18 @@ import dev.headstart.broker.cluster.disk.DiskStamp;
 import dev.headstart.broker.cluster.simulation.FaultMix.Variant;
 import dev.headstart.broker.cluster.simulation.SimulatedBroker.Memory;
 import dev.headstart.broker.cluster.simulation.SimulatedBroker.Storage;
+import dev.headstart.broker.cluster.topology.Lane;
 import dev.headstart.broker.cluster.topology.Recovery;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.ReplicationConfig;
+import dev.headstart.core.membership.LaneStatus;
 import dev.headstart.replication.GroupId;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +63,8 @@ final class CoreSimulation {
   private final List<BrokerAddress> addresses = new ArrayList<>();
   private final List<List<Storage>> backups = new ArrayList<>();
   private final boolean usesRecover;
+  private final boolean hasLanes;
+  private final Map<GroupId, List<Integer>> firstVotersByLane = new HashMap<>();
   private SimulatedBroker replacedProcess;
   private int downId = -1;
 
@@ -70,7 +75,18 @@ final class CoreSimulation {
   private int settledRecoveryCount;
   private boolean inDisaster;
 
+  /**
+   * A new voter and a duplicate id then count as two lost disks, which only an operator may accept.
+   */
+  private boolean addedLaneBesideDuplicate;
+
   CoreSimulation(long seed, PlantedBug bug) {
+    this(seed, bug, false);
+  }
+
+  /** With {@code hasLanes}, a lane is a third group. Without {@code recover}, lanes also change. */
+  CoreSimulation(long seed, PlantedBug bug, boolean hasLanes) {
+    this.hasLanes = hasLanes;
     this.seed = seed;
     this.bug = bug;
     // The first values of Random are similar for consecutive seeds.
@@ -99,6 +115,9 @@ final class CoreSimulation {
     int maxFaultGapMs = 200 << random.nextInt(4);
     while (network.getNowNs() < SECONDS.toNanos(60)) {
       injectFault(random.nextInt(brokers.length));
+      if (hasLanes) {
+        retireSealedLane();
+      }
       network.runFor(random.nextInt(maxFaultGapMs));
     }
     network.endFaults();
@@ -107,13 +126,67 @@ final class CoreSimulation {
     for (int second = 1; second < 4 || !isSettled(); second++) {
       checkInvariant(
           usesRecover ? "RecoverRestoresService" : "RecoversWithoutOperator", second < 120);
-      if (usesRecover && second % 10 == 0) {
+      if ((usesRecover || addedLaneBesideDuplicate) && second % 10 == 0) {
         requestRecovery(random.nextInt(brokers.length));
       }
       network.runFor(1000);
     }
     checkRestartsWithoutPeer();
     return this;
+  }
+
+  /** Must be called with each topology that a broker saves, before it starts a replica of it. */
+  void recordLanes(Topology topology) {
+    for (Lane lane : topology.lanes()) {
+      if (lane.status().hasReplicas()) {
+        if (histories.putIfAbsent(lane.getGroup(), new GroupHistory(this::checkInvariant))
+            == null) {
+          addedLaneBesideDuplicate |= replacedProcess != null;
+        }
+        checkInvariant(
+            "ALaneStartsWithOneSetOfVoters",
+            firstVotersByLane
+                .computeIfAbsent(lane.getGroup(), group -> lane.firstReplicaIds())
+                .equals(lane.firstReplicaIds()));
+      }
+    }
+  }
+
+  int countLanes(LaneStatus status) {
+    return brokers[0].getView().findTopology().orElseThrow().listLanes(status).size();
+  }
+
+  private void retireSealedLane() {
+    SimulatedBroker broker = brokers[random.nextInt(brokers.length)];
+    Topology topology = broker.getView().findTopology().orElse(null);
+    if (topology != null && broker.id != downId && random.nextInt(4) == 0) {
+      for (Lane lane : topology.listLanes(LaneStatus.SEALED)) {
+        broker.handleEvent(
+            new ClusterEvent.RestoreChangeRequested(
+                topology.restore(),
+                topology.withLane(lane.withStatus(LaneStatus.RETIRED)),
+                new CompletableFuture<>()));
+      }
+    }
+  }
+
+  private boolean isRetired(GroupId group) {
+    return Stream.of(brokers)
+        .anyMatch(
+            broker ->
+                broker
+                    .getView()
+                    .findTopology()
+                    .filter(known -> known.isRetired(group))
+                    .isPresent());
+  }
+
+  /** Each process draws its own count, so lanes are added and sealed as broker 0 restarts. */
+  private int drawLaneCount() {
+    if (!hasLanes) {
+      return 0;
+    }
+    return usesRecover ? 1 : 1 + random.nextInt(3);
   }
 
   /** With one voter down, the others crash, or stop in order and reboot, one at a time. */
@@ -238,7 +311,7 @@ final class CoreSimulation {
       }
       case TOGGLE_OUTAGE -> toggleOutage(id);
       case TOGGLE_DUPLICATE -> toggleDuplicate(id);
-      case MOVE_GROUPS -> histories.keySet().forEach(group -> requestMove(group, id));
+      case MOVE_GROUPS -> List.copyOf(histories.keySet()).forEach(group -> requestMove(group, id));
       case END_OUTAGE -> endOutage();
       case END_DUPLICATE -> endDuplicate();
       case LOSE_ONE_OF_TWO_COPIES -> loseOneOfTwoCopies();
@@ -400,7 +473,10 @@ final class CoreSimulation {
           Set.copyOf(brokers[id].getView().describeLayout().listUnreachableIds());
       brokers[id].handleEvent(
           new ClusterEvent.RecoveryRequested(
-              new RecoveryScope(lostIds, Set.of("control", "shard-0")), new CompletableFuture<>()));
+              new RecoveryScope(
+                  lostIds,
+                  histories.keySet().stream().map(GroupId::toString).collect(Collectors.toSet())),
+              new CompletableFuture<>()));
     }
   }
 
@@ -479,7 +555,8 @@ final class CoreSimulation {
 
   private boolean isSettled() {
     for (GroupId group : histories.keySet()) {
-      List<Integer> voterIds = histories.get(group).getLatestCommit().voters.getAllIds();
+      List<Integer> voterIds =
+          isRetired(group) ? List.of() : histories.get(group).getLatestCommit().voters.getAllIds();
       for (SimulatedBroker broker : brokers) {
         SimulatedReplica replica = broker.replicas.get(group);
         boolean isAsExpected =
@@ -517,7 +594,7 @@ final class CoreSimulation {
 
   private void startBroker(int id, int host, Storage storage) {
     ClusterConfig config =
-        new ClusterConfig(List.copyOf(addresses), Optional.of(1), Optional.empty(), false, false);
+        new ClusterConfig(List.copyOf(addresses), Optional.of(1), Optional.of(drawLaneCount()), false, false);
     brokers[id] = new SimulatedBroker(this, config, addresses.get(id), host, storage);
     if (id != downId) {
       network.processes.add(brokers[id]);

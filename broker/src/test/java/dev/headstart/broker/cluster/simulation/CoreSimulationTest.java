@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import dev.headstart.broker.cluster.core.ClusterCore;
+import dev.headstart.core.membership.LaneStatus;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
@@ -51,6 +52,20 @@ class CoreSimulationTest {
             });
     assertThat(moveCount.sum()).as("completed moves").isGreaterThan(SEED_COUNT);
     assertThat(recoveryCount.sum()).as("recoveries").isGreaterThan(SEED_COUNT / 4);
+  }
+
+  @Test
+  void keepsEveryInvariantWhileLanesAreAddedAndRetired() {
+    int retiredCount =
+        LongStream.range(0, SEED_COUNT / 2)
+            .parallel()
+            .mapToInt(
+                seed ->
+                    new CoreSimulation(seed, PlantedBug.NONE, true)
+                        .run()
+                        .countLanes(LaneStatus.RETIRED))
+            .sum();
+    assertThat(retiredCount).as("retired lanes").isGreaterThan(SEED_COUNT / 40);
   }
 
   @ParameterizedTest

@@ -266,6 +266,7 @@ final class SimulatedBroker {
   private void saveTopology(Topology topology) {
     savedTopology = topology;
     rememberedTopology = topology;
+    simulation.recordLanes(topology);
     for (Topology.Placement placement : topology.placements()) {
       placement.recoveries().forEach(simulation.histories.get(placement.group())::recordRecovery);
     }
