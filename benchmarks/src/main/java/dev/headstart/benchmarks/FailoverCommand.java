@@ -4,11 +4,13 @@ import dev.headstart.cli.common.ConfigOptions;
 import dev.headstart.cli.local.ClusterProbe;
 import dev.headstart.cli.local.LocalCluster;
 import dev.headstart.cli.local.LocalProfile;
+import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.core.config.Units;
 import dev.headstart.core.membership.ClusterLayout;
+import dev.headstart.replication.GroupId;
 import dev.headstart.system.broker.BrokerFault;
 import dev.headstart.system.broker.BrokerFaultRig;
 import dev.headstart.workload.replay.ReplayResult;
@@ -22,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,11 +58,21 @@ final class FailoverCommand implements Callable<Integer> {
       description = "The broker count (default: ${DEFAULT-VALUE}).")
   int brokerCount = ClusterConfig.REPLICA_COUNT;
 
+  @Option(
+      names = "--lane",
+      paramLabel = "N",
+      description = "Applies the faults to this lane's leader, instead of the hot shard's.")
+  @Nullable Integer lane;
+
   @Mixin TextsOption texts = new TextsOption();
   @Mixin ConfigOptions configOptions = new ConfigOptions();
 
   @Override
   public Integer call() throws Exception {
+    if (lane != null
+        && (faults.contains(BrokerFault.MOVE_LEADER) || faults.contains(BrokerFault.MOVE_SHARD))) {
+      throw new InvalidInputException("only shards can be moved; with --lane, name other --faults");
+    }
     Path directory =
         Files.createTempDirectory(Files.createDirectories(Path.of("target")), "failover-")
             .toAbsolutePath();
@@ -90,7 +103,10 @@ final class FailoverCommand implements Callable<Integer> {
     long longestStallMs = 0;
     for (BrokerFault fault : faults) {
       long termsBefore = sumTerms(rig);
-      ReplayResult result = rig.replayWithFault(fault);
+      ReplayResult result =
+          lane == null
+              ? rig.replayWithFault(fault)
+              : rig.replayWithFault(fault, GroupId.ofLane(lane));
       long stallMs = Collections.max(result.audit().longestStallsMs().values());
       longestStallMs = Math.max(longestStallMs, stallMs);
       Report.Totals totals = result.report().totals();

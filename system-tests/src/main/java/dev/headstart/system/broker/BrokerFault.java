@@ -13,6 +13,10 @@ public enum BrokerFault {
   EMPTY_DISK(20),
   /** Every write to a file fails for 5 s. Needs prlimit from util-linux. */
   FULL_DISK(18),
+  /** The process runs for 25 ms in every 100, for 20 s. */
+  SLOW_CPU(32),
+  /** Every sync takes 500 ms, for 20 s. Needs {@code bin/slow-syncs}. */
+  SLOW_SYNCS(32),
   /** SIGKILL and a restart of all brokers at once. */
   CRASH_ALL(15),
   /** SIGTERM and a restart of each broker in turn. */

@@ -19,6 +19,7 @@ import dev.headstart.workload.replay.Replayer;
 import dev.headstart.workload.trace.MessageLine;
 import dev.headstart.workload.trace.TraceWriter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +56,11 @@ public final class BrokerFaultRig {
 
   /** Returns once the replay has ended and every broker is ready again. */
   public ReplayResult replayWithFault(BrokerFault fault) throws Exception {
+    return replayWithFault(fault, GroupId.ofShard(hotShard));
+  }
+
+  /** Like {@link #replayWithFault(BrokerFault)}, for the leader of {@code target}. */
+  public ReplayResult replayWithFault(BrokerFault fault, GroupId target) throws Exception {
     ReplaySettings settings =
         new ReplaySettings(
             writeTrace(fault.getReplaySeconds()),
@@ -79,7 +85,7 @@ public final class BrokerFaultRig {
     try {
       Thread.sleep(FAULT_DELAY_MS);
       started.await();
-      injectFault(fault, hotShard);
+      injectFault(fault, target);
       ReplayResult result = replay.get();
       probe.awaitReady(TIMEOUT, status -> {});
       return result;
@@ -94,7 +100,12 @@ public final class BrokerFaultRig {
 
   /** Applies {@code fault} to the leader of {@code shard}, and returns once it has ended. */
   public void injectFault(BrokerFault fault, int shard) throws IOException, InterruptedException {
-    GroupView group = awaitGroup(shard);
+    injectFault(fault, GroupId.ofShard(shard));
+  }
+
+  private void injectFault(BrokerFault fault, GroupId target)
+      throws IOException, InterruptedException {
+    GroupView group = awaitGroup(target);
     int leaderId = Objects.requireNonNull(group.leaderId());
     NodeProcess leader = cluster.getBrokers().get(leaderId);
     switch (fault) {
@@ -111,6 +122,11 @@ public final class BrokerFaultRig {
       }
       case FULL_DISK ->
           applyFor(leader, 5, "prlimit --fsize=0: --pid", "prlimit --fsize=unlimited: --pid");
+      case SLOW_CPU ->
+          runCommand(
+              "for i in $(seq 200); do kill -s STOP %1$d; sleep 0.075; kill -s CONT %1$d; sleep 0.025; done"
+                  .formatted(leader.getProcess().pid()));
+      case SLOW_SYNCS -> slowSyncsFor(leader, 20);
       case CRASH_ALL -> cluster.getBrokers().forEach(NodeProcess::kill);
       case ROLLING_RESTART -> {
         for (NodeProcess broker : cluster.getBrokers()) {
@@ -120,22 +136,25 @@ public final class BrokerFaultRig {
         }
       }
       case MOVE_LEADER ->
-          moveShard(shard, id -> id != leaderId && group.getReplicaIds().contains(id));
-      case MOVE_SHARD -> moveShard(shard, id -> !group.getReplicaIds().contains(id));
+          moveShard(target.index(), id -> id != leaderId && group.getReplicaIds().contains(id));
+      case MOVE_SHARD -> moveShard(target.index(), id -> !group.getReplicaIds().contains(id));
     }
     cluster.startStoppedNodes();
   }
 
-  private GroupView awaitGroup(int shard) throws IOException, InterruptedException {
+  private GroupView awaitGroup(GroupId target) throws IOException, InterruptedException {
     for (long waitedMs = 0; waitedMs < TIMEOUT.toMillis(); waitedMs += 100) {
-      GroupView group = fetchLayout().findGroup(GroupId.ofShard(shard).toString()).orElseThrow();
+      GroupView group =
+          fetchLayout()
+              .findGroup(target.toString())
+              .orElseThrow(() -> new InvalidInputException("the cluster has no " + target));
       if (group.leaderId() != null
           && group.replicas().stream().allMatch(replica -> replica.problem() == null)) {
         return group;
       }
       Thread.sleep(100);
     }
-    throw new IOException("shard " + shard + " has no leader with caught-up followers");
+    throw new IOException(target + " has no leader with caught-up followers");
   }
 
   private void moveShard(int shard, IntPredicate isTarget)
@@ -192,6 +211,20 @@ public final class BrokerFaultRig {
       Thread.sleep(1000L * seconds);
     } finally {
       runCommand(undoCommand + " " + node.getProcess().pid());
+    }
+  }
+
+  private static void slowSyncsFor(NodeProcess node, int seconds)
+      throws IOException, InterruptedException {
+    if (!System.getenv().getOrDefault("LD_PRELOAD", "").contains("slow-syncs")) {
+      throw new InvalidInputException(
+          "the fault slow_syncs needs this command to run under bin/slow-syncs");
+    }
+    Path marker = Files.createFile(node.getDataDirectory().resolve("slow-syncs"));
+    try {
+      Thread.sleep(1000L * seconds);
+    } finally {
+      Files.delete(marker);
     }
   }
 
