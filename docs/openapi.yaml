@@ -862,6 +862,7 @@ components:
         score: {type: number, format: float, minimum: -1, maximum: 1}
         error: {type: string}
         unreadable: {type: boolean, description: "Present if the score is 0 because the scorer cannot read the text's language."}
+        lost: {type: boolean, description: "Present if a recovery has lost the lane that stored the message. Only its match and player remain, and text is empty."}
         retrying: {type: boolean, description: "Present if the error is revocable, so that a correction may follow."}
         received_ms: {type: integer}
         model: {type: string, description: The scorer's name and version.}

@@ -128,6 +128,7 @@ final class BlockStreamDecoder implements StreamDecoder {
         record.getModel().isEmpty() ? null : record.getModel(),
         message.getLanguage().decodeOptional(),
         record.isRetrying(),
-        record.isUnreadable());
+        record.isUnreadable(),
+        record.isLost());
   }
 }

@@ -84,6 +84,7 @@ final class ScoreDecoder implements StreamDecoder {
     Double keyScore = null;
     boolean retrying = false;
     boolean unreadable = false;
+    boolean lost = false;
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
       switch (name) {
@@ -101,6 +102,7 @@ final class ScoreDecoder implements StreamDecoder {
         case "error" -> error = parser.getValueAsString();
         case "retrying" -> retrying = parser.getValueAsBoolean();
         case "unreadable" -> unreadable = parser.getValueAsBoolean();
+        case "lost" -> lost = parser.getValueAsBoolean();
         case "key_sequence" -> keySequence = parser.getLongValue();
         case "key_score" -> keyScore = parser.getDoubleValue();
         case "position" -> positionText = parser.getValueAsString();
@@ -134,6 +136,7 @@ final class ScoreDecoder implements StreamDecoder {
             model,
             lang,
             retrying,
-            unreadable));
+            unreadable,
+            lost));
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param retrying whether {@code error} is revocable, so that a {@link CorrectionConsumer} may
  *     deliver a score later
  * @param unreadable whether {@code score} is 0 because the scorer cannot read the text's language
+ * @param lost whether a recovery has lost all of the message but its key, so {@code text} is empty
  */
 public record ScoredMessage(
     int shard,
@@ -31,9 +32,10 @@ public record ScoredMessage(
     @Nullable String model,
     @Nullable String lang,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retrying,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unreadable) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unreadable,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lost) {
 
-  /** Creates a record that is neither being retried nor unreadable. */
+  /** Creates a record that is not being retried, unreadable or lost. */
   public ScoredMessage(
       int shard,
       long offset,
@@ -65,7 +67,8 @@ public record ScoredMessage(
         model,
         lang,
         /* retrying= */ false,
-        /* unreadable= */ false);
+        /* unreadable= */ false,
+        /* lost= */ false);
   }
 
   /** Creates a record without {@code receivedMs}, {@code model} and {@code lang}. */

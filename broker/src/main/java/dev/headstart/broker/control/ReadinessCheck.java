@@ -13,6 +13,7 @@ import dev.headstart.core.control.Readiness;
 import dev.headstart.core.control.Readiness.Code;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.membership.ClusterLayout;
+import dev.headstart.replication.GroupId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -187,6 +188,7 @@ final class ReadinessCheck {
 
   void checkLayout(ClusterLayout layout) {
     checkSharedKernels(layout);
+    layout.groups().forEach(group -> checkLane(group, layout));
     for (ClusterLayout.BrokerView broker : layout.brokers()) {
       if (!broker.reachable()) {
         addReason(Code.BROKER_UNREACHABLE, "Broker " + broker.id() + " is unreachable.");
@@ -218,6 +220,20 @@ final class ReadinessCheck {
           }
         }
       }
+    }
+  }
+
+  /** Neither an election nor the start of a new lane delays anything. */
+  private void checkLane(ClusterLayout.GroupView group, ClusterLayout layout) {
+    if (GroupId.parseName(group.name()).kind() == GroupId.Kind.LANE
+        && group.leaderId() == null
+        && 2 * group.replicas().stream().filter(replica -> replica.problem() == null).count()
+            < group.replicas().size()
+        && (group.term() > 0 || layout.listUnreachableIds().containsAll(group.getReplicaIds()))) {
+      addReason(
+          Code.LANE_UNAVAILABLE,
+          "Brokers %s have no majority for %s, so scoring and reads may wait for its messages."
+              .formatted(group.getReplicaIds(), group.name()));
     }
   }
 

@@ -30,12 +30,16 @@ final class ChunkSkipper {
         record = records.messages().get(recordIndex++);
         chunkEndOffset = record.getEndOffset() + records.offsetShift();
       } while (offset >= chunkEndOffset);
-      skipsChunk = ChunkKeys.findKeys(record).filter(keys -> !hasMatch(keys)).isPresent();
+      skipsChunk = lacksMatches(record, filter);
     }
     return skipsChunk;
   }
 
-  private boolean hasMatch(ChunkKeys keys) {
+  static boolean lacksMatches(SegmentRecord record, RecordFilter filter) {
+    return ChunkKeys.findKeys(record).filter(keys -> !hasMatch(keys, filter)).isPresent();
+  }
+
+  private static boolean hasMatch(ChunkKeys keys, RecordFilter filter) {
     return IntStream.range(0, keys.getKeyCount())
         .anyMatch(key -> filter.acceptsMatch(Utf8Slice.of(keys.copyKey(key).getMatch())));
   }

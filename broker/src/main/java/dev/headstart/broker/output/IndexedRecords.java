@@ -36,7 +36,8 @@ final class IndexedRecords implements RangeCache.Content {
       String model,
       @Nullable String error,
       boolean isRetrying,
-      boolean isUnreadable) {
+      boolean isUnreadable,
+      boolean isLost) {
     static Source of(ScoredCursor record) {
       return new Source(
           record.getMessage().getText().getBytes(),
@@ -46,7 +47,8 @@ final class IndexedRecords implements RangeCache.Content {
           record.getModel(),
           record.getError(),
           record.isRetrying(),
-          record.isUnreadable());
+          record.isUnreadable(),
+          record.isLost());
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -221,6 +223,11 @@ final class IndexedRecords implements RangeCache.Content {
     @Override
     public boolean isUnreadable() {
       return sources[index].isUnreadable();
+    }
+
+    @Override
+    public boolean isLost() {
+      return sources[index].isLost();
     }
 
     @Override

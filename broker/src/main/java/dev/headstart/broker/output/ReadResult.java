@@ -29,6 +29,10 @@ final class ReadResult {
 
   /** Returns whether the records are too old for other streams to be reading them too. */
   boolean isHistory() {
+    return isHistory(records);
+  }
+
+  static boolean isHistory(ScoredRecords records) {
     return records.ageMs() > CatchUpTracker.CATCH_UP_AGE_MS;
   }
 

@@ -7,6 +7,7 @@ import dev.headstart.core.Failures;
 import dev.headstart.core.record.MissingRange;
 import dev.headstart.core.record.OffsetStripe;
 import dev.headstart.core.record.ScoredCursor;
+import dev.headstart.core.record.ScoredRecords;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -154,9 +155,7 @@ final class ScoreStream implements BodyStream {
     int readBytes = budget.reserveRead(preferLarge || seeksStripe());
     scheduleStallCheck(sink);
     var unused =
-        resources
-            .shards()
-            .read(
+        readRecords(
                 shard,
                 new ReadRequest(
                     readOffset,
@@ -178,6 +177,20 @@ final class ScoreStream implements BodyStream {
                   }
                 },
                 executor);
+  }
+
+  /** {@link #writeScannedRecords} skips the chunks that this does not fetch. */
+  private CompletableFuture<ScoredRecords> readRecords(int shard, ReadRequest request) {
+    return filter.selectsKeys()
+        ? resources
+            .shards()
+            .readSelectively(
+                shard,
+                request,
+                (records, record) ->
+                    !ReadResult.isHistory(records) || !ChunkSkipper.lacksMatches(record, filter),
+                executor)
+        : resources.shards().read(shard, request);
   }
 
   private boolean seeksStripe() {

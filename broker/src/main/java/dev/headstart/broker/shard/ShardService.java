@@ -2,11 +2,14 @@ package dev.headstart.broker.shard;
 
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.record.ScoredRecords;
+import dev.headstart.core.record.SegmentRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 
 /**
  * Access to every shard from any broker, whether or not it holds a replica.
@@ -115,6 +118,18 @@ public interface ShardService {
    * removed {@code offset}, or a {@link LossGap} encloses it.
    */
   CompletableFuture<ScoredRecords> read(int shard, ReadRequest request);
+
+  /**
+   * Like {@link #read(int, ReadRequest)}, but a message record that {@code isNeeded} rejects may
+   * have only its keys, because it is not fetched from its lane. The test runs on {@code executor}.
+   */
+  default CompletableFuture<ScoredRecords> readSelectively(
+      int shard,
+      ReadRequest request,
+      BiPredicate<ScoredRecords, SegmentRecord> isNeeded,
+      Executor executor) {
+    return read(shard, request);
+  }
 
   default CompletableFuture<ScoredRecords> read(
       int shard, long offset, int maxBytes, Duration maxWait) {

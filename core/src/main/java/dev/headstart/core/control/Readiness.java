@@ -31,6 +31,7 @@ public record Readiness(Verdict verdict, List<Reason> reasons) {
   public enum Code {
     NO_CONTROLLER(Verdict.NOT_READY),
     SHARD_UNAVAILABLE(Verdict.NOT_READY),
+    LANE_UNAVAILABLE(Verdict.NOT_READY),
     RESTORE_INCOMPLETE(Verdict.NOT_READY),
     DISK_FULL(Verdict.NOT_READY),
     NO_AGENT(Verdict.NOT_READY),

@@ -21,6 +21,7 @@ public final class ZstdBlocks {
   private static final int LEVEL = 1;
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
   private static final int PLACEHOLDER_FRAME_MAGIC = 0x184D2A5F;
+  private static final int SUBSTITUTE_METADATA_MAGIC = 0x184D2A5E;
   private static final int SKIPPABLE_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_CONTENT_BYTES = 16 << 20;
 
@@ -82,6 +83,37 @@ public final class ZstdBlocks {
     } catch (ZstdException e) {
       throw new CorruptDataException("malformed frame of " + (bytes.length - offset) + " bytes", e);
     }
+  }
+
+  /** Reverses {@link #replaceFrame} for the chunk at {@code offset}, which ends with the array. */
+  public static byte[] restoreFrame(byte[] bytes, int offset, byte[] frame) {
+    int metadataStart =
+        offset
+            + SKIPPABLE_HEADER_BYTES
+            + Integer.reverseBytes(ByteBuffer.wrap(bytes).getInt(offset + Integer.BYTES));
+    return ByteBuffer.allocate(frame.length + bytes.length - metadataStart)
+        .put(frame)
+        .put(bytes, metadataStart, bytes.length - metadataStart)
+        .array();
+  }
+
+  /** Like {@link #restoreFrame}, for another frame than the original. The chunk needs metadata. */
+  public static byte[] substituteFrame(byte[] bytes, int offset, byte[] frame) {
+    byte[] chunk = restoreFrame(bytes, offset, frame);
+    ByteBuffer.wrap(chunk)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(frame.length, SUBSTITUTE_METADATA_MAGIC);
+    return chunk;
+  }
+
+  /** True if the chunk at {@code offset} is a result of {@link #substituteFrame}. */
+  public static boolean hasSubstituteFrame(byte[] bytes, int offset) {
+    return findMetadata(bytes, offset)
+        .filter(
+            metadata ->
+                Integer.reverseBytes(metadata.getInt(metadata.position() - SKIPPABLE_HEADER_BYTES))
+                    == SUBSTITUTE_METADATA_MAGIC)
+        .isPresent();
   }
 
   /** Returns the length of the frame with which {@code chunk} starts. */

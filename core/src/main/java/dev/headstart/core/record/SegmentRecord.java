@@ -33,9 +33,6 @@ public final class SegmentRecord {
   private static final int CHECKSUM_BYTES = Integer.BYTES;
   private static final int VERIFICATION_BUFFER_BYTES = 64 << 10;
 
-  /** Replaces the keys of a chunk, whose encoding never starts with this byte. */
-  private static final byte LOST_MARKER = -1;
-
   private final byte[] bytes;
   private final long firstOffset;
   private final int count;
@@ -174,22 +171,35 @@ public final class SegmentRecord {
     return ZstdBlocks.findMetadata(bytes, getHeaderBytes(timeMs));
   }
 
-  /** Returns a record for the same offsets and times. */
-  public SegmentRecord withPayload(byte[] payload) {
-    return create(firstOffset, count, clockMs, timeMs, payload);
+  /** Replaces this record's {@link ChunkReference} with its frame, as if it had been inline. */
+  public SegmentRecord withFrame(byte[] frame) {
+    return create(
+        firstOffset,
+        count,
+        clockMs,
+        timeMs,
+        ZstdBlocks.restoreFrame(bytes, getPayloadOffset(), frame));
   }
 
-  /** Returns a message record in which {@code messages} stand in for those of a lost chunk. */
+  /** Like {@link #withFrame}, for {@code messages} that replace those of a lost chunk. */
   public SegmentRecord withLostMessages(byte[] messages) {
-    return withPayload(
-        ZstdBlocks.appendMetadata(ZstdBlocks.compress(messages), new byte[] {LOST_MARKER}));
+    return create(
+        firstOffset,
+        count,
+        clockMs,
+        timeMs,
+        ZstdBlocks.substituteFrame(bytes, getPayloadOffset(), ZstdBlocks.compress(messages)));
   }
 
   /** True for a result of {@link #withLostMessages}. */
   public boolean hasLostMessages() {
-    return findPayloadMetadata()
-        .filter(metadata -> metadata.remaining() == 1 && metadata.get() == LOST_MARKER)
-        .isPresent();
+    return ZstdBlocks.hasSubstituteFrame(bytes, getPayloadOffset());
+  }
+
+  /** Returns the length of this message record, plus that of the frame that it may refer to. */
+  public int getResolvedBytes() {
+    return bytes.length
+        + ChunkReference.findReference(this).map(ChunkReference::lengthBytes).orElse(0);
   }
 
   public long getFirstOffset() {

@@ -93,7 +93,7 @@ public record StoredRecords(
 
   @Override
   public long getStoredBytes() {
-    return messages.stream().mapToLong(record -> record.getBytes().length).sum();
+    return messages.stream().mapToLong(SegmentRecord::getResolvedBytes).sum();
   }
 
   @Override

@@ -25,6 +25,19 @@ class ChunkReferenceTest {
   }
 
   @Test
+  void resolvesToTheInlineRecordOrToOneThatIsMarkedAsLost() {
+    SegmentRecord inline = SegmentRecord.create(5, 1, 6, 7, chunk);
+    SegmentRecord record = SegmentRecord.create(5, 1, 6, 7, reference.replaceFrame(chunk));
+    SegmentRecord lost = record.withLostMessages(new byte[] {1});
+
+    assertThat(record.withFrame(frame).getBytes()).isEqualTo(inline.getBytes());
+    assertThat(inline.hasLostMessages()).isFalse();
+    assertThat(lost.hasLostMessages()).isTrue();
+    assertThat(lost.decompressPayload()).containsExactly(1);
+    assertThat(lost.findPayloadMetadata()).isEqualTo(inline.findPayloadMetadata());
+  }
+
+  @Test
   void findsNoReferenceInAnInlineChunk() {
     assertThat(ChunkReference.findReference(SegmentRecord.create(0, 1, 0, 0, chunk))).isEmpty();
   }

@@ -116,6 +116,9 @@ class LaneLifecycleTest {
       List<ScoredMessage> after = waitForRecords(cluster, 3);
       assertThat(after).map(ScoredMessage::text).containsExactly(TEXT, "", TEXT);
       assertThat(after).map(ScoredMessage::match).containsExactly("kept", "lost", "new");
+      assertThat(after).map(ScoredMessage::lost).containsExactly(false, true, false);
+      assertThat(readText(cluster, "/v1/scores?from=earliest&follow=false&match=lost"))
+          .contains("\"lost\":true");
       assertThat(after.get(1).score()).isEqualTo(before.get(1).score());
       assertThat(readText(cluster, "/v1/scores?from=earliest&follow=false").lines())
           .filteredOn(line -> line.contains("\"lost\":true"))

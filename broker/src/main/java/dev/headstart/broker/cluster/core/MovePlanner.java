@@ -78,7 +78,10 @@ public final class MovePlanner {
         .orElse(true);
   }
 
-  /** Only the replacement of a lost or colocated replica goes ahead while {@code burstExpected}. */
+  /**
+   * While {@code burstExpected}, only a lost or colocated replica moves, and a lane's leadership:
+   * other lanes take its writes meanwhile, and a broker without one forwards all of its own.
+   */
   Optional<Move> planMove(boolean burstExpected) {
     if (layout.groups().stream().anyMatch(group -> group.incomingId() != null)) {
       return Optional.empty();
@@ -89,12 +92,13 @@ public final class MovePlanner {
                 () ->
                     planEvacuation(this::isColocated, "it shares a machine with another replica"));
     if (repair.isPresent() || burstExpected) {
-      return repair;
+      return repair.or(() -> planLeaderBalance(GroupId.Kind.LANE));
     }
     return planLeaderDrain()
         .or(() -> planEvacuation((group, host) -> host.draining(), "its broker is draining"))
         .or(this::planReplicaBalance)
-        .or(this::planLeaderBalance);
+        .or(() -> planLeaderBalance(GroupId.Kind.SHARD))
+        .or(() -> planLeaderBalance(GroupId.Kind.LANE));
   }
 
   /**
@@ -265,13 +269,9 @@ public final class MovePlanner {
   }
 
   /** The control group stays where it is: it costs little, and a move would start a new epoch. */
-  private Optional<Move> planLeaderBalance() {
+  private Optional<Move> planLeaderBalance(GroupId.Kind kind) {
     return getLedGroups()
-        .filter(
-            group ->
-                getKind(group) != GroupId.Kind.CONTROL
-                    && !group.sealed()
-                    && isStable(group.leaderAgeMs()))
+        .filter(group -> getKind(group) == kind && !group.sealed() && isStable(group.leaderAgeMs()))
         .flatMap(
             group ->
                 getHosts(group)

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -26,11 +27,8 @@ public final class ChunkResolver {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   /** A recovery or a restore can give one reference to several records. */
-  private record Key(ChunkReference reference, long firstOffset, long clockMs, long timeMs) {
-    int getBytes() {
-      return reference.lengthBytes() + ENTRY_OVERHEAD_BYTES;
-    }
-  }
+  private record Key(
+      ChunkReference reference, long firstOffset, long clockMs, long timeMs, int memoryBytes) {}
 
   /** {@code result} is empty if the lane no longer has the chunk. */
   private record Load(
@@ -56,6 +54,14 @@ public final class ChunkResolver {
    * if that is the first record, and with {@link OffsetExpiredException} if it has just expired.
    */
   public CompletableFuture<StoredRecords> resolveRecords(int shard, StoredRecords records) {
+    return resolveRecords(shard, records, record -> true);
+  }
+
+  /**
+   * Resolves only the references that {@code isNeeded} accepts; the others cannot be decompressed.
+   */
+  public CompletableFuture<StoredRecords> resolveRecords(
+      int shard, StoredRecords records, Predicate<SegmentRecord> isNeeded) {
     if (!records.hasReference()) {
       return completedFuture(records);
     }
@@ -64,6 +70,7 @@ public final class ChunkResolver {
     for (SegmentRecord record : records.messages()) {
       results.add(
           ChunkReference.findReference(record)
+              .filter(reference -> isNeeded.test(record))
               .map(reference -> findOrAddLoad(reference, record, loadsByLane))
               .orElseGet(() -> completedFuture(Optional.of(record))));
     }
@@ -117,7 +124,13 @@ public final class ChunkResolver {
 
   private synchronized CompletableFuture<Optional<SegmentRecord>> findOrAddLoad(
       ChunkReference reference, SegmentRecord record, Map<Integer, List<Load>> loadsByLane) {
-    Key key = new Key(reference, record.getFirstOffset(), record.getClockMs(), record.getTimeMs());
+    Key key =
+        new Key(
+            reference,
+            record.getFirstOffset(),
+            record.getClockMs(),
+            record.getTimeMs(),
+            record.getResolvedBytes() + ENTRY_OVERHEAD_BYTES);
     CompletableFuture<Optional<SegmentRecord>> result = cache.get(key);
     if (result == null) {
       result = new CompletableFuture<>();
@@ -125,7 +138,7 @@ public final class ChunkResolver {
           .computeIfAbsent(reference.lane(), lane -> new ArrayList<>())
           .add(new Load(key, record, result));
       cache.put(key, result);
-      cachedBytes += key.getBytes();
+      cachedBytes += key.memoryBytes();
       while (cachedBytes > maxCachedBytes) {
         evictRecord(cache.keySet().iterator().next());
       }
@@ -135,7 +148,7 @@ public final class ChunkResolver {
 
   private synchronized void evictRecord(Key key) {
     if (cache.remove(key) != null) {
-      cachedBytes -= key.getBytes();
+      cachedBytes -= key.memoryBytes();
     }
   }
 
@@ -148,7 +161,7 @@ public final class ChunkResolver {
                   for (int index = 0; index < loads.size(); index++) {
                     Load load = loads.get(index);
                     if (failure == null) {
-                      load.result().complete(frames.get(index).map(load.record()::withPayload));
+                      load.result().complete(frames.get(index).map(load.record()::withFrame));
                     } else {
                       evictRecord(load.key());
                       load.result().completeExceptionally(failure);

@@ -111,7 +111,8 @@ public final class LaneWriter {
           best.clear();
           bestRank = rank;
         }
-        if (rank == bestRank) {
+        // A broker that leads several lanes must not get several shares.
+        if (rank == bestRank && best.stream().noneMatch(other -> other.leaderId() == leaderId)) {
           best.add(new Target(lane, leaderId));
         }
       }

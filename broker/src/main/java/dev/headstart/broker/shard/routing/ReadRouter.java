@@ -7,11 +7,9 @@ import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.ShardReports;
 import dev.headstart.broker.shard.replica.LocalReplicas;
 import dev.headstart.broker.shard.replica.ShardReplica;
-import dev.headstart.core.record.ScoredRecords;
 import dev.headstart.core.record.StoredRecords;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 
 /**
  * Chooses the replica for each read: the local one, unless it is absent, unverified, lagging or
@@ -25,20 +23,15 @@ final class ReadRouter {
   private final LocalReplicas replicas;
   private final ShardClient leaders;
   private final ShardReports reports;
-  private final BiFunction<Integer, StoredRecords, CompletableFuture<StoredRecords>> resolveRecords;
 
-  ReadRouter(
-      LocalReplicas replicas,
-      ShardClient leaders,
-      ShardReports reports,
-      BiFunction<Integer, StoredRecords, CompletableFuture<StoredRecords>> resolveRecords) {
-    this.resolveRecords = resolveRecords;
+  ReadRouter(LocalReplicas replicas, ShardClient leaders, ShardReports reports) {
     this.replicas = replicas;
     this.leaders = leaders;
     this.reports = reports;
   }
 
-  CompletableFuture<ScoredRecords> read(int shard, ReadRequest request) {
+  /** The result may hold references to lanes. */
+  CompletableFuture<StoredRecords> read(int shard, ReadRequest request) {
     // The check precedes the lookup, so it cannot vouch for the replica of an earlier run.
     return (reports.isLocalReplicaReadable(shard)
             ? replicas.findReplica(shard)
@@ -46,12 +39,12 @@ final class ReadRouter {
         .filter(replica -> isKeepingUp(replica, shard))
         .map(replica -> readLocallyFirst(replica, shard, request))
         .orElseGet(() -> readFromLeader(shard, request, request.maxWaitMs()))
-        .thenCompose(
+        .thenApply(
             records -> {
               if (records.isExpired()) {
                 throw new OffsetExpiredException(shard, request.offset(), records.earliestOffset());
               }
-              return resolveRecords.apply(shard, records).thenApply(ScoredRecords.class::cast);
+              return records;
             });
   }
 

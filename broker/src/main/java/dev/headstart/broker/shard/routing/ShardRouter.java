@@ -46,6 +46,7 @@ import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.message.ShardHash;
 import dev.headstart.core.message.ZstdBlocks;
 import dev.headstart.core.record.ScoredRecords;
+import dev.headstart.core.record.SegmentRecord;
 import dev.headstart.core.task.PauseDetector;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
@@ -55,10 +56,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -113,7 +116,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
     resources.add(leaders);
     series = new SeriesRouter(leaders, clock, shardCount);
     this.reports = reports;
-    reads = new ReadRouter(replicas, leaders, reports, lanes.getResolver()::resolveRecords);
+    reads = new ReadRouter(replicas, leaders, reports);
   }
 
   /** Starts this broker's shard replicas in the background. */
@@ -405,7 +408,33 @@ public final class ShardRouter implements ShardService, AutoCloseable {
 
   @Override
   public CompletableFuture<ScoredRecords> read(int shard, ReadRequest request) {
-    return reads.read(shard, request);
+    return reads
+        .read(shard, request)
+        .thenCompose(records -> lanes.getResolver().resolveRecords(shard, records))
+        .thenApply(ScoredRecords.class::cast);
+  }
+
+  @Override
+  public CompletableFuture<ScoredRecords> readSelectively(
+      int shard,
+      ReadRequest request,
+      BiPredicate<ScoredRecords, SegmentRecord> isNeeded,
+      Executor executor) {
+    return reads
+        .read(shard, request)
+        .thenCompose(
+            records ->
+                !records.hasReference()
+                    ? completedFuture(records)
+                    : completedFuture(records)
+                        .thenComposeAsync(
+                            stored ->
+                                lanes
+                                    .getResolver()
+                                    .resolveRecords(
+                                        shard, stored, record -> isNeeded.test(stored, record)),
+                            executor))
+        .thenApply(ScoredRecords.class::cast);
   }
 
   @Override

@@ -87,7 +87,7 @@ final class RetryBatch {
     return reference == null
         ? Optional.of(record)
         : loadedRecords.computeIfAbsent(
-            reference, unused -> lanes.loadChunk(reference).join().map(record::withPayload));
+            reference, unused -> lanes.loadChunk(reference).join().map(record::withFrame));
   }
 
   TextBatch buildTexts() {

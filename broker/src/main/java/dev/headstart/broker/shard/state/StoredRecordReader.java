@@ -5,7 +5,6 @@ import dev.headstart.broker.shard.OffsetTimeline;
 import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.segment.DamagedFileException;
 import dev.headstart.broker.shard.segment.SegmentLog;
-import dev.headstart.core.record.ChunkReference;
 import dev.headstart.core.record.SegmentRecord;
 import dev.headstart.core.record.StoredRecords;
 import java.util.List;
@@ -82,10 +81,7 @@ public final class StoredRecordReader {
       List<SegmentRecord> messages, int maxBytes) {
     long resolvedBytes = 0;
     for (int index = 0; index < messages.size(); index++) {
-      SegmentRecord record = messages.get(index);
-      resolvedBytes +=
-          record.getBytes().length
-              + ChunkReference.findReference(record).map(ChunkReference::lengthBytes).orElse(0);
+      resolvedBytes += messages.get(index).getResolvedBytes();
       if (resolvedBytes >= maxBytes) {
         return messages.subList(0, index + 1);
       }

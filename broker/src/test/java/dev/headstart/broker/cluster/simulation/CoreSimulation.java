@@ -594,7 +594,8 @@ final class CoreSimulation {
 
   private void startBroker(int id, int host, Storage storage) {
     ClusterConfig config =
-        new ClusterConfig(List.copyOf(addresses), Optional.of(1), Optional.of(drawLaneCount()), false, false);
+        new ClusterConfig(
+            List.copyOf(addresses), Optional.of(1), Optional.of(drawLaneCount()), false, false);
     brokers[id] = new SimulatedBroker(this, config, addresses.get(id), host, storage);
     if (id != downId) {
       network.processes.add(brokers[id]);

@@ -1,7 +1,6 @@
 package dev.headstart.broker.shard.routing;
 
 import static dev.headstart.broker.http.TestServer.waitUntil;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -60,12 +59,7 @@ class ReadRouterTest {
       Shard leader = createShard("leader", LEADER_RECORD_COUNT);
       List<ShardStatistics> reported = new ArrayList<>();
       ShardReports reports = new DirectShardReports(() -> reported);
-      ReadRouter router =
-          new ReadRouter(
-              local.replicas(),
-              leader.client(),
-              reports,
-              (shard, records) -> completedFuture(records));
+      ReadRouter router = new ReadRouter(local.replicas(), leader.client(), reports);
 
       assertThat(readRecords(router)).as("not known to be behind").hasSize(LOCAL_RECORD_COUNT);
 
@@ -87,13 +81,7 @@ class ReadRouterTest {
                   context.rpc(),
                   context.meters()));
 
-      assertThat(
-              readRecords(
-                  new ReadRouter(
-                      returned.replicas(),
-                      leader.client(),
-                      startingCluster,
-                      (shard, records) -> completedFuture(records))))
+      assertThat(readRecords(new ReadRouter(returned.replicas(), leader.client(), startingCluster)))
           .hasSize(LOCAL_RECORD_COUNT);
     }
   }
