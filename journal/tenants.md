@@ -8,7 +8,9 @@ on matches and producers for all. One false `goal` raised the fleet towards the 
 ## Ownership is a function of the match's name
 
 A record stores no tenant. Its match is already in every record, series row, refusal and event, so a prefix attributes all of them, also those that
-earlier releases stored, and the message path gains no field. The lookup is a binary search over prefixes that do not overlap.
+earlier releases stored, and the message path gains no field. The lookup is a binary search over prefixes that do not overlap. With 50 tenants it takes about
+100 ns for a string and 50 ns for bytes, in CPU time on one machine with a load average of 108, and it runs for each match of a batch, not for each message. The first version
+also ran it for each sampled text, under the sampler's lock, which for batches of ten would have been once a message; the sampler now looks a match up once in each interval.
 
 The price is that a change of the prefixes reinterprets stored data. The first sketch had only the current section, with two faults: removing a tenant
 gave its texts to the tokens of `default`, and every change rewrote past bills. The control log therefore records which tenant owned which prefix when.
@@ -47,6 +49,9 @@ beyond 128 matches alert the entry of all small matches. `TenantScalingTest` sen
 Counters in the controller would lose a failover's seconds, and need their own retention and backup. Usage instead reads what a report reads: the shards' counts by match and second, and the
 report's cost of each second. The sums are then equal by construction, at the price of a scan that grows with the range. Two places lost the tenant and were changed: refusals beyond 4,096 matches in a
 second, and the estimate for a body that was refused unread, which used the latest batch of any client.
+
+On one machine with a load average above 100, 49 tenants sent 20 messages a second each, and one offered four times its ceiling of 500 a second over 2,000 matches, for 55 s. The
+controller's broker was killed and restarted. Every tenant's `accepted` and `refused` equalled what its producers had counted, and the 49 had no refusal.
 
 The reserve is divided by the messages of the last minute. Dividing it by the second's own messages would bill `default` for every second between two sparse batches, and dividing it by the
 range's totals would make two ranges differ from their union.

@@ -80,15 +80,15 @@ class TenantScalingTest {
   void aTenantsManyMatchesDisplaceNoOtherTenantsFromTheDigest() {
     TrafficSampler sampler = new TrafficSampler("b1");
     sampler.setTenants(Tenants.of(CONFIG.tenants()));
-    for (int index = 0; index < 200; index++) {
+    sampler.offerUnsampled("m1", 10);
+    for (int index = 0; index < 2000; index++) {
       sampler.offerUnsampled("m2-" + index, 100);
     }
-    sampler.offerUnsampled("m1", 10);
 
     TrafficDigest digest = sampler.drain(TrafficDigest.INTERVAL_MS);
 
     assertThat(digest.matches()).extracting(MatchDigest::match).contains("m1");
-    assertThat(digest.countsByTenant()).isEqualTo(Map.of("large", 10.0, "small", 20_000.0));
+    assertThat(digest.countsByTenant()).isEqualTo(Map.of("large", 10.0, "small", 200_000.0));
   }
 
   private double findHighestCapacity(int seconds) {

@@ -115,6 +115,13 @@ class HeadstartSinkTaskTest {
   }
 
   @Test
+  void treatsARecordOfAnotherTenantAsInvalid() throws InterruptedException {
+    harness.invalidLineStatus = 403;
+
+    failsAtAnInvalidRecordAndSavesNothingAfterIt("invalid");
+  }
+
+  @Test
   void failsIfADeadLetterIsRejectedAtOnceAndCanSkipItsRecord() throws InterruptedException {
     addDeadLetterTopic();
     harness.reporter = (record, error) -> CompletableFuture.completedFuture(null);

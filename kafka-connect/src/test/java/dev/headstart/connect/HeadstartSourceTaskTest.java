@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -36,6 +37,7 @@ import org.apache.kafka.connect.source.TransactionContext;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,7 @@ class HeadstartSourceTaskTest {
   private boolean commitsOffsets = true;
   private volatile long endOffset;
   private volatile boolean hasReusedOffsets;
+  private volatile LongPredicate isOtherTenantsOffset = offset -> false;
   private volatile boolean hasExpiredOffsets;
   private volatile long lastOffsetOfStream = Long.MAX_VALUE;
 
@@ -151,6 +154,22 @@ class HeadstartSourceTaskTest {
     pollUntil(() -> Long.valueOf(201).equals(storedOffsets.get(partition).get("position")));
 
     assertThat(listTopicOffsets()).containsExactly(0L, 1L, 0L, 1L, 2L);
+  }
+
+  @Test
+  @Tag("long")
+  void storesItsPositionPastTheRecordsOfOtherTenants() throws InterruptedException {
+    isOtherTenantsOffset = offset -> offset != 2 && offset != 9;
+    endOffset = 7;
+    startTask();
+    pollUntil(() -> hasStoredOffset(7));
+    task.stop();
+
+    endOffset = 10;
+    startTask();
+    pollUntil(() -> hasStoredOffset(10));
+
+    assertThat(listTopicOffsets()).containsExactly(2L, 9L);
   }
 
   @Test
@@ -524,12 +543,18 @@ class HeadstartSourceTaskTest {
     exchange
         .getResponseHeaders()
         .add("Headstart-Resume-From", "0:" + offset + "@" + (999 + offset));
+    if (isOtherTenantsOffset.test(Long.MAX_VALUE)) {
+      exchange.getResponseHeaders().add("Headstart-Filtered", "true");
+    }
     sendLines(
         exchange,
         offset,
         next ->
-            "{\"shard\":0,\"offset\":%d,\"received_ms\":%d,\"match\":\"m1\",\"text\":\"\",\"key_sequence\":1}\n"
-                .formatted(next, 1000 + next));
+            isOtherTenantsOffset.test(next)
+                ? "{\"position\":\"0:%d\",\"resume_from\":\"0:%d@%d\"}\n"
+                    .formatted(next + 1, next + 1, 1000 + next)
+                : "{\"shard\":0,\"offset\":%d,\"received_ms\":%d,\"match\":\"m1\",\"text\":\"\",\"key_sequence\":1}\n"
+                    .formatted(next, 1000 + next));
   }
 
   private void sendLines(HttpExchange exchange, long firstOffset, LongFunction<String> formatLine)

@@ -56,6 +56,7 @@ final class SinkHarness implements KafkaMetadata {
   ErrantRecordReporter reporter;
   long pollTimeoutMs = Long.MAX_VALUE;
   volatile String timelineId = "first";
+  volatile int invalidLineStatus = 400;
 
   /** Whether a request with an age_ms above 999 gets 410. */
   volatile boolean hasForgottenProducers;
@@ -290,7 +291,9 @@ final class SinkHarness implements KafkaMetadata {
     if (producer.length() > 256) {
       return new Reply(400, "{\"detail\":\"the producer is too long\"}");
     } else if (invalidIndex >= 0) {
-      return new Reply(400, "{\"detail\":\"invalid JSON\",\"lines\":[" + (invalidIndex + 1) + "]}");
+      return new Reply(
+          invalidLineStatus,
+          "{\"detail\":\"invalid JSON\",\"lines\":[" + (invalidIndex + 1) + "]}");
     } else if (latest == null || batch.sequence() > latest.sequence()) {
       latestBatches.put(producer, batch);
       savedLines.addAll(body.lines().filter(line -> line.startsWith("{")).toList());

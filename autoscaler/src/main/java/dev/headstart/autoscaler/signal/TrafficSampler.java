@@ -52,16 +52,14 @@ public final class TrafficSampler {
   /** Records {@code weight} offered messages of {@code match}, represented by one UTF-8 text. */
   public synchronized void offer(String match, byte[] utf8, int offset, int length, double weight) {
     if (weight > 0) {
-      getReservoir(match).offerText(utf8, offset, length, weight);
-      countForTenant(match, weight);
+      getReservoir(match, weight).offerText(utf8, offset, length, weight);
     }
   }
 
   /** Records offered messages whose texts are unknown. */
   public synchronized void offerUnsampled(String match, double messageCount) {
     if (messageCount > 0) {
-      getReservoir(match).addCount(messageCount);
-      countForTenant(match, messageCount);
+      getReservoir(match, messageCount).addCount(messageCount);
     }
   }
 
@@ -95,6 +93,12 @@ public final class TrafficSampler {
   private synchronized Interval takeInterval(long durationMs) {
     Map<String, TextReservoir> taken = reservoirs;
     reservoirs = new LinkedHashMap<>();
+    taken.forEach(
+        (match, reservoir) -> {
+          if (!match.equals(OVERFLOW_MATCH)) {
+            countForTenant(match, reservoir.getMessageCount());
+          }
+        });
     Set<String> selectedMatches = ranking.selectLargest(taken, tenants, durationMs);
     for (String match : List.copyOf(taken.keySet())) {
       if (!selectedMatches.contains(match) && !match.equals(OVERFLOW_MATCH)) {
@@ -107,13 +111,17 @@ public final class TrafficSampler {
     return interval;
   }
 
-  private TextReservoir getReservoir(String match) {
+  /** Only the overflow reservoir loses the tenant, so other offers need no lookup. */
+  private TextReservoir getReservoir(String match, double messageCount) {
     TextReservoir reservoir = reservoirs.get(match);
     if (reservoir != null) {
       return reservoir;
     }
     boolean separate =
         reservoirs.size() < MatchRanking.MAX_CANDIDATE_COUNT || ranking.isSelected(match);
+    if (!separate) {
+      countForTenant(match, messageCount);
+    }
     return reservoirs.computeIfAbsent(
         separate ? match : OVERFLOW_MATCH, unused -> createReservoir());
   }

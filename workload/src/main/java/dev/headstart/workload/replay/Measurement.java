@@ -1,6 +1,7 @@
 package dev.headstart.workload.replay;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.history.LatencyStage;
@@ -31,7 +32,8 @@ sealed interface Measurement {
       Contract contract,
       int durationS,
       Map<String, Object> parameters,
-      @Nullable GroundTruth truth)
+      @Nullable GroundTruth truth,
+      Tenants tenants)
       implements Measurement {
     static final int VERSION = 5;
 

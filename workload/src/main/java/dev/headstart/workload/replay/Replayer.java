@@ -4,7 +4,10 @@ import dev.headstart.client.ClientConfig;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.RequestRejectedException;
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.Json;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.ClusterStatus;
+import dev.headstart.core.control.SettingsStatus;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.workload.TaskGroup;
 import dev.headstart.workload.audit.AuditResult;
@@ -83,7 +86,15 @@ public final class Replayer {
         client.allowShadowCluster();
         startOffsets.clear();
       }
-      Measurement.Start start = describeStart(settings, status, summary.durationS(), truth);
+      Measurement.Start start =
+          describeStart(
+              settings,
+              status,
+              summary.durationS(),
+              truth,
+              status.tenants().isEmpty()
+                  ? Tenants.NONE
+                  : Json.decode(client.getJson("/v1/settings"), SettingsStatus.class).tenants());
       try (MeasurementRecorder recorder = new MeasurementRecorder(start, settings.part())) {
         ReplayContext context =
             new ReplayContext(
@@ -102,7 +113,11 @@ public final class Replayer {
   }
 
   private static Measurement.Start describeStart(
-      ReplaySettings settings, ClusterStatus status, int durationS, Optional<GroundTruth> truth) {
+      ReplaySettings settings,
+      ClusterStatus status,
+      int durationS,
+      Optional<GroundTruth> truth,
+      Tenants tenants) {
     ReplaySettings.Part part = settings.part();
     Instant startTime = part == null ? Instant.now().plus(START_DELAY) : part.startTime();
     if (part != null && startTime.isBefore(Instant.now())) {
@@ -132,7 +147,8 @@ public final class Replayer {
         new Contract(cluster.deadlineMs(), status.ceiling()),
         durationS,
         parameters,
-        truth.orElse(null));
+        truth.orElse(null),
+        tenants);
   }
 
   private ReplayResult runReplay(TraceSummary summary, Map<Integer, Long> startOffsets)

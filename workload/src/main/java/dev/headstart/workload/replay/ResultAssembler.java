@@ -23,6 +23,7 @@ final class ResultAssembler {
   ResultAssembler(Measurement.Start start) {
     report = new ReportBuilder("live", start.policy(), start.contract(), start.durationS());
     start.parameters().forEach(report::setParameter);
+    report.setTenants(start.tenants());
     truth = Optional.ofNullable(start.truth());
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.message.MatchEventType;
 import dev.headstart.workload.audit.AuditResult;
@@ -78,7 +79,8 @@ class MeasurementLogTest {
             new Contract(2000, 1000),
             3,
             Map.of(),
-            truth);
+            truth,
+            Tenants.NONE);
     try (MeasurementRecorder recorder = new MeasurementRecorder(start, part)) {
       recorder.addRun(Measurement.Outcome.OFFERED, BatchQueueTest.createRun("m", 100));
       recorder.addScored(new Measurement.Bucket(Measurement.Outcome.SCORED, "m", 1, latencyMs), 50);
