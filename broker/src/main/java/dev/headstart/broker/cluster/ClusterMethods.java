@@ -10,8 +10,15 @@ import dev.headstart.core.net.TrafficClass;
 
 /** The calls between the brokers' {@link ClusterLoop}s. */
 final class ClusterMethods {
+  private static final PollCodecs POLL_CODECS = new PollCodecs();
+
   static final RpcMethod<Poll, PollResponse> POLL =
-      RpcMethod.ofJson(120, "poll", TrafficClass.HEARTBEAT, Poll.class, PollResponse.class)
+      RpcMethod.of(
+              120,
+              "poll",
+              TrafficClass.HEARTBEAT,
+              POLL_CODECS.createPollCodec(),
+              POLL_CODECS.createResponseCodec())
           .withScope(PeerScope.ANY_BROKER);
 
   /** Makes the receiver poll the named broker at once. */

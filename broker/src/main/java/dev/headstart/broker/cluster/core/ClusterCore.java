@@ -67,6 +67,7 @@ public final class ClusterCore {
   private final List<ClusterAction> actions = new ArrayList<>();
   private final TopologyTracker topology;
   private final PeerTracker peers;
+  private final PollSchedule pollSchedule = new PollSchedule();
   private final DiskTracker disks;
   private final Map<GroupId, ReplicaLifecycle> replicas = new LinkedHashMap<>();
   private final MoveCoordinator moves;
@@ -200,7 +201,12 @@ public final class ClusterCore {
 
   private void handleTick(ClusterView current) {
     sampleDue = true;
-    current.brokers.forEach(broker -> refreshBroker(broker.id(), current.nowNs));
+    pollSchedule.advanceTick();
+    for (BrokerAddress broker : current.brokers) {
+      if (!commands.isEmpty() || pollSchedule.isPollDue(current, broker.id())) {
+        refreshBroker(broker.id(), current.nowNs);
+      }
+    }
     current.findSample(selfId).ifPresent(own -> moves.advanceMoves(current, own));
     commands.advanceCommands(current);
     planLanes(current.nowNs);

@@ -10,4 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param topology null until the sender has joined a cluster
  * @param rejoining whether a replica of the sender needs the receiver's evidence on old disks
  */
-public record Poll(BrokerAddress sender, @Nullable Topology topology, boolean rejoining) {}
+public record Poll(BrokerAddress sender, @Nullable Topology topology, boolean rejoining) {
+  public Poll withTopology(@Nullable Topology newTopology) {
+    return new Poll(sender, newTopology, rejoining);
+  }
+}

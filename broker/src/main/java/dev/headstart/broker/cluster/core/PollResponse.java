@@ -36,6 +36,22 @@ public record PollResponse(
     List<Integer> ineligibleIds,
     List<RecoveryStep> recoverySteps,
     DiskReport disk) {
+  public PollResponse withTopology(@Nullable Topology newTopology) {
+    return new PollResponse(
+        incarnation,
+        newTopology,
+        topologySaved,
+        conflictingAddress,
+        sample,
+        moves,
+        resignedKinds,
+        stalledIds,
+        reachableIds,
+        ineligibleIds,
+        recoverySteps,
+        disk);
+  }
+
   /** Returns the broker that is being added to {@code group}. Reporting it starts its replica. */
   @Nullable Integer findIncomingId(GroupId group) {
     for (Move move : moves) {
