@@ -6,13 +6,13 @@ import dev.headstart.broker.history.HistoryRecorder;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.ingress.IngressGate;
 import dev.headstart.broker.ingress.OfferedBatch;
+import dev.headstart.broker.shard.ByteStringTable;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.Utf8Slice;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,6 @@ final class SamplingGate implements IngressGate {
   /** Selects evenly spaced messages of one match, whose weights add up to its message count. */
   private static final class MatchSelector {
     final String match;
-    final byte[] utf8;
     final int messageCount;
     final int textCount;
     int credit;
@@ -36,19 +35,8 @@ final class SamplingGate implements IngressGate {
     MatchSelector(String match, int messageCount) {
       this.match = match;
       this.messageCount = messageCount;
-      utf8 = match.getBytes(StandardCharsets.UTF_8);
       textCount = Math.min(messageCount, MAX_TEXTS_PER_MATCH);
       credit = ThreadLocalRandom.current().nextInt(messageCount);
-    }
-
-    boolean matchesName(Utf8Slice name) {
-      return Arrays.equals(
-          utf8,
-          0,
-          utf8.length,
-          name.getBytes(),
-          name.getOffset(),
-          name.getOffset() + name.getLength());
     }
 
     boolean selectNext() {
@@ -84,12 +72,16 @@ final class SamplingGate implements IngressGate {
   @Override
   public void sampleBatch(OfferedBatch batch) {
     List<MatchSelector> selectors = new ArrayList<>();
+    ByteStringTable selectorIndexes = new ByteStringTable();
     List<Map.Entry<String, Integer>> counts =
         new ArrayList<>(batch.getMessageCountsByMatch().entrySet());
     counts.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
     for (Map.Entry<String, Integer> count : counts) {
       if (selectors.size() < TrafficSampler.MAX_MATCH_COUNT) {
-        selectors.add(new MatchSelector(count.getKey(), count.getValue()));
+        byte[] name = count.getKey().getBytes(StandardCharsets.UTF_8);
+        selectors.add(
+            selectorIndexes.addString(name, 0, name.length),
+            new MatchSelector(count.getKey(), count.getValue()));
       } else {
         sampleCount(count.getKey(), count.getValue());
       }
@@ -97,7 +89,13 @@ final class SamplingGate implements IngressGate {
     for (byte[] block : batch.getMessageBlocks()) {
       MessageCursor cursor = new MessageCursor(block);
       while (cursor.next()) {
-        sampleMessage(cursor, selectors);
+        Utf8Slice match = cursor.getMatch();
+        int index =
+            selectorIndexes.findId(
+                match.getBytes(), match.getOffset(), match.getOffset() + match.getLength());
+        if (index != ByteStringTable.NO_ID) {
+          sampleMessage(cursor, selectors.get(index));
+        }
       }
     }
   }
@@ -200,20 +198,15 @@ final class SamplingGate implements IngressGate {
     }
   }
 
-  private void sampleMessage(MessageCursor cursor, List<MatchSelector> selectors) {
-    for (MatchSelector selector : selectors) {
-      if (selector.matchesName(cursor.getMatch())) {
-        if (selector.selectNext()) {
-          Utf8Slice text = cursor.getText();
-          sampler.offer(
-              selector.match,
-              text.getBytes(),
-              text.getOffset(),
-              text.getLength(),
-              (double) selector.messageCount / selector.textCount);
-        }
-        return;
-      }
+  private void sampleMessage(MessageCursor cursor, MatchSelector selector) {
+    if (selector.selectNext()) {
+      Utf8Slice text = cursor.getText();
+      sampler.offer(
+          selector.match,
+          text.getBytes(),
+          text.getOffset(),
+          text.getLength(),
+          (double) selector.messageCount / selector.textCount);
     }
   }
 }

@@ -53,7 +53,7 @@ public final class ModelNames {
 
   private static int findRunEnd(String[] names, int start) {
     int end = start + 1;
-    while (end < names.length && names[end].equals(names[start])) {
+    while (end < names.length && names[end].equals(names[end - 1])) {
       end++;
     }
     return end;

@@ -29,7 +29,9 @@ final class IdLists {
   }
 
   void appendId(Head list, int id) {
-    links = KeyDictionary.growArray(links, 2 * id + 1);
+    if (2 * id + 1 >= links.length) { // Storing a reference costs a memory fence under G1.
+      links = KeyDictionary.growArray(links, 2 * id + 1);
+    }
     linkIds(list, list.lastId, id);
     linkIds(list, id, NO_ID);
     list.size++;
