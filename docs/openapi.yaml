@@ -778,7 +778,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Check that the replicas are caught up and messages can be scored
+      summary: Check that the broker has warmed up, its replicas are caught up, and messages can be scored
       security: []
       responses:
         "200": {$ref: "#/components/responses/Health"}

@@ -72,6 +72,7 @@ public final class TestCluster implements AutoCloseable {
         new TestCluster(
             LocalCluster.configureLoopback(
                     config, LoopbackPorts.findFirstPort(brokerCount), brokerCount)
+                .with("node.warm_up", "false")
                 .with("node.data_directory", directory.toAbsolutePath().toString()));
     try {
       cluster.startStoppedNodes();

@@ -96,7 +96,7 @@ public final class Broker implements AutoCloseable {
     if (isClosed) {
       return;
     }
-    LOG.info("Restarting with the {} shards of a restored backup", adopted.getShardCount());
+    LOG.info("Restarting with the {} shards of the cluster", adopted.getShardCount());
     try {
       resources.close();
       ShardCountAdoption.saveTopology(fileConfig, adopted);
@@ -145,6 +145,7 @@ public final class Broker implements AutoCloseable {
     resources.add(MetricsRoute.start(router, meters, control::getStatus));
     readinessChecks.put("replicas", replication::isReady);
     readinessChecks.put("workers", control::canScore);
+    readinessChecks.put("warm-up", resources.add(WarmUp.start(config.node().warmUp()))::isFinished);
 
     BrokerSampler sampler = replication.getSampler();
     sampler.setShardStatisticsSource(() -> shards.measureLedShards(address.id()));

@@ -13,16 +13,23 @@ import java.util.Optional;
  * @param bindHost the address on which a broker listens
  * @param machineId the name of the physical machine; by default it is detected
  * @param allowedHosts further DNS names under which a loopback broker without tokens answers
+ * @param warmUp whether a broker runs its message path on generated batches before it is ready
  */
 public record NodeConfig(
     Path dataDirectory,
     Optional<Path> runtimeDirectory,
     String bindHost,
     Optional<String> machineId,
-    List<String> allowedHosts) {
+    List<String> allowedHosts,
+    boolean warmUp) {
   public static final NodeConfig DEFAULTS =
       new NodeConfig(
-          Path.of("headstart-data"), Optional.empty(), "127.0.0.1", Optional.empty(), List.of());
+          Path.of("headstart-data"),
+          Optional.empty(),
+          "127.0.0.1",
+          Optional.empty(),
+          List.of(),
+          true);
 
   public NodeConfig {
     allowedHosts.forEach(host -> ConfigChecks.requireValidAuthority(host, "allowed_hosts"));
