@@ -26,7 +26,7 @@ A producer that retries without `age_ms` at another broker, or reuses sequences,
 ## The fixed cost of a request
 
 The profile of the HTTP threads is flat. Removed were three regular expressions (one compiled for each request), two insertions into the timer queue, five acquisitions of the in-flight budget's lock,
-a lookup of the status counter, Jackson for the acknowledgement, and a scan of every group's disks. Each was 2% to 5% of the samples. They were not timed separately.
+a lookup of the status counter, Jackson for the acknowledgement, and a scan of every group's disks. None had more than 5% of the samples. They were not timed separately.
 
 ## Measurements
 
@@ -42,8 +42,12 @@ The rows of one load average ran at the same time. Each is one run, and in each 
 | 163 | Combined, three | 3,000 | 110,000 | 3,840 | 584 |
 | 92 | 0.4, three | 3,000 | 190,000 | 2,990 | 351 |
 | | Combined, one | | 264,000 | **7,060** | 151 |
+| 259, with elections | Combined, one | 4,000 | 67,000 | 4,420 | 920 |
 
-**The target of 12,000 is missed in these runs.** In the last one the HTTP threads took 60 µs a request, the three replicas' Ratis and apply threads 22 µs, and the transport 14 µs.
+**The target of 12,000 is missed in these runs.** In the best one the HTTP threads took 60 µs a request, the three replicas' Ratis and apply threads 22 µs, and the transport 14 µs.
 The compiler was still busy after a minute. What remains on the HTTP threads is Netty's decoding and encoding, the system calls, and the futures of admission and saving, none above 20%.
+
+JSON in batches of 1,000 took 6.2 µs a message in 0.4 (three shards) and 5.3 µs now (one shard), side by side at a load average of 85, where only 0.4 reached the offered 600,000/s.
+That is 15% less, against a target of 30%. In four other runs with large batches, one of them of 0.4, scoring was still behind when the counts were compared, so those counts are unchecked.
 
 A wrong guess: the first runs showed 210 µs a request on the HTTP threads, and I suspected the kernel. `local` had seen four processors, and had started the brokers without the C2 compiler.
