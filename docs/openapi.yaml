@@ -1114,7 +1114,7 @@ components:
         refused_rate_by_reason: {type: object, additionalProperties: {type: number}}
         short_resource: {enum: [brokers, workers], description: "What most refusals for capacity name; absent without any."}
         scored_rate: {type: number}
-        capacity: {type: number, description: "Of the hot pool."}
+        capacity: {type: number, description: "Of the hot pool and the ready function instances."}
         forecast: {type: number, description: "The capacity that the policy aims for."}
         workers_without_alerts: {type: integer, description: "The running workers that the policy would need if no alert were open."}
         backlog: {type: integer}

@@ -181,7 +181,7 @@ public final class Autoscaler {
             forecast.offeredRate(),
             forecast.forecastRate(),
             observation.backlog().messageCount(),
-            fleet.getCapacity(PoolState.HOT),
+            fleet.getCapacity(PoolState.HOT) + functionCapacity,
             fleet.getCapacity(PoolState.STARTING) + fleet.getCapacity(PoolState.RESUMING),
             fleet.getCapacity(PoolState.WARM),
             target.getHotCapacity(),

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLHandshakeException;
 
 /** Sends function calls over HTTP, off the caller's thread. Thread-safe. */
@@ -97,15 +98,23 @@ final class FunctionClient implements FunctionCaller.Link, AutoCloseable {
     try {
       HttpRequest httpRequest = endpoint.createRequest(request.encode()).build();
       long startNs = System.nanoTime();
+      // The provider's billing has ended when the headers arrive.
+      AtomicLong headersNs = new AtomicLong();
       CompletableFuture<HttpResponse<byte[]>> exchange =
-          client.sendAsync(httpRequest, info -> new BoundedBody(MAX_RESPONSE_BYTES));
+          client.sendAsync(
+              httpRequest,
+              info -> {
+                headersNs.set(System.nanoTime());
+                return new BoundedBody(MAX_RESPONSE_BYTES);
+              });
       // The request's own timeout would not cover the body.
       exchange
           .copy()
           .orTimeout(CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .whenComplete(
               (response, failure) -> {
-                long durationMs = Math.round((System.nanoTime() - startNs) / 1e6);
+                long endNs = failure == null ? headersNs.get() : System.nanoTime();
+                long durationMs = Math.round((endNs - startNs) / 1e6);
                 if (failure == null) {
                   handleResponse(callId, response, durationMs);
                 } else {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param refusedRateByReason the parts of {@code refusedRate}
  * @param shortResource what most refusals for capacity name; null without such refusals
- * @param capacity the rate that the hot workers can score
+ * @param capacity the rate that the hot workers and the ready function instances can score
  * @param forecast the rate for which the policy is providing hot capacity
  * @param workersWithoutAlerts the running workers that the policy would need if no alert were open;
  *     null before release 0.5

@@ -166,7 +166,8 @@ public final class SimulatedCluster {
       report.recordSignal(second, match.match(), "keyword", match.signals().keywordStrength());
     }
     if (nowMs % 1000 == 0) {
-      report.setFleet(second, fleet.takeSample(response.workersWithoutAlerts()));
+      report.setFleet(
+          second, fleet.takeSample(response.workersWithoutAlerts(), provider.getCapacity()));
     }
   }
 }

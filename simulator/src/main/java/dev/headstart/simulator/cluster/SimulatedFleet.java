@@ -110,14 +110,14 @@ public final class SimulatedFleet {
     return bill.getOpeningCost();
   }
 
-  FleetSample takeSample(@Nullable Integer workersWithoutAlerts) {
+  FleetSample takeSample(@Nullable Integer workersWithoutAlerts, double functionCapacity) {
     FleetSample sample =
         new FleetSample(
             pools.getCount(PoolState.HOT),
             pools.getPendingCount(),
             pools.getCount(PoolState.WARM) + pools.getCount(PoolState.SUSPENDING),
             unreportedLaunchCount,
-            pools.getHotCapacity(),
+            pools.getHotCapacity() + functionCapacity,
             workersWithoutAlerts);
     unreportedLaunchCount = 0;
     return sample;

@@ -114,6 +114,11 @@ final class SimulatedProvider {
         (double) (starting.size() + (perInstance ? running.size() : heldCount)) * Interval.STEP_MS);
   }
 
+  /** Returns the reference texts per second of the instances that the brokers may call. */
+  double getCapacity() {
+    return Math.min(directive.concurrency(), running.size()) * instanceRate;
+  }
+
   /** Returns the reference texts that the instances can score in one step. */
   double getStepCapacity() {
     int count = Math.min(directive.concurrency(), running.size()) - heldCount;

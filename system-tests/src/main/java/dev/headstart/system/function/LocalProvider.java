@@ -35,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,7 +177,7 @@ public final class LocalProvider implements AutoCloseable {
     byte[] body;
     try {
       instance = instance != null ? instance : startInstance();
-      long forwardNs = System.nanoTime();
+      long forwardNs = idleInstance != null ? startNs : System.nanoTime();
       HttpURLConnection call =
           (HttpURLConnection) instance.url.toURL().openConnection(Proxy.NO_PROXY);
       String secret = exchange.getRequestHeaders().getFirst(FunctionRequest.SECRET_HEADER);
@@ -189,11 +190,15 @@ public final class LocalProvider implements AutoCloseable {
         body = input == null ? new byte[0] : input.readAllBytes();
       }
       int count = FunctionRequest.decode(payload).texts().getCount();
-      if (count > 0) {
+      if (count > 0 && status == 200) {
+        String timing = call.getHeaderField("Server-Timing");
+        double scoringNs = 1e6 * Double.parseDouble(timing.substring(timing.indexOf('=') + 1));
         taskCount.incrementAndGet();
         textCount.addAndGet(count);
-        taskNs.addAndGet(System.nanoTime() - forwardNs);
-        TimeUnit.NANOSECONDS.sleep((long) (functions.overhead() * (System.nanoTime() - forwardNs)));
+        taskNs.addAndGet((long) scoringNs);
+        // The time in this proxy is a part of the overhead.
+        LockSupport.parkNanos(
+            forwardNs + (long) ((1 + functions.overhead()) * scoringNs) - System.nanoTime());
       }
       releaseInstance(instance);
     } catch (IOException | InterruptedException e) {

@@ -66,7 +66,12 @@ final class FunctionServer implements AutoCloseable {
         return;
       }
       try {
-        sendResponse(exchange, 200, "application/octet-stream", scorer.handleCall(payload));
+        long startNs = System.nanoTime();
+        byte[] response = scorer.handleCall(payload);
+        exchange
+            .getResponseHeaders()
+            .set("Server-Timing", "score;dur=" + (System.nanoTime() - startNs) / 1000 / 1000.0);
+        sendResponse(exchange, 200, "application/octet-stream", response);
       } catch (CorruptDataException e) {
         sendError(exchange, 400, String.valueOf(e.getMessage()));
       } catch (ScorerUnavailableException | InterruptedException e) {

@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
  * the idle ones beyond the fleet that the plan needs without alerts are {@code true_alerts} if a
  * burst of that match followed the warning, and otherwise {@code false_alerts}. The cold starts of
  * the first fleet are {@code opening_fleet}, and all other workers the {@code reserve}.
+ *
+ * <p>With a function tier, the recorded capacity is not the workers' alone, so they form one part,
+ * {@code machines}.
  */
 final class CostDivision {
   private final FleetHistory fleets;
@@ -27,6 +30,14 @@ final class CostDivision {
   /** {@code openingCost} is a part of {@code cost.starting}. */
   Map<String, Double> divideCost(
       Report.Cost cost, double openingCost, BitSet alertSeconds, BitSet trueAlertSeconds) {
+    Map<String, Double> parts = new LinkedHashMap<>();
+    if (cost.functions() > 0) {
+      parts.put("machines", cost.hot() + cost.starting() + cost.warm() - openingCost);
+      parts.put("functions", cost.functions());
+      parts.put("opening_fleet", openingCost);
+      parts.put("brokers", cost.broker());
+      return parts;
+    }
     double hotPrice = cost.hot() / Math.max(1, sumWorkers(FleetSample::hot));
     double startingPrice =
         (cost.starting() - openingCost) / Math.max(1, sumWorkers(FleetSample::starting));
@@ -49,25 +60,14 @@ final class CostDivision {
         falseAlerts += trueAlertSeconds.get(second) ? 0 : addedCost;
       }
     }
-    Map<String, Double> parts = new LinkedHashMap<>();
     parts.put("load", load);
     parts.put(
         "reserve",
         Math.max(
-            0,
-            cost.coreSeconds()
-                - cost.broker()
-                - cost.functions()
-                - openingCost
-                - load
-                - trueAlerts
-                - falseAlerts));
+            0, cost.coreSeconds() - cost.broker() - openingCost - load - trueAlerts - falseAlerts));
     parts.put("true_alerts", trueAlerts);
     parts.put("false_alerts", falseAlerts);
     parts.put("opening_fleet", openingCost);
-    if (cost.functions() > 0) {
-      parts.put("functions", cost.functions());
-    }
     parts.put("brokers", cost.broker());
     return parts;
   }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param starting workers that are cold-starting or resuming
  * @param coldStarts workers launched during this second
- * @param capacityPerSecond the messages per second that the hot workers can score
+ * @param capacityPerSecond the messages per second that the hot workers and the ready functions can
+ *     score
  * @param workersWithoutAlerts the running workers that the policy would need if no alert were open;
  *     null if it does not record that
  */
