@@ -13,6 +13,7 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** Serves a {@link FunctionScorer} over HTTP, as Cloud Run and Knative expect. */
 final class FunctionServer implements AutoCloseable {
@@ -70,7 +71,9 @@ final class FunctionServer implements AutoCloseable {
         byte[] response = scorer.handleCall(payload);
         exchange
             .getResponseHeaders()
-            .set("Server-Timing", "score;dur=" + (System.nanoTime() - startNs) / 1000 / 1000.0);
+            .set(
+                "Server-Timing",
+                "score;dur=" + TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNs) / 1000.0);
         sendResponse(exchange, 200, "application/octet-stream", response);
       } catch (CorruptDataException e) {
         sendError(exchange, 400, String.valueOf(e.getMessage()));
