@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -26,6 +28,7 @@ import java.util.stream.Stream;
 public final class MovePlanner {
   private final ClusterView view;
   private final ClusterLayout layout;
+  private final Map<Integer, Integer> replicaCountsById = new HashMap<>();
   private final ReplicationConfig config;
 
   public MovePlanner(ClusterView view, ReplicationConfig config) {
@@ -244,11 +247,12 @@ public final class MovePlanner {
   }
 
   private Optional<Move> planReplicaBalance() {
+    int minCount = layout.brokers().stream().mapToInt(this::countReplicas).min().orElse(0);
     return getLedGroups()
         .flatMap(
             group ->
                 getHosts(group)
-                    .filter(BrokerView::reachable)
+                    .filter(host -> host.reachable() && countReplicas(host) - minCount > 1)
                     .sorted(
                         Comparator.comparingInt(this::countReplicas)
                             .reversed()
@@ -324,7 +328,8 @@ public final class MovePlanner {
   }
 
   private int countReplicas(BrokerView broker) {
-    return layout.getGroupsOn(broker.id()).size();
+    return replicaCountsById.computeIfAbsent(
+        broker.id(), unused -> layout.getGroupsOn(broker.id()).size());
   }
 
   /** Lanes are spread by themselves, and the other groups by the shards' leaders. */
