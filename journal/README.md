@@ -53,6 +53,10 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [cancelled-batches](cancelled-batches.md): A client cancels a sequence with an empty batch before it splits or abandons the original.
 - [large-batches](large-batches.md): A large batch is appended in parts, and each part applies only after the preceding ones.
 - [entry-batching](entry-batching.md): Log entries have a minimum interval, and up to four are in flight.
+- [shard-count](shard-count.md): A new cluster has one shard, with an entry every 25 ms, or every 10 ms for a lone producer.
+- [key-ids](key-ids.md): Keys have numeric ids inside each replica, and their state is in arrays that short loops update.
+- [idle-brokers](idle-brokers.md): Steady brokers of a large cluster poll each other less often. Twelve with lanes still miss their target.
+- [warm-up](warm-up.md): A broker runs its message path on generated batches before it is ready.
 - [state-limits](state-limits.md): Old producer rows move to disk, and the last fifth of the key and match limits is reserved for light users.
 - [admission](admission.md): How brokers enforce one ceiling without a controller, and model the queue to refuse what would be late.
 - [overloaded-brokers](overloaded-brokers.md): Why consumers fell behind when brokers lacked CPU or bandwidth, and how brokers and clients respond.

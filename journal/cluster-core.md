@@ -79,7 +79,7 @@ A replica goes from `STARTING` through `WAITING` and `CATCHING_UP` to `ACTIVE` a
 Each broker has one `ClusterCore`, without I/O, threads or clock. `handleEvent(event, nowNs)` returns actions and replaces an
 immutable `ClusterView`, which is all that other threads read. The view is in force before any action starts.
 
-Every broker polls every other each 100 ms. The response holds its topology, replicas, disk state, fitness and shard
+Every broker polls every other each 100 ms, or [each 300 ms](idle-brokers.md) if both are steady members of a cluster of more than three. The response holds its topology, replicas, disk state, fitness and shard
 statistics. A broker without a response for 1 s is unreachable.
 
 ### Connections

@@ -36,4 +36,4 @@ By the medians, 25 ms saves 1.6 cores and adds 34 ms to the p99, though the p99 
 batches a second where 10 ms allows 50. Brokers that are short of CPU should set `storage.entry_interval: 25ms`.
 Intervals below 10 ms, and other numbers of entries in flight, were not tried.
 
-A token bucket of three entries has since replaced the minimum interval; see [write-path.md](write-path.md).
+A token bucket of three entries has since replaced the minimum interval; see [write-path.md](write-path.md). The default is now 25 ms; see [shard-count.md](shard-count.md).

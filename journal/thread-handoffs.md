@@ -56,4 +56,4 @@ with twelve workers instead of 630. Compiling before the first message was not t
 
 The last two rows are one run each, with no late message. Kills and partitions were not compared, and no broker was limited to four cores.
 On 4-core machines, e04face with one shard had 81% on time after its leader's kill, where three held.
-**Three stays the default**: one shard saves 40% at the baseline, but these runs do not show that it is as safe.
+**Three stayed the default** until [shard-count.md](shard-count.md): one shard saves 40% at the baseline, but these runs do not show that it is as safe.

@@ -6,8 +6,8 @@ import java.time.Duration;
  * A token bucket that limits a group to one log entry per interval on average. Waiting saves CPU
  * only if commands share entries, so each command of the recent entries allows 10 ms, up to {@code
  * storage.entry_interval}. A lone producer thus waits least. While commits take longer, the
- * interval follows them, which saves CPU on brokers that lack it. See journal/entry-batching.md.
- * Not thread-safe.
+ * interval follows them, which saves CPU on brokers that lack it. See journal/shard-count.md. Not
+ * thread-safe.
  */
 public final class EntryPacer {
   /** A batch takes three commits in a row: registration, messages and scores. */
