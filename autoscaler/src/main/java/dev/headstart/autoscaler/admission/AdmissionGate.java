@@ -286,6 +286,14 @@ public final class AdmissionGate {
     limits.setTenants(tenants, intervalStartMs);
   }
 
+  /** Returns whether {@link #advanceTime} may be omitted until the next batch is offered. */
+  public synchronized boolean isIdle() {
+    return queue.getWaitingCount() == 0
+        && announced.waitMs() == 0
+        && saves.getAdmittedCount() == saves.getFinishedCount()
+        && window.isEmpty();
+  }
+
   public synchronized WindowStatus getStatus(long nowMs) {
     return window.getStatus(queue.getWaitingCount(), nowMs);
   }

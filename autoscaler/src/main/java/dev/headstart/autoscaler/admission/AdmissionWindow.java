@@ -24,11 +24,8 @@ final class AdmissionWindow {
   /** Under a lasting overload the window stays full, so it must leave room for a failover. */
   private static final double OVERLOAD_BUDGET_SHARE = 0.65;
 
-  /** The latency that rank 1 may cause by the drain rate. */
+  /** The latency that rank 1 may cause by the drain rate, outside an overload. */
   private static final double LATENCY_OF_DEADLINE = 0.875;
-
-  /** The same in an overload, in which every error of the drain rate would make messages late. */
-  static final double OVERLOAD_LATENCY_OF_DEADLINE = 0.75;
 
   /** Large batches fill at most this share of the window. */
   private static final double LARGE_BATCH_SHARE = 0.5;
@@ -59,6 +56,7 @@ final class AdmissionWindow {
   /** Until then, arrivals include batches that were delayed, and predict nothing. */
   private long catchUpEndMs = Long.MIN_VALUE;
 
+  private boolean isEmpty = true;
   private boolean hasHeardOfFleet;
   private boolean isFleetKnown;
   private boolean isOutputBlocked;
@@ -87,8 +85,10 @@ final class AdmissionWindow {
   /** Like {@link #getFleetRoom}, for the measured drain rate. */
   double getDrainRoom(double messageCount, double rank, long waitedMs, long nowMs) {
     double maxLatencyMs = (double) budget.getMaxLatencyMs();
-    double share = isOverloaded() ? OVERLOAD_LATENCY_OF_DEADLINE : LATENCY_OF_DEADLINE;
-    double lowestLatencyMs = Math.max(share * deadlineMs, (double) drain.getSaturationLatencyMs());
+    double lowestLatencyMs =
+        Math.max(
+            isOverloaded() ? drain.getOverloadLatencyMs(nowMs) : LATENCY_OF_DEADLINE * deadlineMs,
+            (double) drain.getSaturationLatencyMs());
     double latencyMs = interpolate(maxLatencyMs, Math.min(lowestLatencyMs, maxLatencyMs), rank);
     return computeRoom(
         predictDrainedCount(Math.round(latencyMs) - waitedMs, nowMs), undrainedCount, messageCount);
@@ -115,6 +115,7 @@ final class AdmissionWindow {
   void addMessages(double messageCount, long nowMs) {
     backlog.addMessages(messageCount, nowMs);
     undrainedCount += messageCount;
+    isEmpty &= messageCount == 0;
   }
 
   void finishMessages(double messageCount) {
@@ -166,6 +167,7 @@ final class AdmissionWindow {
     finishedHistory.addSample(finishedCount, nowMs);
     finishedHistory.discardBefore(nowMs - DrainMeter.PERIOD_MS);
     double savedCount = finishedCount - finishedHistory.getCountAt(nowMs - ageMs);
+    isEmpty = unsavedCount + reading.pendingCount() + savedCount <= 0;
     double drainedCount = hasDrainRate() ? drain.getRate() * ageMs / 1000 : savedCount;
     undrainedCount = unsavedCount + Math.max(0, reading.pendingCount() + savedCount - drainedCount);
   }
@@ -221,6 +223,10 @@ final class AdmissionWindow {
   /** Returns whether refusals have outlasted the burst allowance, or are certain to come. */
   boolean isOverloaded() {
     return overloadMs > allowanceMs;
+  }
+
+  boolean isEmpty() {
+    return isEmpty;
   }
 
   boolean hasRefusedRecently() {

@@ -29,6 +29,7 @@ final class DrainMeter {
 
   private final long maxLatencyMs;
   private final QueueDetector queue;
+  private final OverloadLatency overloadLatency;
   private final Deque<Progress> history = new ArrayDeque<>();
   private long peakLatencyMs;
   private double drainedCount;
@@ -45,6 +46,7 @@ final class DrainMeter {
   DrainMeter(long deadlineMs, long maxLatencyMs) {
     this.maxLatencyMs = maxLatencyMs;
     queue = new QueueDetector(deadlineMs, maxLatencyMs);
+    overloadLatency = new OverloadLatency(deadlineMs);
   }
 
   /**
@@ -68,8 +70,16 @@ final class DrainMeter {
       drainedCount += newCount;
       measureRate(undrainedCount, nowMs);
       queue.addLatency(peakLatencyMs, isLimiting, nowMs);
-      if (peakLatencyMs > maxLatencyMs || (isLimiting && hasShortage(nowMs))) {
-        recordShortage(nowMs);
+      boolean isShortage = isLimiting && hasShortage(nowMs);
+      overloadLatency.addLatency(peakLatencyMs, isShortage, nowMs);
+      // The lower target keeps a queue that is too short to count as standing.
+      boolean hasQueue =
+          isStanding
+              || (overloadLatency.isVolatile(nowMs)
+                  && Math.min((double) peakLatencyMs, 1000 * undrainedCount / rate)
+                      > maxLatencyMs / 2.0);
+      if (peakLatencyMs > maxLatencyMs || (isShortage && hasQueue)) {
+        shortageEndMs = nowMs + SHORTAGE_MEMORY_MS;
       }
     }
     if (undrainedCount <= 0) {
@@ -107,6 +117,10 @@ final class DrainMeter {
   /** Returns the capacity that the fleet was expected to have while the rate was measured. */
   double getFleetCapacity() {
     return fleetCapacity;
+  }
+
+  double getOverloadLatencyMs(long nowMs) {
+    return overloadLatency.getTargetMs(nowMs);
   }
 
   long getSaturationLatencyMs() {

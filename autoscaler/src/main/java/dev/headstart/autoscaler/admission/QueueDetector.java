@@ -14,9 +14,7 @@ final class QueueDetector {
   /** Smaller differences of the latency are noise. */
   private static final double MARGIN_OF_DEADLINE = 0.125;
 
-  /** One margin below the latency that the window keeps in an overload. */
-  private static final double HIGH_LATENCY_OF_DEADLINE =
-      AdmissionWindow.OVERLOAD_LATENCY_OF_DEADLINE - MARGIN_OF_DEADLINE;
+  private static final double HIGH_LATENCY_OF_DEADLINE = 0.625;
 
   private static final int RISE_SECONDS = 2;
   private static final int PATH_LATENCY_SECONDS = 8;

@@ -124,7 +124,8 @@ final class ModelCluster {
     AdmissionGate gate = gates.get(index);
     // Each gate has its own phase.
     long phaseMs = nowMs + 43L * index;
-    if (phaseMs % AdmissionGate.PROGRESS_INTERVAL_MS == 0) {
+    boolean isTicking = !gate.isIdle() || phaseMs % REPORT_INTERVAL_MS == 0;
+    if (isTicking && phaseMs % AdmissionGate.PROGRESS_INTERVAL_MS == 0) {
       gate.recordProgress(
           polledProgress.stream()
               .map(
@@ -137,7 +138,7 @@ final class ModelCluster {
               .toList(),
           nowMs);
     }
-    if (phaseMs % AdmissionGate.TICK_MS == 0) {
+    if (isTicking && phaseMs % AdmissionGate.TICK_MS == 0) {
       gate.advanceTime(nowMs, nowMs)
           .filter(notice -> !dropsNotices)
           .ifPresent(

@@ -66,22 +66,50 @@ class SlowdownTest {
     assertThat((double) source.scoredCount).isGreaterThan(0.9 * 90 * RATE * 0.3);
   }
 
-  @Test
-  void isOnTimeWhileTheRateOfSlowBrokersVaries() {
+  /** In each step, the brokers save between {@code minShare} and 0.8 less that of the traffic. */
+  @ParameterizedTest
+  @CsvSource({"100, 0.2", "1000, 0.25"})
+  void isOnTimeWhileTheRateOfSlowBrokersVaries(int stepMs, double minShare) {
     cluster = new ModelCluster(3, 630);
     offerLoad(30, 2);
     Random random = new Random(1);
     long lateCount = 0;
     long scoredCount = 0;
 
-    for (int step = 0; step < 600; step++) {
-      offerLoad(0.1, 0.2 + 0.4 * random.nextDouble());
+    for (int step = 0; step < 120_000 / stepMs; step++) {
+      offerLoad(stepMs / 1000.0, minShare + (0.8 - 2 * minShare) * random.nextDouble());
       lateCount += source.lateCount;
       scoredCount += source.scoredCount;
     }
 
     assertThat(lateCount).isLessThan(scoredCount / 100);
-    assertThat((double) scoredCount).isGreaterThan(0.95 * 60 * RATE * 0.4);
+    assertThat((double) scoredCount).isGreaterThan(0.95 * 120 * RATE * 0.4);
+  }
+
+  /** The first stall finds a window that is sized for a steady rate. */
+  @Test
+  void isOnTimeWhileSlowDisksAlsoStallForCheckpoints() {
+    cluster = new ModelCluster(3, 630);
+    offerLoad(30, 2);
+
+    for (int index = 0; index < 12; index++) {
+      offerLoad(9.5, 0.3);
+      assertThat(index <= 1 ? 0 : source.lateCount).isZero();
+      offerLoad(0.5, 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {600, 1000, 1300})
+  void keepsTheThroughputWhenSlowDisksAlsoLengthenEverySave(long saveMs) {
+    cluster = new ModelCluster(3, 630);
+    offerLoad(30, 2);
+    cluster.pipeline.saveLatencyMs = saveMs;
+    offerLoad(20, 0.4);
+
+    offerLoad(60, 0.4);
+    assertOnTime();
+    assertThat((double) source.scoredCount).isGreaterThan(0.9 * 60 * RATE * 0.4);
   }
 
   @Test

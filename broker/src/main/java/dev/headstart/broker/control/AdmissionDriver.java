@@ -7,14 +7,19 @@ import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.shard.ShardService;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToDoubleFunction;
 
-/** Gives the admission gate its clock ticks and the shards' counts, and sends its notices. */
+/**
+ * Gives the admission gate its clock ticks and the shards' counts, and sends its notices. While the
+ * gate is idle, it ticks only once per digest interval. Thread-safe.
+ */
 final class AdmissionDriver implements AutoCloseable {
   private final BrokerContext context;
   private final AdmissionGate gate;
   private final ShardService shards;
   private final IntervalTimer timer = new IntervalTimer("admission");
+  private final AtomicBoolean isTicking = new AtomicBoolean();
   private long nextProgressMs = Long.MIN_VALUE;
 
   AdmissionDriver(BrokerContext context, AdmissionGate gate, ShardService shards) {
@@ -33,12 +38,31 @@ final class AdmissionDriver implements AutoCloseable {
         "waiting.messages",
         "Messages that wait on this broker for room in the window",
         WindowStatus::waitingCount);
-    timer.repeatTask(AdmissionGate.TICK_MS, this::runTick);
+    timer.scheduleRepeating(0, this::startTicking);
+  }
+
+  /** Call it after the gate has been given a batch. */
+  void startTicking() {
+    if (!isTicking.get() && isTicking.compareAndSet(false, true)) {
+      timer.executeTask(this::runTicks);
+    }
   }
 
   @Override
   public void close() {
     timer.close();
+  }
+
+  private void runTicks() {
+    try {
+      runTick();
+    } finally {
+      // A batch that arrives after the flag is cleared starts the ticks itself.
+      isTicking.set(false);
+      if (!gate.isIdle() && isTicking.compareAndSet(false, true)) {
+        timer.scheduleTask(AdmissionGate.TICK_MS, this::runTicks);
+      }
+    }
   }
 
   private void runTick() {

@@ -133,6 +133,7 @@ public final class ControlService implements AutoCloseable {
             sampler,
             admission,
             history,
+            admissionDriver::startTicking,
             () -> replication.getBrokers().stream().anyMatch(broker -> broker.id() == brokerId));
     reporter = new BrokerReporter(brokerId, sampler, admission, nowMs);
 

@@ -3,7 +3,6 @@ package dev.headstart.broker.control;
 import static dev.headstart.core.task.LoopGuard.runGuarded;
 
 import dev.headstart.autoscaler.signal.TrafficDigest;
-import dev.headstart.core.task.LoopGuard;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -48,9 +47,8 @@ final class IntervalTimer implements AutoCloseable {
         TimeUnit.MILLISECONDS);
   }
 
-  /** Runs {@code task} repeatedly, {@code delayMs} after each run, whatever the interval. */
-  void repeatTask(long delayMs, Runnable task) {
-    LoopGuard.scheduleRepeating(executor, delayMs, task);
+  void scheduleTask(long delayMs, Runnable task) {
+    executor.schedule(() -> runGuarded(task), delayMs, TimeUnit.MILLISECONDS);
   }
 
   void executeTask(Runnable task) {

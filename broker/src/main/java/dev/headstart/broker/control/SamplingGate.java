@@ -52,6 +52,7 @@ final class SamplingGate implements IngressGate {
   private final TrafficSampler sampler;
   private final AdmissionGate admission;
   private final HistoryRecorder history;
+  private final Runnable batchListener;
   private final BooleanSupplier isMember;
   private final AcknowledgementMonitor acknowledgements = new AcknowledgementMonitor();
 
@@ -62,7 +63,9 @@ final class SamplingGate implements IngressGate {
       TrafficSampler sampler,
       AdmissionGate admission,
       HistoryRecorder history,
+      Runnable batchListener,
       BooleanSupplier isMember) {
+    this.batchListener = batchListener;
     this.isMember = isMember;
     this.sampler = sampler;
     this.admission = admission;
@@ -110,6 +113,7 @@ final class SamplingGate implements IngressGate {
     requireMembership();
     CompletableFuture<Optional<Refusal>> decision =
         admission.admitBatch(batch.getMessageCountsByMatch(), IntervalTimer.getNowMs());
+    batchListener.run();
     if (decision.isDone()) {
       return decision;
     }
@@ -137,7 +141,9 @@ final class SamplingGate implements IngressGate {
 
   @Override
   public int admitPart(int remainingCount) {
-    return admission.admitPart(remainingCount, IntervalTimer.getNowMs());
+    int count = admission.admitPart(remainingCount, IntervalTimer.getNowMs());
+    batchListener.run();
+    return count;
   }
 
   @Override

@@ -47,6 +47,7 @@ class SamplingGateTest {
             sampler,
             new AdmissionGate("0", HeadstartConfig.DEFAULTS, 0),
             /* history= */ null,
+            () -> {},
             () -> true)
         .sampleBatch(
             new Batch(

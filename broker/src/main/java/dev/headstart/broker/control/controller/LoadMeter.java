@@ -69,6 +69,8 @@ final class LoadMeter {
     for (Refusal.Reason reason : Refusal.Reason.values()) {
       refusedRates.put(reason, sumRates(report -> report.getRefusedCount(reason)));
     }
+    // The tools of release 0.4 cannot read a status with this reason.
+    refusedRates.remove(Refusal.Reason.QUOTA, 0.0);
     return new LoadStatus(
         // Producers that wait for an acknowledgement still have their demand.
         nowMs < producersDelayedUntilMs ? inputs.offeredRate() : decision.measuredRate(),
