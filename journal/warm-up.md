@@ -19,3 +19,6 @@ It does not cover HTTP, the calls between brokers, Ratis or dispatch, which run 
 
 **The gain is not shown.** `keys --rate 300k/s --duration 5s --mixes hot,hot,hot,hot` ran only at a load average of 100 to 160 on 32 cores, where brokers lost their leaders for lack of CPU, and the warm-up reached its time limit.
 The first 5 s were late with and without it.
+
+Four more runs alternated, with steps of 4 s, at a load of 63 to 118. The first step's p99 was 1.9 and 9.3 s without the warm-up, and 2.6 and 5.9 s with it, so the load decided more than the warm-up did.
+The benchmark's own JVM is cold in that step too.
