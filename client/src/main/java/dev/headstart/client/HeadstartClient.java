@@ -10,6 +10,7 @@ import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
@@ -155,7 +156,20 @@ public final class HeadstartClient implements AutoCloseable {
    */
   public ParallelConsumer openParallelConsumer(Subscription subscription, int stripeCount)
       throws IOException {
-    return ParallelConsumer.open(this::openConsumer, subscription, stripeCount);
+    return openParallelConsumer(subscription, stripeCount, messages -> {});
+  }
+
+  /**
+   * Like {@link #openParallelConsumer(Subscription, int)}, for work on each record that one thread
+   * cannot keep up with.
+   *
+   * @param preview receives each non-empty result of {@code pollMessages} in advance, concurrently
+   *     and in any order, on the thread that has decoded it
+   */
+  public ParallelConsumer openParallelConsumer(
+      Subscription subscription, int stripeCount, Consumer<List<ScoredMessage>> preview)
+      throws IOException {
+    return ParallelConsumer.open(this::openConsumer, subscription, stripeCount, preview);
   }
 
   /**

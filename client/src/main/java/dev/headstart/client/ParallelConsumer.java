@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class ParallelConsumer implements ScoreSource {
     ScoreConsumer openConsumer(Subscription subscription) throws IOException;
   }
 
+  private final Consumer<List<ScoredMessage>> preview;
   private final ScorePosition position;
   private final Map<Integer, Long> endOffsets;
   private final List<MissingRange> initialMissingRanges;
@@ -51,13 +53,18 @@ public final class ParallelConsumer implements ScoreSource {
   private @Nullable Throwable failure;
   private volatile boolean isFinished;
 
-  private ParallelConsumer(ScoreConsumer start) {
+  private ParallelConsumer(ScoreConsumer start, Consumer<List<ScoredMessage>> preview) {
+    this.preview = preview;
     position = start.getPosition();
     endOffsets = start.getEndOffsets();
     initialMissingRanges = start.getMissingRanges();
   }
 
-  static ParallelConsumer open(Opener opener, Subscription subscription, int stripeCount)
+  static ParallelConsumer open(
+      Opener opener,
+      Subscription subscription,
+      int stripeCount,
+      Consumer<List<ScoredMessage>> preview)
       throws IOException {
     if (subscription.stripe().count() > 1) {
       throw new IllegalArgumentException("the subscription already selects a stripe");
@@ -66,7 +73,7 @@ public final class ParallelConsumer implements ScoreSource {
     ParallelConsumer merged;
     // This request fixes the start and the end for all stripes.
     try (ScoreConsumer start = opener.openConsumer(subscription.withStripe(last))) {
-      merged = new ParallelConsumer(start);
+      merged = new ParallelConsumer(start, preview);
     }
     try {
       merged.startStripes(opener, subscription, stripeCount);
@@ -174,11 +181,11 @@ public final class ParallelConsumer implements ScoreSource {
   private void readStripe(ScoreConsumer consumer, StripeQueue queue) {
     try {
       while (!consumer.isFinished()) {
-        StripeQueue.Poll poll =
-            StripeQueue.Poll.of(consumer.pollMessages(), consumer.getPosition());
+        List<StripeQueue.Run> runs = queue.splitIntoRuns(consumer.pollMessages(), endOffsets);
+        runs.forEach(run -> preview.accept(run.messages()));
         lock.lock();
         try {
-          queue.addPoll(poll);
+          queue.addRuns(runs, consumer.getPosition());
           if (consumer.isFinished()) {
             queue.finish();
           }
@@ -229,7 +236,7 @@ public final class ParallelConsumer implements ScoreSource {
       next.findPositionAtLowerBound().ifPresent(named -> position.advanceTo(named, endOffsets));
       return List.of();
     }
-    List<ScoredMessage> messages = next.takeMessages(endOffset);
+    List<ScoredMessage> messages = next.takeMessages();
     position.advancePast(messages.get(messages.size() - 1));
     if (!next.isFull()) {
       requireNonNull(spaceByQueue.get(next)).signal();

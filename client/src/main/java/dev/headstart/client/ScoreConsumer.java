@@ -153,13 +153,23 @@ public final class ScoreConsumer implements ScoreSource {
           message -> message.offset() >= endOffsets.getOrDefault(message.shard(), 0L));
     }
     OffsetStripe stripe = subscription.stripe().toOffsets();
+    ScoredMessage previous = null;
     for (ScoredMessage message : messages) {
-      long expected = stripe.findNextOffset(position.getOffset(message.shard()));
+      if (previous != null && previous.shard() != message.shard()) {
+        position.advancePast(previous);
+        previous = null;
+      }
+      long expected =
+          stripe.findNextOffset(
+              previous != null ? previous.offset() + 1 : position.getOffset(message.shard()));
       if (!isFiltered() ? message.offset() != expected : message.offset() < expected) {
         close();
         throw new OffsetSequenceException(message, expected);
       }
-      position.advancePast(message);
+      previous = message;
+    }
+    if (previous != null) {
+      position.advancePast(previous);
     }
     position.advanceTo(filteredPosition, endOffsets);
     return messages;

@@ -2,8 +2,10 @@ package dev.headstart.client;
 
 import dev.headstart.core.record.OffsetStripe;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -16,21 +18,12 @@ final class StripeQueue {
 
   private static final int MESSAGE_OVERHEAD_BYTES = 256;
 
-  /** One result of the connection's consumer, and its position afterwards. */
-  record Poll(List<ScoredMessage> messages, ScorePosition position, long memoryBytes) {
-    static Poll of(List<ScoredMessage> messages, ScorePosition position) {
-      long memoryBytes = 0;
-      for (ScoredMessage message : messages) {
-        memoryBytes += MESSAGE_OVERHEAD_BYTES + message.text().length();
-      }
-      return new Poll(messages, position, memoryBytes);
-    }
-  }
+  /** Records of one block, which are merged together. */
+  record Run(List<ScoredMessage> messages, long memoryBytes) {}
 
   private final int shard;
   private final OffsetStripe stripe;
-  private final Deque<Poll> polls = new ArrayDeque<>();
-  private int takenCount;
+  private final Deque<Run> runs = new ArrayDeque<>();
   private long queuedBytes;
   private ScorePosition position;
   private boolean isFinished;
@@ -41,12 +34,26 @@ final class StripeQueue {
     position = start;
   }
 
-  void addPoll(Poll poll) {
-    position = poll.position();
-    if (!poll.messages().isEmpty()) {
-      polls.add(poll);
-      queuedBytes += poll.memoryBytes();
+  /** Divides {@code messages} by block, and drops those beyond the end. Thread-safe. */
+  List<Run> splitIntoRuns(List<ScoredMessage> messages, Map<Integer, Long> endOffsets) {
+    long endOffset = endOffsets.getOrDefault(shard, Long.MAX_VALUE);
+    List<Run> split = new ArrayList<>();
+    for (int index = 0; index < messages.size() && messages.get(index).offset() < endOffset; ) {
+      long limitOffset = Math.min(endOffset, stripe.findBlockEnd(messages.get(index).offset()));
+      int firstIndex = index;
+      long memoryBytes = 0;
+      for (; index < messages.size() && messages.get(index).offset() < limitOffset; index++) {
+        memoryBytes += MESSAGE_OVERHEAD_BYTES + messages.get(index).text().length();
+      }
+      split.add(new Run(messages.subList(firstIndex, index), memoryBytes));
     }
+    return split;
+  }
+
+  void addRuns(List<Run> newRuns, ScorePosition positionAfter) {
+    position = positionAfter;
+    runs.addAll(newRuns);
+    queuedBytes += newRuns.stream().mapToLong(Run::memoryBytes).sum();
   }
 
   void finish() {
@@ -58,13 +65,13 @@ final class StripeQueue {
   }
 
   boolean hasMessages() {
-    return !polls.isEmpty();
+    return !runs.isEmpty();
   }
 
   /** Returns the offset below which this stripe has no further record. */
   long getLowerBound() {
     if (hasMessages()) {
-      return polls.element().messages().get(takenCount).offset();
+      return runs.element().messages().get(0).offset();
     }
     return isFinished ? Long.MAX_VALUE : stripe.findNextOffset(position.getOffset(shard));
   }
@@ -78,20 +85,9 @@ final class StripeQueue {
     return Optional.of(position).filter(named -> named.getOffset(shard) == getLowerBound());
   }
 
-  /** Removes the next records of one block, below {@code endOffset}, which the first must be. */
-  List<ScoredMessage> takeMessages(long endOffset) {
-    long limitOffset = Math.min(endOffset, stripe.findBlockEnd(getLowerBound()));
-    List<ScoredMessage> messages = polls.element().messages();
-    int endIndex = messages.size();
-    while (messages.get(endIndex - 1).offset() >= limitOffset) {
-      endIndex--;
-    }
-    List<ScoredMessage> taken = messages.subList(takenCount, endIndex);
-    takenCount = endIndex;
-    if (endIndex == messages.size()) {
-      queuedBytes -= polls.remove().memoryBytes();
-      takenCount = 0;
-    }
-    return taken;
+  /** Removes the next run, which must exist. */
+  List<ScoredMessage> takeMessages() {
+    queuedBytes -= runs.element().memoryBytes();
+    return runs.remove().messages();
   }
 }

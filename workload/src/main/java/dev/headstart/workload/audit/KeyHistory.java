@@ -1,14 +1,13 @@
 package dev.headstart.workload.audit;
 
-import dev.headstart.client.ScoredMessage;
-import org.jspecify.annotations.Nullable;
-
 /**
  * Recomputes one key's state from its records. After a mismatch it adopts the record's values, so
  * one fault counts once. Not thread-safe.
  */
 final class KeyHistory {
   private static final double TOLERANCE = 1e-9;
+
+  final String match;
 
   /** The latest send among this key's records so far, and its producer. */
   long latestSendTick;
@@ -17,40 +16,44 @@ final class KeyHistory {
 
   private boolean stateKnown;
   private long sequence;
-  private @Nullable Double keyScore;
+
+  /** NaN until the key has a score. */
+  private double keyScore = Double.NaN;
 
   /** With {@code stateKnown} false, the key may have records from before the audit began. */
-  KeyHistory(boolean stateKnown) {
+  KeyHistory(String match, boolean stateKnown) {
+    this.match = match;
     this.stateKnown = stateKnown;
   }
 
-  void checkRecord(ScoredMessage message, Findings findings) {
-    if (stateKnown || message.keySequence() <= 1) {
-      if (message.keySequence() != sequence + 1) {
+  void checkRecord(InspectedRecords records, int index, Findings findings) {
+    long keySequence = records.keySequences[index];
+    double actual = records.keyScores[index];
+    if (stateKnown || keySequence <= 1) {
+      if (keySequence != sequence + 1) {
         findings.addViolation(
-            Violation.KEY_SEQUENCE, message, message.keySequence() + " follows " + sequence);
+            Violation.KEY_SEQUENCE,
+            records.messages.get(index),
+            keySequence + " follows " + sequence);
       }
-      Double expected = computeKeyScore(message);
-      Double actual = message.keyScore();
-      boolean matches =
-          expected == null
-              ? actual == null
-              : actual != null && Math.abs(expected - actual) <= TOLERANCE;
-      if (!matches) {
-        findings.addViolation(Violation.KEY_SCORE, message, actual + ", expected " + expected);
+      double expected = computeKeyScore(records.scores[index], keySequence);
+      if (!(Double.isNaN(expected)
+          ? Double.isNaN(actual)
+          : Math.abs(expected - actual) <= TOLERANCE)) {
+        findings.addViolation(
+            Violation.KEY_SCORE, records.messages.get(index), actual + ", expected " + expected);
       }
     }
     stateKnown = true;
-    sequence = message.keySequence();
-    keyScore = message.keyScore();
+    sequence = keySequence;
+    keyScore = actual;
   }
 
-  private @Nullable Double computeKeyScore(ScoredMessage message) {
-    Float score = message.score();
-    if (score == null) {
+  private double computeKeyScore(float score, long keySequence) {
+    if (Float.isNaN(score)) {
       return keyScore;
     }
-    double weight = Math.max(0.01, 1.0 / message.keySequence());
-    return keyScore == null ? score.doubleValue() : keyScore + weight * (score - keyScore);
+    double weight = Math.max(0.01, 1.0 / keySequence);
+    return Double.isNaN(keyScore) ? score : keyScore + weight * (score - keyScore);
   }
 }

@@ -22,11 +22,19 @@ final class OutputDigest {
     this.firstOffset = firstOffset;
   }
 
+  static long hashRecord(ScoredMessage message) {
+    long recordHash = Objects.hashCode(message.id()) * MULTIPLIER;
+    recordHash = (recordHash + Objects.hashCode(message.score())) * MULTIPLIER;
+    recordHash = (recordHash + Objects.hashCode(message.keyScore())) * MULTIPLIER;
+    return recordHash + message.keySequence();
+  }
+
   void addRecord(ScoredMessage message) {
-    hash = (hash + Objects.hashCode(message.id())) * MULTIPLIER;
-    hash = (hash + Objects.hashCode(message.score())) * MULTIPLIER;
-    hash = (hash + Objects.hashCode(message.keyScore())) * MULTIPLIER;
-    hash = Long.rotateLeft(hash, 29) + message.keySequence();
+    addHash(hashRecord(message));
+  }
+
+  void addHash(long recordHash) {
+    hash = Long.rotateLeft((hash + recordHash) * MULTIPLIER, 29);
     if (++recordCount == BLOCK_SIZE) {
       fullBlocks.add(new Block(firstOffset, recordCount, hash));
       firstOffset += recordCount;

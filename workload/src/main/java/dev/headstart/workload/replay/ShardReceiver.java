@@ -6,19 +6,23 @@ import dev.headstart.client.ScoredMessage;
 import dev.headstart.client.Subscription;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.workload.TaskGroup;
+import dev.headstart.workload.audit.InspectedRecords;
 import dev.headstart.workload.audit.ShardAuditor;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The receiving side of a replay for one shard. One thread reads and decodes; another audits each
- * record and measures its latency. A record arrives when the audit takes it from the queue.
+ * The receiving side of a replay for one shard. The threads that decode records also inspect them;
+ * another checks their order and measures their latency. A record arrives when the audit takes it
+ * from the queue.
  */
 final class ShardReceiver {
   private static final int MAX_QUEUED_CHUNKS = 32;
@@ -28,8 +32,11 @@ final class ShardReceiver {
   private final OwnDelays delays;
   private final int shard;
   private final ShardAuditor auditor;
-  private final BlockingQueue<List<ScoredMessage>> queue =
-      new ArrayBlockingQueue<>(MAX_QUEUED_CHUNKS);
+
+  /** What the stripes' threads have inspected, by first offset, until the merge reaches it. */
+  private final Map<Long, InspectedRecords> inspectedByOffset = new ConcurrentHashMap<>();
+
+  private final BlockingQueue<InspectedRecords> queue = new ArrayBlockingQueue<>(MAX_QUEUED_CHUNKS);
 
   ShardReceiver(ReplayContext context, ReceiveSettings settings, OwnDelays delays, int shard) {
     this.context = context;
@@ -59,12 +66,18 @@ final class ShardReceiver {
   private void readChunks(Subscription subscription) throws IOException, InterruptedException {
     try (ScoreSource consumer =
         settings.stripeCount() > 1
-            ? context.client().openParallelConsumer(subscription, settings.stripeCount())
+            ? context
+                .client()
+                .openParallelConsumer(subscription, settings.stripeCount(), this::inspectAhead)
             : context
                 .client()
                 .openConsumer(subscription, listReplicaUrls(context.initialStatus(), shard))) {
       while (!consumer.isFinished()) {
-        queue.put(consumer.pollMessages());
+        List<ScoredMessage> messages = consumer.pollMessages();
+        if (!messages.isEmpty()) {
+          InspectedRecords inspected = inspectedByOffset.remove(messages.get(0).offset());
+          queue.put(inspected != null ? inspected : auditor.inspectRecords(messages));
+        }
       }
     } catch (OffsetSequenceException e) {
       context.auditor().recordOffsetViolation(e);
@@ -72,27 +85,31 @@ final class ShardReceiver {
     }
   }
 
+  private void inspectAhead(List<ScoredMessage> messages) {
+    inspectedByOffset.put(messages.get(0).offset(), auditor.inspectRecords(messages));
+  }
+
   /** The audit has delayed a record by no more than the time since its queue was last empty. */
   private void auditChunks() throws InterruptedException {
     for (long busySinceUs = 0; ; ) {
       boolean isIdle = queue.isEmpty();
-      List<ScoredMessage> chunk = queue.take();
+      InspectedRecords chunk = queue.take();
       long arrivalUs = context.clock().getTimeUs();
       busySinceUs = isIdle ? arrivalUs : busySinceUs;
       long lastScheduledUs = auditChunk(chunk, arrivalUs);
       if (lastScheduledUs != ShardAuditor.NOT_COUNTED) {
-        delays.addDelay(chunk.size(), arrivalUs - Math.max(busySinceUs, lastScheduledUs));
+        delays.addDelay(chunk.getCount(), arrivalUs - Math.max(busySinceUs, lastScheduledUs));
       }
     }
   }
 
   /** Returns the latest scheduled time in {@code chunk}, or {@link ShardAuditor#NOT_COUNTED}. */
-  private long auditChunk(List<ScoredMessage> chunk, long arrivalUs) {
+  private long auditChunk(InspectedRecords chunk, long arrivalUs) {
     long lastScheduledUs = ShardAuditor.NOT_COUNTED;
     Measurement.Bucket bucket = null;
     long count = 0;
-    for (ScoredMessage message : chunk) {
-      long scheduledUs = auditor.checkRecord(message, arrivalUs);
+    for (int index = 0; index < chunk.getCount(); index++) {
+      long scheduledUs = auditor.checkRecord(chunk, index, arrivalUs);
       if (scheduledUs == ShardAuditor.NOT_COUNTED) {
         continue;
       }
@@ -102,12 +119,13 @@ final class ShardReceiver {
       if (bucket == null
           || bucket.latencyMs() != latencyMs
           || bucket.second() != second
-          || !bucket.match().equals(message.match())) {
+          || !bucket.match().equals(chunk.getMatch(index))) {
         if (bucket != null) {
           context.recorder().addScored(bucket, count);
         }
         bucket =
-            new Measurement.Bucket(Measurement.Outcome.SCORED, message.match(), second, latencyMs);
+            new Measurement.Bucket(
+                Measurement.Outcome.SCORED, chunk.getMatch(index), second, latencyMs);
         count = 0;
       }
       count++;

@@ -232,7 +232,7 @@ class StripedReadTest {
                   case "checkPosition" ->
                       completedFuture(shard.checkPosition((ShardPosition) arguments[1]));
                   case "findMatchGaps" -> completedFuture(List.of());
-                  case "read" -> readRecords((ReadRequest) arguments[1]);
+                  case "read", "readSelectively" -> readRecords((ReadRequest) arguments[1]);
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }

@@ -1,0 +1,48 @@
+package dev.headstart.workload.audit;
+
+import dev.headstart.client.ScoredMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive records after the checks that need no order. The remaining checks run on one thread,
+ * which reads these arrays instead of missing the cache for each record's objects.
+ */
+public final class InspectedRecords {
+  final List<ScoredMessage> messages;
+  final long[] offsets;
+  final long[] hashes;
+  final long[] keySequences;
+
+  /** NaN for a record without one. */
+  final float[] scores;
+
+  final double[] keyScores;
+  final KeyHistory[] keys;
+
+  /** Null unless the record is a message that this run has sent. */
+  final @Nullable SentBatch[] batches;
+
+  final int[] batchIndexes;
+
+  InspectedRecords(List<ScoredMessage> messages) {
+    this.messages = messages;
+    int count = messages.size();
+    offsets = new long[count];
+    hashes = new long[count];
+    keySequences = new long[count];
+    scores = new float[count];
+    keyScores = new double[count];
+    keys = new KeyHistory[count];
+    batches = new SentBatch[count];
+    batchIndexes = new int[count];
+  }
+
+  public int getCount() {
+    return offsets.length;
+  }
+
+  public String getMatch(int index) {
+    return keys[index].match;
+  }
+}
