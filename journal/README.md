@@ -58,7 +58,8 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [idle-brokers](idle-brokers.md): Steady brokers of a large cluster poll each other less often. Twelve with lanes still miss their target.
 - [warm-up](warm-up.md): A broker runs its message path on generated batches before it is ready.
 - [state-limits](state-limits.md): Old producer rows move to disk, and the last fifth of the key and match limits is reserved for light users.
-- [admission](admission.md): How brokers enforce one ceiling without a controller, and model the queue to refuse what would be late.
+- [admission](admission.md): How brokers enforce one ceiling without a controller, and model the queue to refuse what would be late. **Partly superseded** by [admission-window](admission-window.md).
+- [admission-window](admission-window.md): One window from the fleet's capacity and the measured drain rate, a wait that outlasts a failover, and ranks for tenants and matches.
 - [overloaded-brokers](overloaded-brokers.md): Why consumers fell behind when brokers lacked CPU or bandwidth, and how brokers and clients respond.
 
 ## Scoring and dispatch

@@ -101,4 +101,4 @@ Run 2 held, because the controller had by then learned the rate under load.
 
 My first guess was that the tweets are longer than the generated texts, but they average 77 bytes against 71. Three causes remain, and these runs do not separate them: the
 resumed workers had not yet compiled their scorer, busy cores may be hardware threads of one physical core, and real tweets have a larger vocabulary. Whichever it is, a rate that
-a few lightly loaded workers show should not raise the planned rate above the configured one. This is open, and listed among the known issues.
+a few lightly loaded workers show should not raise the planned rate above the configured one. [That limit was added later](admission-window.md#a-new-clusters-first-burst).

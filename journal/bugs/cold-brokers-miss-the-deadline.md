@@ -22,3 +22,5 @@ before it reports ready, without storing anything. That was not built. Sending s
 Four later starts at 50,000/s on six cores, at load averages of about 50, peaked at 1.1, 1.2, 1.4 and 3.7 s. Each delay was mostly in saving, and ended within 10 s.
 
 **Test.** `SlowdownPacerTest.admitsOnlyWhatIsOnTimeWhileANewBrokerIsCold` is expected to fail. It models the slow saves, not the JVM.
+
+**Later.** [The admission window](../admission-window.md) replaced this mechanism. The scenario is now in `SlowdownTest` or `FairRefusalTest`, and passes.

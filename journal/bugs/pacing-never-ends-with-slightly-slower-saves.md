@@ -12,3 +12,5 @@ With flushes at a tenth of the capacity, 75% of them and half of a quiet match w
 **Limits.** A flush that takes the fleet over 0.5 s raises the latency itself, so pacing still lasts as long as both such flushes and the slower saves do.
 
 **Test.** `SlowdownPacerTest.endsPacingAlthoughSavesStaySlowerThanBefore`. `endsPacingAlthoughSavesStaySlowerAndEachFlushRaisesTheLatency` is expected to fail.
+
+**Later.** [The admission window](../admission-window.md) replaced this mechanism. The scenario is now in `SlowdownTest` or `FairRefusalTest`, and passes.

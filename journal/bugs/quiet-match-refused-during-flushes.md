@@ -12,3 +12,5 @@ Found by an independent tester (a model).
 Sparing it too would remove the priority of quieter matches whenever the measured capacity is too high.
 
 **Test.** `AdmissionGateTest.sparesAQuietMatchWhileAnothersFlushFillsTheQueue`. `sparesASteadyMatchAboveATenthOfTheCapacityWhileAnothersFlushFillsTheQueue` is expected to fail.
+
+**Later.** [The admission window](../admission-window.md) replaced this mechanism. The scenario is now in `SlowdownTest` or `FairRefusalTest`, and passes.

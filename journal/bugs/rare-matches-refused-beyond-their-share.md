@@ -10,3 +10,5 @@ A batch is admitted while that share has any token, so one big batch can use up 
 **Fix.** None. A larger share, or a bound on the debit, would let backfills of short matches exceed the ceiling or displace steady matches.
 
 **Test.** `AdmissionGateTest.sparesRareMatchesBeyondATenthOfTheCeiling` and `CeilingLimiterTest.sparesASmallRareMatchAfterABigBatchOfANewMatch` are expected to fail.
+
+**Later.** [The admission window](../admission-window.md) replaced this mechanism. The scenario is now in `SlowdownTest` or `FairRefusalTest`, and passes.

@@ -11,3 +11,5 @@ Found by an independent tester (a model).
 **Limits.** The minimum still reaches what the disks cannot save in time, so a short late wave recurs, in that run after 50 s.
 
 **Test.** `SlowdownPacerTest.staysOnTimeWhileSavesAreFarSlowerThanTheFleet`. `isAlwaysOnTimeWhileSavesAreFarSlowerThanTheFleet` is expected to fail.
+
+**Later.** [The admission window](../admission-window.md) replaced this mechanism. The scenario is now in `SlowdownTest` or `FairRefusalTest`, and passes.

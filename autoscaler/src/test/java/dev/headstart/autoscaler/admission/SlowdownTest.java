@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Offers 300,000 messages/s to 630 workers, behind brokers that save at a given rate. */
 class SlowdownTest {
@@ -97,6 +98,17 @@ class SlowdownTest {
       assertThat(index <= 1 ? 0 : source.lateCount).isZero();
       offerLoad(0.5, 0);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/admission-window.md", withExceptions = AssertionError.class)
+  void isOnTimeWhenAFullWindowMeetsAFurtherStall() {
+    offerLoad(30, 2);
+    offerLoad(10, 0.3);
+    offerLoad(1, 0);
+
+    offerLoad(50, 0.3);
+    assertOnTime();
   }
 
   @ParameterizedTest

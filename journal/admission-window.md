@@ -1,0 +1,81 @@
+# One admission window, and fair refusals
+
+## Problem
+
+Admission had three token buckets, five classes of matches and a pacing mode that began after 3 s of lateness. Seven of its tests were expected to fail: pacing could
+last for ever, rare and steady matches were refused, and slow disks, slow CPUs and longer texts made acknowledged messages late. A flood over 50 matches cost a steady one 96% of its messages in the model below.
+A 429 blamed the workers while they were idle. Tenants needed quotas. Commit eeac3ad2 has that design, which [admission](admission.md) describes.
+
+A model of the rule "unscored messages may not exceed the measured rate times the budget" fixed the lateness, but refused during any stall over 0.5 s.
+
+## Decisions
+
+**Wait, and decide later.** For their first half second, a failover and a slowdown cannot be told apart. The old design waited 3 s to be sure, and admitted meanwhile.
+But a batch that waits at the gate is no later than one that waits in the log, and it can still be refused. So the window closes within 0.3 s, and refusing starts only after 1.2 s.
+
+**Two capacities, not one.** The measured rate alone cannot size the window before a queue has formed, and knows nothing of resuming workers, on which every hedge depends.
+The fleet's side (`BacklogModel`, `CapacityModel`, `QueueBudget`) stayed as it was, so the planner's margins did not move.
+
+**The drain rate is the cluster's, at the slowest shard.** A rate per broker was rejected by calculation: when a failover moves traffic to an idle broker, that broker has measured nothing.
+
+**Ranks instead of shares.** Each limit has a reserve that only lighter traffic may use. A refused flow's usage decays until it equals the others', which gives
+max-min fairness without computing a share. Round-robin queues were not built: producers have one batch in flight, and a queue on one broker knows nothing of the other brokers.
+Plain max-min fairness is not enough either. In a flood over 50 matches that each send what the steady one does, only their history differs, so baselines stop learning while their tenant is refused.
+
+**A quota's allowance is half of the cluster's.** With 2 s, a flood of 30 s would get 107%.
+
+## What failed on the way
+
+All in virtual time, in `SlowdownTest`, `SlowdownRecoveryTest` and `TenantQuotaTest`.
+
+| First attempt | Result | Change |
+|---|---|---|
+| The rate over a fixed 300 ms | With a commit every 250 ms it swung between 58,000 and 148,000/s for a true 90,000/s. The window fills to each peak, and 97% were late. | Measure over three gaps between commits, and in a shortage also over 1.5 s. |
+| A queue stands when the latency is above its minimum | After a slowdown left the path longer, flushes were refused for ever: the old bug in a new form. | Only a rising or high latency counts, a low rate counts only if it predicts a high latency, and a refusal without a queue prolongs nothing. |
+| Each gate releases its own waiting batches in order | One gate's newest batches overtook another's oldest after a partial stall. | Notices carry the longest wait. That did not end the refusals (53,400, then 43,200 messages); the next row did. |
+| Predict an overflow from the last 500 ms of arrivals | The catch-up after a stall looked like a burst. | No prediction for 1 s after a wait or a slow save. |
+| Keep 1.5 s of latency in every overload | On real slow disks, the snapshot every 10 s made the full window late. | See the next two rows. |
+| Always keep 1.2 s, or the lowest latency plus 0.25 s | With saves of 1.3 s the window shrank, and the throughput fell to 52% to 54%. | Not kept. |
+| Keep 1.1 s for 30 s after an excursion | With a rate that varies by 37% each second, late messages fell from 4.1% to below 1%. | Kept, as `OverloadLatency`. |
+
+## Both designs
+
+**Virtual time.** The 77 cases of `SlowdownTest` and `FairRefusalTest`, with real gates of either design in front of the same modelled pipeline. The old design fails 29, and the new one none.
+
+| Scenario | Old | New |
+|---|---|---|
+| Brokers drop to 40% of the traffic; late in the first 40 s | 18% | Below 1% |
+| The same at 20% | 44% | Below 1% |
+| Workers drop to 15% of their rate | 53% | Below 1% |
+| A cold broker's first 6 s | 53% | Below 1% |
+| Saves at 1% of the traffic, after four minutes | 65% | Below 1% |
+| A steady match in a flood over 50 matches: refused or late | 96% | 0 |
+| Rare matches that need 15% of the ceiling: refused | 97% | 0 |
+
+**Simulated.** `search --seeds 7001-7060`, which neither design had seen: both fail 1 of 643 bursts, the same one, for a missed text warning. 98.5% of that minute was on time with the old design, and 97.5% with the new one.
+
+**One machine**, three brokers, 2,000 real tweets/s from an open-loop generator beside a match of 20/s, and a fault of 60 s. The machine has 32 cores and was shared, at load averages of 74 to 251, so the capacity itself kept changing and the
+runs are not paired. Cells are the late share of the acknowledged messages in each run, and the longest latency. Runs marked * preceded the last change to `OverloadLatency`.
+
+| Fault | Old | New | Quiet match refused, old; new |
+|---|---|---|---|
+| Disks sync 100 kB/s | 21%, 29%; 7.9 s | 4.5%*, 4.8%*, 7.1%, 0.7%; 3.0 s | 75% to 78%; 2% to 3% |
+| Texts become ten times as long (default scorer, one worker) | 24%, 23%; 7.7 s | 1.6%*, 4.9%, 0.4%; 2.8 s | 40% to 52%; 0 to 1% |
+| Brokers are stopped for 190 of every 205 ms | 1.0% (and 6.3% never read), 29%; 7.1 s | 4.7%*, 1.9%*, 4.3%; 3.1 s | 32% to 76%; 0.3% to 1.3% |
+
+The new design is clearly better, but **it reached 99% in only two of these ten runs**. Most late messages came in waves, each a full window that met a further stall or drop. A shorter window
+would help, at the price of the throughput above. Every 429 but one batch's named the right resource. Killing a shard's leader at 65% of the capacity refused nothing in two runs. With 50 tenants, a flood
+of four times the quota got 102.5% of it over one match and 102.7% over 3,000, and the others had no refusal and no late message.
+
+**Cost.** Twelve gates in one thread, with 300,000 requests/s of 20 messages, 50 tenants and 1,000 matches: 0.8 µs of CPU per request, and per broker 0.002 cores for ticks and notices and 0.03 cores for reports.
+
+## What did not come true
+
+The code was expected to shrink by 600 lines. It grew from 1,510 lines and 58 constants to about 2,570 and 64, with quotas, tenants, the waiting queue and metrics.
+The rule is one line, but measuring a rate from lumpy, delayed readings is not.
+
+## A new cluster's first burst
+
+Ten lightly loaded workers showed 9,600/s, and the busy fleet scored 6,500/s ([the run](where-the-time-goes.md#a-hard-case-the-first-burst-of-a-new-cluster)). `LoadedRateLimit` now keeps the configured
+7,000/s until half of the ceiling has been scored, so `FirstBurstTest` resumes up to 70 workers, not 51. Discounting every lightly loaded rate by a third was rejected by calculation:
+a scorer 7.8 times as fast as the default setting would keep a reserve half as large again. So a cluster whose `worker_rate` is under half of the true one is still exposed, and that test is expected to fail.
