@@ -9,14 +9,19 @@ import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.cluster.topology.TopologyFile;
 import dev.headstart.core.config.ByteSize;
 import dev.headstart.core.task.LoopGuard;
+import dev.headstart.replication.StateFiles;
 import dev.headstart.replication.replica.DiskSpace;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -108,6 +113,39 @@ final class BrokerDisk implements AutoCloseable {
           }
         },
         executor);
+  }
+
+  CompletableFuture<DrainCheck.DiskUsage> measureUsage() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Path directory = topologyFile.resolveSibling(".");
+          Map<String, Long> bytesByGroup = new HashMap<>();
+          try {
+            for (String name : StateFiles.listFileNames(directory)) {
+              bytesByGroup.put(name, sumFileBytes(directory.resolve(name)));
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          return new DrainCheck.DiskUsage(
+              measurement.freeBytes() - minFreeDisk.bytes(), bytesByGroup);
+        },
+        executor);
+  }
+
+  /** A file that is deleted meanwhile counts as empty. */
+  private static long sumFileBytes(Path path) throws IOException {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      long bytes = attributes.size();
+      for (String name :
+          attributes.isDirectory() ? StateFiles.listFileNames(path) : List.<String>of()) {
+        bytes += sumFileBytes(path.resolve(name));
+      }
+      return bytes;
+    } catch (NoSuchFileException e) {
+      return 0;
+    }
   }
 
   /** Waits for a write in progress, because the next process may open the directory at once. */

@@ -2,6 +2,7 @@ package dev.headstart.broker.cluster;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.headstart.broker.cluster.core.ClusterEvent;
 import dev.headstart.broker.cluster.core.ClusterView;
@@ -19,9 +20,11 @@ import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.core.membership.RecoveryResult;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterAdmin {
   private static final Duration MOVE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MEASUREMENT_TIMEOUT = Duration.ofMillis(1500);
 
   private final ReplicationConfig config;
   private final Supplier<ClusterView> view;
@@ -63,7 +67,8 @@ public final class ClusterAdmin {
 
   /** Makes the broker give up its leaderships, and the replicas that other brokers can take. */
   public CompletableFuture<ClusterLayout> drainBroker(int brokerId) {
-    return changeMember(brokerId, null, MemberState.DRAINING);
+    return checkSpace(brokerId)
+        .thenCompose(checked -> changeMember(brokerId, null, MemberState.DRAINING));
   }
 
   /** Removes a broker that holds no replica. */
@@ -116,6 +121,28 @@ public final class ClusterAdmin {
   public CompletableFuture<Boolean> changeRestore(RestoreState expected, Topology changed) {
     return loop.submitRequest(
         reply -> new ClusterEvent.RestoreChangeRequested(expected, changed, reply));
+  }
+
+  /** A broker that cannot measure its disk takes no replica either. */
+  private CompletableFuture<Void> checkSpace(int drainedId) {
+    ClusterView current = view.get();
+    Topology topology = current.findTopology().orElse(null);
+    if (topology == null || topology.lanes().isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    Map<Integer, DrainCheck.DiskUsage> usageById = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            topology.getCurrentMembers().stream()
+                .map(member -> member.address().id())
+                .filter(current::isReachable)
+                .map(
+                    id ->
+                        rpc.call(id, ClusterMethods.MEASURE_DISK, true, MEASUREMENT_TIMEOUT)
+                            .orTimeout(MEASUREMENT_TIMEOUT.toMillis(), MILLISECONDS)
+                            .thenAccept(usage -> usageById.put(id, usage))
+                            .exceptionally(failure -> null))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> DrainCheck.requireSpace(topology, drainedId, usageById));
   }
 
   private CompletableFuture<ClusterLayout> changeMember(

@@ -37,5 +37,9 @@ final class ClusterMethods {
       RpcMethod.ofJson(
           124, "leave proofs", TrafficClass.HEARTBEAT, StopNotice.class, Boolean.class);
 
+  static final RpcMethod<Boolean, DrainCheck.DiskUsage> MEASURE_DISK =
+      RpcMethod.ofJson(
+          603, "measure disk", TrafficClass.QUERY, Boolean.class, DrainCheck.DiskUsage.class);
+
   private ClusterMethods() {}
 }

@@ -102,6 +102,7 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
                 this::getView,
                 runtime.getPromises(),
                 meters));
+    rpc.registerHandler(ClusterMethods.MEASURE_DISK, (sender, unused) -> disk.measureUsage());
     portProbe = resources.add(new InternalPortProbe(rpc));
     sampler = new BrokerSampler(rpc::getMachineId, replicas, disk, portProbe, this::getView);
     loop =

@@ -76,20 +76,23 @@ class BackupTest {
     programs.close();
   }
 
-  @ParameterizedTest(name = "from {0} brokers with {1} shards to {2} with {3}")
-  @CsvSource({"5, 4, 3, 3", "3, 2, 5, 3"})
+  @ParameterizedTest(name = "from {0} brokers with {1} shards to {2} with {3}, from {4} lanes")
+  @CsvSource({"5, 4, 3, 3, 0", "3, 2, 5, 3, 0", "5, 2, 4, 1, 5"})
   void restoresAConsistentCutThatWasTakenUnderLoadAndKills(
       int sourceBrokerCount,
       String sourceShardCount,
       int targetBrokerCount,
-      String targetShardCount)
+      String targetShardCount,
+      String sourceLaneCount)
       throws Exception {
     Map<String, Integer> acknowledged = new ConcurrentHashMap<>();
     Map<String, Integer> acknowledgedBeforeBackup = Map.of();
     try (TestCluster source =
             TestCluster.start(
                 "backup-source",
-                config.with("cluster.shards", sourceShardCount),
+                config
+                    .with("cluster.shards", sourceShardCount)
+                    .with("cluster.lanes", sourceLaneCount),
                 sourceBrokerCount);
         HeadstartClient client = source.connectClient()) {
       AtomicBoolean isProducing = new AtomicBoolean(true);

@@ -24,6 +24,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,33 @@ class LaneLifecycleTest {
                     .noneMatch(name -> name.startsWith("lane-")));
       }
       runCommand(target, "backup", directory.resolve("second").toString());
+    }
+  }
+
+  @Test
+  void keepsLargeAndRepeatedBatchesWhileABrokerIsRemoved() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start("lanes-shrink", CONFIG.with("cluster.lanes", "4"), 4)) {
+      List<String> texts = IntStream.range(0, 12_000).mapToObj(index -> "goal " + index).toList();
+      sendBatch(cluster, 3, "large", texts);
+      sendBatch(cluster, 3, "small", List.of(TEXT));
+      List<ScoredMessage> expected = waitForRecords(cluster, texts.size() + 1);
+      assertThat(expected)
+          .filteredOn(record -> record.match().equals("large"))
+          .map(ScoredMessage::text)
+          .isEqualTo(texts);
+
+      runCommand(cluster, "brokers", "remove", "3");
+      cluster.getBroker(3).kill();
+      sendBatch(cluster, 1, "large", texts);
+      sendBatch(cluster, 1, "small", List.of(TEXT));
+      sendMessage(cluster, 1, "last");
+
+      List<ScoredMessage> records = waitForRecords(cluster, expected.size() + 1);
+      assertThat(records)
+          .hasSize(expected.size() + 1)
+          .startsWith(expected.toArray(ScoredMessage[]::new));
+      assertThat(records.get(expected.size()).match()).isEqualTo("last");
     }
   }
 
@@ -151,13 +180,20 @@ class LaneLifecycleTest {
   /** Sends through {@code brokerId} alone, so the chunk goes to the lane that it leads. */
   private static void sendMessage(TestCluster cluster, int brokerId, String match)
       throws Exception {
+    sendBatch(cluster, brokerId, match, List.of(TEXT));
+  }
+
+  private static void sendBatch(TestCluster cluster, int brokerId, String match, List<String> texts)
+      throws Exception {
+    String body =
+        texts.stream()
+            .map(text -> "{\"match\":\"%s\",\"text\":\"%s\"}".formatted(match, text))
+            .collect(Collectors.joining("\n"));
     HttpRequest request =
         HttpRequest.newBuilder(
                 cluster.getUrl(brokerId).resolve("/v1/producers/" + match + "/batches/1"))
             .version(HttpClient.Version.HTTP_1_1)
-            .PUT(
-                HttpRequest.BodyPublishers.ofString(
-                    "{\"match\":\"%s\",\"text\":\"%s\"}".formatted(match, TEXT)))
+            .PUT(HttpRequest.BodyPublishers.ofString(body))
             .build();
     HttpClient http = HttpClient.newHttpClient();
     TestCluster.waitUntil(

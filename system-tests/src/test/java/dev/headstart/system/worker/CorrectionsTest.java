@@ -34,6 +34,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failing texts on real brokers and workers. */
 @Tag("long")
@@ -43,8 +45,10 @@ class CorrectionsTest {
 
   private volatile boolean isBackendDown = true;
 
-  @Test
-  void correctsTheTextsOfAFailedBackendOnceAfterAFailoverAndARestart() throws Exception {
+  @ParameterizedTest(name = "with {0} lanes")
+  @ValueSource(strings = {"0", "3"})
+  void correctsTheTextsOfAFailedBackendOnceAfterAFailoverAndARestart(String laneCount)
+      throws Exception {
     ExecutorService handlers = Executors.newCachedThreadPool();
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -56,6 +60,7 @@ class CorrectionsTest {
             .with("worker.scorer", "http")
             .with("worker.scorer_options.url", "http://127.0.0.1:" + server.getAddress().getPort())
             .with("worker.scorer_options.model_id", "mock:1")
+            .with("cluster.lanes", laneCount)
             .with("admission.ceiling", "200/s");
     try (TestCluster cluster = TestCluster.start("corrections", config);
         HeadstartClient client = cluster.connectClient();
