@@ -3,6 +3,7 @@ package dev.headstart.benchmarks.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.headstart.benchmarks.cluster.BenchmarkCluster.Measurement;
+import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Rate;
 import dev.headstart.workload.report.Report;
@@ -36,6 +37,12 @@ public final class LimitCommand implements Callable<Integer> {
   @Option(names = "--zipf", description = "Spreads the load over 1,000 matches and 27,000 keys.")
   boolean isZipf;
 
+  @Option(
+      names = "--brokers",
+      paramLabel = "N",
+      description = "The broker count (default: ${DEFAULT-VALUE}).")
+  int brokerCount = ClusterConfig.REPLICA_COUNT;
+
   @Mixin ClusterOptions options = new ClusterOptions();
 
   @Override
@@ -43,7 +50,7 @@ public final class LimitCommand implements Callable<Integer> {
     List<String> rows = new ArrayList<>();
     double sustainedRate = 0;
     long violationCount = 0;
-    try (BenchmarkCluster cluster = BenchmarkCluster.start(createConfig(), options)) {
+    try (BenchmarkCluster cluster = BenchmarkCluster.start(createConfig(), options, brokerCount)) {
       for (Rate rate : rates) {
         if (isZipf) {
           PlateauTrace.writeZipfTrace(cluster.getTraceFile(), rate.perSecond(), options.seed);
