@@ -56,14 +56,15 @@ All in virtual time, in `SlowdownTest`, `SlowdownRecoveryTest` and `TenantQuotaT
 
 **One machine**, three brokers, 2,000 real tweets/s from an open-loop generator beside a match of 20/s, and a fault of 60 s. The machine has 32 cores and was shared, at load averages of 74 to 251, so the capacity itself kept changing and the
 runs are not paired. Cells are the late share of the acknowledged messages in each run, and the longest latency. Runs marked * preceded the last change to `OverloadLatency`.
+In runs marked †, the consumer, which does not reconnect, read only 10%, 94% and 32% of the messages, so those figures are lower bounds. Why it stopped was not examined.
 
 | Fault | Old | New | Quiet match refused, old; new |
 |---|---|---|---|
-| Disks sync 100 kB/s | 21%, 29%; 7.9 s | 4.5%*, 4.8%*, 7.1%, 0.7%; 3.0 s | 75% to 78%; 2% to 3% |
+| Disks sync 100 kB/s | 21%, 29%, 8.1%†; 7.9 s | 4.5%*, 4.8%*, 7.1%, 0.7%, 7.8%; 4.1 s | 71% to 78%; 2% to 4% |
 | Texts become ten times as long (default scorer, one worker) | 24%, 23%; 7.7 s | 1.6%*, 4.9%, 0.4%; 2.8 s | 40% to 52%; 0 to 1% |
-| Brokers are stopped for 190 of every 205 ms | 1.0% (and 6.3% never read), 29%; 7.1 s | 4.7%*, 1.9%*, 4.3%; 3.1 s | 32% to 76%; 0.3% to 1.3% |
+| Brokers are stopped for 190 of every 205 ms | 1.0%†, 29%; 7.1 s | 4.7%*, 1.9%*, 4.3%, 3.6%†; 3.1 s | 32% to 76%; 0.3% to 1.7% |
 
-The new design is clearly better, but **it reached 99% in only two of these ten runs**. Most late messages came in waves, each a full window that met a further stall or drop. A shorter window
+The new design is clearly better, but **it reached 99% in only two of these twelve runs**. Most late messages came in waves, each a full window that met a further stall or drop. A shorter window
 would help, at the price of the throughput above. Every 429 but one batch's named the right resource. Killing a shard's leader at 65% of the capacity refused nothing in two runs. With 50 tenants, a flood
 of four times the quota got 102.5% of it over one match and 102.7% over 3,000, and the others had no refusal and no late message.
 
