@@ -24,7 +24,11 @@ sealed interface BatchPayload {
 
   /** The first {@code length} bytes of {@code lines}. */
   @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
-  record Lines(byte[] lines, int length) implements BatchPayload {
+  record Lines(byte[] lines, int length, boolean isConvertible) implements BatchPayload {
+    Lines(byte[] lines, int length) {
+      this(lines, length, true);
+    }
+
     @Override
     public HttpEntity encodeJson(boolean isCompressed) throws IOException {
       if (!isCompressed) {
@@ -44,7 +48,7 @@ sealed interface BatchPayload {
 
     @Override
     public @Nullable HttpEntity encodeChunks(FormatNegotiator.Offer offer) {
-      byte[] body = LineConverter.convertLines(lines, length, offer);
+      byte[] body = isConvertible ? LineConverter.convertLines(lines, length, offer) : null;
       return body == null ? null : new ByteArrayEntity(body, CHUNKS);
     }
   }

@@ -61,32 +61,25 @@ public final class BatchSender {
   }
 
   /**
-   * Sends the first {@code length} bytes of {@code jsonLines} as the next batch.
+   * Sends the first {@code length} bytes of {@code jsonLines} as the next batch. They stay JSON, so
+   * the caller can repeat the batch with any HTTP client.
    *
    * @throws RequestRejectedException on a 4xx other than 408 and 429
    * @throws IOException after the retry timeout; see {@link #isOutcomeUnknown}
    */
   public Outcome sendBatch(byte[] jsonLines, int length, RefusalPolicy policy) throws IOException {
-    return sendInAnyFormat(
-        failover -> sendLines(jsonLines, length, policy, Duration.ZERO, 0, failover));
+    BatchPayload content = new BatchPayload.Lines(jsonLines, length, /* isConvertible= */ false);
+    return sendContent(content, policy, Duration.ZERO, 0, createFailover()).orElseThrow();
   }
 
   /** Like {@link #sendBatch(byte[], int, RefusalPolicy)}, without JSON or an object per message. */
   public Outcome sendBatch(MessageBatch batch, RefusalPolicy policy) throws IOException {
     BatchPayload content = new BatchPayload.Block(batch.messages);
-    return sendInAnyFormat(failover -> sendContent(content, policy, Duration.ZERO, 0, failover));
-  }
-
-  private interface SequenceSender {
-    Optional<Outcome> sendUnderNextSequence(Failover failover) throws IOException;
-  }
-
-  private Outcome sendInAnyFormat(SequenceSender sender) throws IOException {
     Failover failover = createFailover();
-    Optional<Outcome> outcome = sender.sendUnderNextSequence(failover);
+    Optional<Outcome> outcome = sendContent(content, policy, Duration.ZERO, 0, failover);
     return outcome.isPresent()
         ? outcome.get()
-        : sender.sendUnderNextSequence(failover).orElseThrow();
+        : sendContent(content, policy, Duration.ZERO, 0, failover).orElseThrow();
   }
 
   /** Returns how long the latest batch took to convert and compress, before it was sent. */

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,7 +52,12 @@ class FormatNegotiatorTest {
   }
 
   private static void sendLines(BatchSender sender, byte[] lines) throws IOException {
-    sender.sendBatch(lines, lines.length, RefusalPolicy.RETRY);
+    Optional<BatchSender.Outcome> outcome = Optional.empty();
+    while (outcome.isEmpty()) {
+      outcome =
+          sender.sendLines(
+              lines, lines.length, RefusalPolicy.RETRY, Duration.ZERO, 0, sender.createFailover());
+    }
   }
 
   @Test
@@ -64,7 +70,9 @@ class FormatNegotiatorTest {
       sendLines(sender, "{\"match\":1.0,\"text\":\"a\"}".getBytes(UTF_8));
       sendLines(sender, ("{\"match\":\"m\",\"text\":\"a\"}" + " ".repeat(64)).getBytes(UTF_8));
 
-      assertThat(formats).containsExactly("1 json", "2 binary", "3 json", "4 json");
+      sender.sendBatch(LINE, LINE.length, RefusalPolicy.RETRY);
+
+      assertThat(formats).containsExactly("1 json", "2 binary", "3 json", "4 json", "5 json");
     }
   }
 
