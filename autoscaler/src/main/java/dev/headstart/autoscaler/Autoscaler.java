@@ -154,7 +154,8 @@ public final class Autoscaler {
     FunctionDecision functionDecision =
         functions == null
             ? null
-            : functions.decide(policyInputs, poolTarget, holds.isReserveNeeded(), nowMs);
+            : functions.decide(
+                policyInputs, poolTarget, policy.getPeakRate(), holds.isReserveNeeded(), nowMs);
     PoolTarget target = functionDecision == null ? poolTarget : functionDecision.machineTarget();
     PoolPlan plan =
         planner.planActions(target.raiseLevels(pending.overdueCapacity()), fleet, nowMs);

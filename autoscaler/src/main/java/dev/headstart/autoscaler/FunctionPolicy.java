@@ -44,7 +44,11 @@ final class FunctionPolicy {
 
   /** {@code inputs} gave {@code poolTarget}. */
   FunctionDecision decide(
-      CapacityPolicy.Inputs inputs, PoolTarget poolTarget, boolean reserveNeeded, long nowMs) {
+      CapacityPolicy.Inputs inputs,
+      PoolTarget poolTarget,
+      double peakRate,
+      boolean reserveNeeded,
+      long nowMs) {
     Observation observation = inputs.observation();
     ClusterForecast forecast = inputs.forecast();
     return tier.decide(
@@ -57,6 +61,7 @@ final class FunctionPolicy {
             inputs.learned(),
             forecast.complete() ? forecast.load() : Double.NaN,
             inputs.ceiling(),
+            peakRate,
             forecast.countAlertedMatches(),
             reserveNeeded,
             observation.wallClockMs()),

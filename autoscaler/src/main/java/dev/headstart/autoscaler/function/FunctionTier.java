@@ -40,6 +40,7 @@ public final class FunctionTier {
    * @param poolTarget what the pools would hold without functions
    * @param elasticTarget the same for {@link #createElasticConfig}; null if billed per request
    * @param load the smoothed offered rate, or NaN if a broker's report is missing
+   * @param peakRate the highest expected total rate
    * @param reserveNeeded whether a match is live or about to start
    */
   public record Inputs(
@@ -49,6 +50,7 @@ public final class FunctionTier {
       LearnedValues learned,
       double load,
       double ceiling,
+      double peakRate,
       long alertedMatchCount,
       boolean reserveNeeded,
       long wallClockMs) {}
@@ -176,7 +178,12 @@ public final class FunctionTier {
     PoolTarget machineTarget =
         relied > 0 ? inputs.poolTarget().subtractCapacity(relied, base) : inputs.poolTarget();
 
-    double share = Math.min(planned, inputs.poolTarget().getTotalCapacity() - base);
+    // Pools may leave a part of the reserve to cold starts, but instances are cheap enough for all
+    // of it.
+    double total =
+        Math.max(
+            inputs.poolTarget().getTotalCapacity(), reserve * inputs.peakRate() / inputs.ceiling());
+    double share = Math.min(planned, total - base);
     updateHeldCount(countInstances(findHeldCapacity(inputs, machineTarget, share, relied)), inputs);
     updateProbe(inputs.reserveNeeded(), countInstances(share), pool, nowMs);
     if (inputs.alertedMatchCount() > alertedMatchCount) {

@@ -41,6 +41,7 @@ final class InstancePool {
   private long lastUpdateMs;
   private boolean censusRequested = true;
   private int retryCount;
+  private boolean lastStartsFailed;
   private long nextRetryMs;
 
   /** The count that the provider has been asked for since {@code goalSinceMs}. */
@@ -83,6 +84,7 @@ final class InstancePool {
     startingCount = reading.startingCount();
     censusStartCount += reading.calls().startCount();
     censusRequested |= reading.calls().failedTaskCount() > 0;
+    lastStartsFailed |= reading.calls().failedWarmUpCount() > 0;
     if (!reported || censusCount == 0) {
       return OptionalDouble.empty();
     }
@@ -183,13 +185,15 @@ final class InstancePool {
       requestedCount += startCount - retriedCount;
       censusStartCount -= startCount;
     }
-    // If calls overlap too little, two reach one instance, so a retry holds them for longer.
+    // If no call failed, some overlapped too little and reached one instance, so the hold grows.
+    int holdMs = retriedCount > 0 && !lastStartsFailed ? HOLD_MS << retryCount : HOLD_MS;
+    lastStartsFailed &= startCount == 0;
     directive =
         new FunctionDirective(
             readyCount,
             nowMs,
             startCount,
-            retriedCount > 0 ? HOLD_MS << retryCount : HOLD_MS,
+            holdMs,
             beginsCensus ? nowMs : directive.censusStartMs());
   }
 

@@ -52,6 +52,28 @@ class FunctionTierTest {
   }
 
   @Test
+  void holdsTheWholeReserveWithoutSignals() {
+    Report report = simulateNight(FUNCTIONS.with("autoscaler.policy", "feedback"));
+
+    assertThat(report.contractHeld()).isTrue();
+    assertThat(report.cost().coreSeconds())
+        .isCloseTo(simulateNight(FUNCTIONS).cost().coreSeconds(), withinPercentage(2));
+  }
+
+  @Test
+  void throttlingDoesNotLengthenTheKeepAliveCalls() {
+    Workload quiet =
+        Workload.fromPlan(new PlanningNight(DURATION_S, 40_000, 600_000, 0, 0).createPlan(), 1);
+    HeadstartConfig config = FUNCTIONS.with("simulation.functions.max_instances", "240");
+
+    Report report = Simulator.createReport(quiet, Trial.ofConfiguredPolicy(config));
+
+    // The opening starts, and at most three rounds of 100 ms for 240 instances every 10 s.
+    assertThat(report.cost().functions())
+        .isLessThan(2.5 * (708 * 5 + 3 * 240 * DURATION_S / 100.0));
+  }
+
+  @Test
   void prefersAPoolThatIsCheaper() {
     HeadstartConfig pool =
         HeadstartConfig.DEFAULTS.with("autoscaler.resume", "1s").with("prices.warm", "0.005");
@@ -111,7 +133,7 @@ class FunctionTierTest {
     // The next keep-alive round would come only after the burst.
     HeadstartConfig config =
         FUNCTIONS
-            .with("functions", "{keep_alive: 100s, idle_timeout: 120s}")
+            .with("functions", "{keep_alive: 90s, idle_timeout: 120s}")
             .with("simulation.functions.reclaim_time", (warningMs - 1000) + "ms");
     HeadstartConfig withoutSignals = config.with("autoscaler.policy", "feedback");
 
