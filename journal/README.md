@@ -72,6 +72,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [many-hanging-texts](many-hanging-texts.md): Many hanging texts can still stall a small fleet, because every option that helps harms slow scorers, large scorers or fleets with frozen workers.
 - [scorer](scorer.md): The first default model, the lexicon, the native libraries and the `paced` scorer. **Partly superseded** by [scorer-fine-tuning](scorer-fine-tuning.md).
 - [scorer-speed](scorer-speed.md): Where the first model spent its time, and the options for a faster one. **Superseded** by [scorer-fine-tuning](scorer-fine-tuning.md).
+- [scorer-start](scorer-start.md): Lower inlining limits and less parsing shorten the start of a function.
 - [scorer-fine-tuning](scorer-fine-tuning.md): A smaller, fine-tuned transformer was 2.45 times as fast, and missed the language target. **Superseded** by [scorer-distillation](scorer-distillation.md).
 - [scorer-distillation](scorer-distillation.md): The default scorer is a distilled LSTM that runs in Java. The entry has its accuracy and licences.
 - [unreadable-languages](unreadable-languages.md): The scorer marks a text that it cannot read, and series count such texts separately.
@@ -118,6 +119,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [reserve](reserve.md): The warm reserve covers 105% of the ceiling. **Partly superseded** by [planner](planner.md).
 - [feedback](feedback.md): The feedback loop measures the model's parameters, and uses the backlog only as a proportional term. **Partly superseded** by [planner](planner.md).
 - [planner](planner.md): One planner sizes the hedge, the warm tiers and a capped pool against a queue model.
+- [function-tier](function-tier.md): Machines carry the base load, and function instances that are kept ready carry the bursts.
 - [failover-budget](failover-budget.md): The plan leaves enough of the deadline for one failover during a burst.
 - [capacity-in-work](capacity-in-work.md): The workers' capacity is adjusted for the length of the texts.
 - [calibration](calibration.md): `calibrate` measures settings from recorded nights, searches only one, and narrows limits only on request.
