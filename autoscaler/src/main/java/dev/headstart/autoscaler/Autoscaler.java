@@ -115,6 +115,7 @@ public final class Autoscaler {
     delays.observeWorkers(observation.workers(), firstDecisionMs, nowMs);
     double ceiling = observation.settings().resolveCeiling(headstart.admission());
     forecaster.setTenants(observation.settings().resolveTenants(configuredTenants));
+    forecaster.setExpectedPeaks(observation.settings().getExpectedPeaks(observation.wallClockMs()));
     forecaster.addInputs(observation.digests(), observation.events(), ceiling, nowMs);
     LearnedValues learned = getLearnedValues();
     ClusterForecast forecast =

@@ -4,10 +4,10 @@ import dev.headstart.autoscaler.feedback.BacklogFeedback;
 import dev.headstart.autoscaler.feedback.LearnedValues;
 import dev.headstart.autoscaler.feedback.ShortageClassifier;
 import dev.headstart.autoscaler.feedback.TrafficProfile;
+import dev.headstart.autoscaler.forecast.BurstRoom;
 import dev.headstart.autoscaler.forecast.ClusterForecast;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.forecast.Rise;
-import dev.headstart.autoscaler.forecast.TenantRoom;
 import dev.headstart.autoscaler.plan.BurstLimits;
 import dev.headstart.autoscaler.plan.CapacityPlanner;
 import dev.headstart.autoscaler.plan.Supply;
@@ -117,8 +117,8 @@ final class CapacityPolicy {
     RuntimeSettings settings = observation.settings();
     double ceiling = inputs.ceiling();
     Supply supply = Supply.create(headstart, learned, ceiling, observation.maxWaitMs());
-    // A tenant's alerts must not raise the cover for all others.
-    if (Double.isInfinite(forecast.tenantRoom().alertRate())) {
+    // A bounded alert must not raise the cover for all others.
+    if (forecast.room().alert().isUnbounded()) {
       supply = selectAlertSupply(forecast, supply);
     }
     double hotCapacity = fleet.getCapacity(PoolState.HOT) + inputs.functionCapacity();
@@ -246,16 +246,15 @@ final class CapacityPolicy {
                 limits.getMinHotCapacity(), load + DRIFT_DEVIATIONS * forecast.driftDeviation()));
     double[] quiet = planner.planCover(supply, limits, OptionalLong.empty());
     demand.raiseTo("cover for a burst without a timely warning", quiet);
-    TenantRoom room = forecast.tenantRoom();
-    Supply alertSupply =
-        Double.isInfinite(room.alertRate()) ? supply : selectAlertSupply(forecast, supply);
+    BurstRoom room = forecast.room();
+    Supply alertSupply = room.alert().isUnbounded() ? supply : selectAlertSupply(forecast, supply);
     if (forecast.alertAgeMs().isPresent()) {
       demand.raiseForAlert(
           "hedge against the steepest ramp",
           planWithinRoom(
               quiet,
               limits,
-              room.alertRate(),
+              room.alert(),
               bounded -> planner.planCover(alertSupply, bounded, forecast.alertAgeMs())));
     }
     if (!isRetrying(forecast)) {
@@ -266,7 +265,7 @@ final class CapacityPolicy {
             planWithinRoom(
                 quiet,
                 limits,
-                room.riseRate(),
+                room.rise(),
                 bounded -> planner.planRise(alertSupply, bounded, forecast.rise())));
       } else {
         demand.raiseTo(reason, planner.planRise(supply, limits, forecast.rise()));
@@ -291,13 +290,15 @@ final class CapacityPolicy {
   }
 
   /**
-   * Plans for a load that can rise by only {@code roomRate}, and adds at most that to {@code
-   * quiet}.
+   * Plans for a load that can rise by only {@code room}, and adds at most that to {@code quiet}.
    */
   private static double[] planWithinRoom(
-      double[] quiet, BurstLimits limits, double roomRate, Function<BurstLimits, double[]> plan) {
-    double[] levels = plan.apply(limits.limitRise(roomRate));
-    Arrays.setAll(levels, level -> Math.min(levels[level], quiet[level] + roomRate));
+      double[] quiet,
+      BurstLimits limits,
+      BurstRoom.Bound room,
+      Function<BurstLimits, double[]> plan) {
+    double[] levels = plan.apply(limits.limitRise(room.audienceRate(), room.admittedRate()));
+    Arrays.setAll(levels, level -> Math.min(levels[level], quiet[level] + room.admittedRate()));
     return levels;
   }
 

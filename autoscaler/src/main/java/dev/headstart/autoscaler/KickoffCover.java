@@ -1,6 +1,7 @@
 package dev.headstart.autoscaler;
 
 import dev.headstart.autoscaler.forecast.ClusterForecast;
+import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.core.config.FairShare;
 import dev.headstart.core.config.Tenant;
@@ -10,7 +11,9 @@ import dev.headstart.core.message.MatchEventType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -52,12 +55,13 @@ final class KickoffCover {
       ClusterForecast forecast,
       double expectedRate) {
     long nowMs = observation.wallClockMs();
-    tenants = forecast.tenantRoom().tenants();
-    Predicate<String> isSilent =
-        name ->
-            forecast.matches().stream()
-                .filter(match -> match.match().equals(name))
-                .noneMatch(match -> match.signals().rate() > BEGUN_OF_EXPECTED_RATE * expectedRate);
+    tenants = forecast.room().tenants();
+    Set<String> begunMatches =
+        forecast.matches().stream()
+            .filter(match -> match.signals().rate() > BEGUN_OF_EXPECTED_RATE * expectedRate)
+            .map(MatchForecast::match)
+            .collect(Collectors.toSet());
+    Predicate<String> isSilent = name -> !begunMatches.contains(name);
     for (MatchEvent event : observation.events()) {
       if (isSilent.test(event.match())) {
         recordEvent(event, nowMs);

@@ -6,6 +6,8 @@ import dev.headstart.core.config.Rate;
 import dev.headstart.core.config.TenantSettings;
 import dev.headstart.core.config.Tenants;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +75,17 @@ public record RuntimeSettings(
     return !current.isEmpty() && current.stream().allMatch(fixture -> fixture.expectedPeak() > 0)
         ? expectedPeak
         : Math.max(configuredPeak, expectedPeak);
+  }
+
+  /** Returns the highest expected peak of each match whose fixtures in progress all have one. */
+  Map<String, Double> getExpectedPeaks(long wallClockMs) {
+    return listFixturesWithin(0, wallClockMs).stream()
+        .collect(
+            Collectors.toMap(
+                Fixture::match,
+                fixture ->
+                    fixture.expectedPeak() > 0 ? fixture.expectedPeak() : Double.POSITIVE_INFINITY,
+                Math::max));
   }
 
   int getPinnedWorkerCount(long wallClockMs) {

@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertTest {
   private final AutoscalerDriver driver = new AutoscalerDriver(HeadstartConfig.DEFAULTS);
@@ -139,8 +138,7 @@ class AlertTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void successorKeepsAGoalThatPrecedesTrafficAfterEventsOfMoreMatchesThanItTracks() {
+  void successorKeepsAGoalThatPrecedesTrafficAfterEventsOfManyMatches() {
     driver.sendEvent("m1", "kickoff");
     sendEventsOfOtherMatches();
     driver.runSeconds(130);

@@ -22,16 +22,16 @@ class ManyMatchesTest {
   @Test
   void forecastsALargeMatchThatStartsAfterManySmallOnes() {
     List<MatchDigest> matches = new ArrayList<>();
-    for (int index = 0; index < 190; index++) {
+    for (int index = 0; index < 10_000; index++) {
       matches.add(new MatchDigest("small" + index, 1, List.of()));
     }
-    assertThat(listMatches(matches, 0)).hasSizeLessThan(190);
+    assertThat(listMatches(matches, 0)).hasSizeLessThan(10_000);
     matches.add(new MatchDigest("large", 10_000, List.of()));
-    assertThat(listMatches(matches, 250)).contains("large").hasSizeLessThan(190);
+    assertThat(listMatches(matches, 250)).contains("large").hasSizeLessThan(10_000);
   }
 
   @ParameterizedTest
-  @CsvSource({"20, QUIET", "500, ALERT"})
+  @CsvSource({"10, QUIET", "500, ALERT"})
   void ignoresTheTextsOfATinyMatchBesideALargeOne(int messageCount, Phase expectedPhase) {
     Phase phase = Phase.QUIET;
     for (int interval = 0; interval < 200; interval++) {

@@ -81,14 +81,14 @@ class TenantScalingTest {
     TrafficSampler sampler = new TrafficSampler("b1");
     sampler.setTenants(Tenants.of(CONFIG.tenants()));
     sampler.offerUnsampled("m1", 10);
-    for (int index = 0; index < 2000; index++) {
+    for (int index = 0; index < 4000; index++) {
       sampler.offerUnsampled("m2-" + index, 100);
     }
 
     TrafficDigest digest = sampler.drain(TrafficDigest.INTERVAL_MS);
 
     assertThat(digest.matches()).extracting(MatchDigest::match).contains("m1");
-    assertThat(digest.countsByTenant()).isEqualTo(Map.of("large", 10.0, "small", 200_000.0));
+    assertThat(digest.countsByTenant()).isEqualTo(Map.of("large", 10.0, "small", 400_000.0));
   }
 
   private double findHighestCapacity(int seconds) {

@@ -37,7 +37,7 @@ public record ClusterForecast(
     boolean complete,
     boolean paused,
     List<MatchForecast> matches,
-    TenantRoom tenantRoom) {
+    BurstRoom room) {
   private static final int MAX_DESCRIBED_MATCH_COUNT = 3;
 
   /** Returns the number of matches with an active warning. */

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,12 +24,16 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** Turns digests and match events into one forecast over all matches. Not thread-safe. */
 public final class Forecaster {
-  private static final int MAX_MATCH_COUNT = 2 * TrafficSampler.MAX_MATCH_COUNT;
-  // Each match adds its own false alarms, and a tiny one has no audience for a large burst.
-  private static final double MIN_TEXT_RATE_OF_LARGEST_MATCH = 0.01;
+  private static final int MAX_MATCH_COUNT = 4 * TrafficSampler.MAX_MATCH_COUNT;
+  // An event that could belong to more matches than this has its own alert instead of theirs.
+  private static final int MAX_ROUTED_MATCH_COUNT = 8;
+  // Every proposal of the controller holds the saved warnings.
+  private static final int MAX_SAVED_WARNING_COUNT = 2048;
+  private static final int MAX_SAVED_MATCH_COUNT = 512;
   // Among many small matches, one always seems to pause.
   private static final double MIN_PAUSED_SHARE = 0.5;
   private static final long MATCH_IDLE_TIMEOUT_MS = 120_000;
@@ -41,6 +46,10 @@ public final class Forecaster {
    */
   private static final String EXCESS_EVENTS_NAME = "(other events)";
 
+  /** Displaces any quiet match. */
+  private static final MatchTraffic ANY_TRAFFIC =
+      new MatchTraffic(Double.POSITIVE_INFINITY, List.of());
+
   private final AutoscalerConfig config;
   private final SignalStatistics statistics;
   private final RampEstimator ramp;
@@ -51,6 +60,7 @@ public final class Forecaster {
   private final Map<String, MatchForecaster> matches = new TreeMap<>();
   private final List<TrafficDigest> pendingDigests = new ArrayList<>();
   private Tenants tenants = Tenants.NONE;
+  private Map<String, Double> expectedPeaksByMatch = Map.of();
   private long restoredBurstEndMs = Long.MIN_VALUE;
   private long nextIntervalMs = Long.MIN_VALUE;
 
@@ -64,6 +74,11 @@ public final class Forecaster {
   public void setTenants(Tenants tenants) {
     this.tenants = tenants;
     routersByTenant.keySet().removeIf(name -> tenants.findByName(name).isEmpty());
+  }
+
+  /** Sets the {@code expected_peak} of the current fixtures, in messages per second. */
+  public void setExpectedPeaks(Map<String, Double> expectedPeaksByMatch) {
+    this.expectedPeaksByMatch = expectedPeaksByMatch;
   }
 
   /**
@@ -82,24 +97,36 @@ public final class Forecaster {
             nowMs + TrafficDigest.INTERVAL_MS / 2);
     Map<MatchForecaster, MatchTraffic> trafficByMatch = new HashMap<>();
     Map<String, MatchTraffic> offered = merger.mergeDigests(pendingDigests, nowMs);
-    QuotaFilter.capTraffic(offered, merger.getRatesByTenant(nowMs), tenants)
-        .forEach(
-            (match, traffic) -> {
-              evictSmallerMatch(match, traffic.rate(), nowMs);
-              trafficByMatch.merge(getMatch(match, nowMs), traffic, MatchTraffic::addRates);
-            });
+    Map<String, MatchTraffic> admitted =
+        QuotaFilter.capTraffic(offered, merger.getRatesByTenant(nowMs), tenants);
+    evictSmallerMatches(admitted, nowMs);
+    Stream<Map.Entry<String, MatchTraffic>> entries = admitted.entrySet().stream();
+    if (matches.size() + admitted.size() > MAX_MATCH_COUNT) {
+      // The largest matches take the free entries.
+      entries = entries.sorted(Comparator.comparingDouble(entry -> -entry.getValue().rate()));
+    }
+    entries.forEachOrdered(
+        entry ->
+            trafficByMatch.merge(
+                getMatch(entry.getKey(), nowMs), entry.getValue(), MatchTraffic::addRates));
     pendingDigests.clear();
     if (merger.hasFreshDigest(nowMs)) {
       meter.addRate(offered.values().stream().mapToDouble(MatchTraffic::rate).sum());
-      double minTextRate = MIN_TEXT_RATE_OF_LARGEST_MATCH * getLargestBaselineRate();
+      double minTextRate = TextCoverage.MIN_RATE_OF_LARGEST_MATCH * getLargestBaselineRate();
       for (MatchForecaster match : matches.values()) {
-        MatchTraffic traffic = trafficByMatch.getOrDefault(match, MatchTraffic.NONE);
-        match.addTraffic(
-            traffic.rate() < minTextRate ? new MatchTraffic(traffic.rate(), List.of()) : traffic,
-            ceiling,
-            nowMs);
+        match.addRate(trafficByMatch.getOrDefault(match, MatchTraffic.NONE).rate(), ceiling, nowMs);
       }
-      Map<String, Double> ratesByMatch = new TreeMap<>();
+      MatchForecaster combined = matches.get(TrafficSampler.OVERFLOW_MATCH);
+      List<MatchForecaster> live =
+          matches.values().stream()
+              .filter(match -> match != combined && match.hasHadTraffic())
+              .toList();
+      int screenCount = TextCoverage.assignCoverage(live, minTextRate);
+      for (MatchForecaster match : live) {
+        match.addTexts(
+            trafficByMatch.getOrDefault(match, MatchTraffic.NONE), minTextRate, screenCount, nowMs);
+      }
+      Map<String, Double> ratesByMatch = new LinkedHashMap<>();
       matches.forEach(
           (name, match) -> {
             if (match.hasHadTraffic()) {
@@ -119,6 +146,7 @@ public final class Forecaster {
   /** Opens and closes alerts, and returns the forecast for the next {@code horizonMs}. */
   public ClusterForecast updateForecast(double ceiling, long horizonMs, long nowMs) {
     List<MatchForecast> forecasts = new ArrayList<>();
+    List<BurstRoom.MatchReach> reaches = new ArrayList<>();
     Phase phase = nowMs < restoredBurstEndMs ? Phase.BURST : Phase.QUIET;
     List<BurstTracker> trackers = new ArrayList<>();
     double forecastRate = 0;
@@ -130,6 +158,14 @@ public final class Forecaster {
       MatchForecast forecast =
           match.updateForecast(entry.getKey(), isPooled, ceiling, horizonMs, nowMs);
       forecasts.add(forecast);
+      double expectedPeak =
+          expectedPeaksByMatch.getOrDefault(entry.getKey(), Double.POSITIVE_INFINITY);
+      reaches.add(
+          new BurstRoom.MatchReach(
+              forecast,
+              // The load of a sparse match has its silences filled.
+              isPooled ? forecast.measuredRate() : match.getBurst().getLoad(),
+              match.getPeakRate(expectedPeak)));
       if (match.getBurst().isConfirmedAndRising()) {
         getRouter(entry.getKey()).recordBurst(entry.getKey());
       }
@@ -173,11 +209,7 @@ public final class Forecaster {
         merger.isComplete(nowMs),
         sumTrackers(trackers, BurstTracker::getPausedRate) > MIN_PAUSED_SHARE * load,
         forecasts,
-        TenantRoom.compute(
-            tenants,
-            forecasts,
-            match -> getMatch(match, nowMs).getBurst().getLoad(),
-            pooled != null && pooled.getPhase() == Phase.BURST));
+        BurstRoom.compute(tenants, reaches, pooled != null && pooled.getPhase() == Phase.BURST));
   }
 
   private static double sumTrackers(
@@ -191,17 +223,25 @@ public final class Forecaster {
     return combined == null ? config.standingHedge() > 0 : combined.isHedged();
   }
 
-  /** Returns the open warnings by match, with times relative to {@code nowMs}. */
+  /** Returns the open warnings of the largest matches, with times relative to {@code nowMs}. */
   public Map<String, List<Warning>> saveWarnings(long nowMs) {
+    List<Map.Entry<String, MatchForecaster>> alerted =
+        matches.entrySet().stream()
+            .filter(entry -> !entry.getValue().getAlert().getActiveWarnings().isEmpty())
+            .sorted(Comparator.comparingDouble(entry -> -entry.getValue().getRecentRate()))
+            .toList();
     Map<String, List<Warning>> saved = new TreeMap<>();
-    matches.forEach(
-        (name, match) ->
-            saved.put(
-                name,
-                match.getAlert().getActiveWarnings().stream()
-                    .map(warning -> warning.compactEvent().shiftTimes(-nowMs))
-                    .toList()));
-    saved.values().removeIf(List::isEmpty);
+    int warningCount = 0;
+    for (Map.Entry<String, MatchForecaster> entry : alerted) {
+      List<Warning> warnings = entry.getValue().getAlert().getActiveWarnings();
+      warningCount += warnings.size();
+      if (warningCount > MAX_SAVED_WARNING_COUNT || saved.size() == MAX_SAVED_MATCH_COUNT) {
+        break;
+      }
+      saved.put(
+          entry.getKey(),
+          warnings.stream().map(warning -> warning.compactEvent().shiftTimes(-nowMs)).toList());
+    }
     return saved;
   }
 
@@ -268,28 +308,35 @@ public final class Forecaster {
     router.recordEvent(event, matches.keySet());
     named.addEvent(event, nowMs);
     if (!named.hasHadTraffic()) {
-      double minRate = MIN_TEXT_RATE_OF_LARGEST_MATCH * getLargestBaselineRate();
+      double minRate = TextCoverage.MIN_RATE_OF_LARGEST_MATCH * getLargestBaselineRate();
       List<String> liveMatches =
-          matches.keySet().stream()
-              .filter(match -> getMatch(match, nowMs).getBurst().getLoad() > minRate)
+          matches.entrySet().stream()
+              .filter(entry -> entry.getValue().hasHadTraffic())
+              .filter(entry -> entry.getValue().getBurst().getLoad() > minRate)
+              .map(Map.Entry::getKey)
+              .filter(match -> !match.equals(TrafficSampler.OVERFLOW_MATCH))
               .toList();
       boolean isWarning = config.signals().getEventAction(event.event()) == EventAction.WARN;
       Tenant tenant = tenants.getOwner(event.match());
       List<String> ownMatches =
-          liveMatches.stream()
-              .filter(
-                  match ->
-                      tenants.isEmpty()
-                          || (tenants.getOwner(match).equals(tenant)
-                              && !match.equals(TrafficSampler.OVERFLOW_MATCH)))
-              .toList();
+          liveMatches.stream().filter(match -> tenants.getOwner(match).equals(tenant)).toList();
       List<String> targets = router.selectTargets(event.match(), isWarning, ownMatches, nowMs);
-      targets.forEach(match -> getMatch(match, nowMs).addEvent(event, nowMs));
+      for (String target : targets) {
+        MatchForecaster match = getMatch(target, nowMs);
+        if (targets.size() <= MAX_ROUTED_MATCH_COUNT) {
+          match.addEvent(event, nowMs);
+        } else {
+          named.getAudience().raiseRate(match.getRecentRate());
+        }
+      }
       // The named match may be one of those that the brokers report together.
       MatchForecaster combined = matches.get(TrafficSampler.OVERFLOW_MATCH);
-      boolean mayBeLive =
-          router.isPlaying(event.match())
-              || (combined != null && combined.getBurst().getLoad() > 0);
+      boolean mayBeCombined = combined != null && combined.getBurst().getLoad() > 0;
+      if (mayBeCombined) {
+        // The ranking replaces a match by one of twice its rate.
+        named.getAudience().raiseRate(2 * meter.getRate() / TrafficSampler.MAX_MATCH_COUNT);
+      }
+      boolean mayBeLive = router.isPlaying(event.match()) || mayBeCombined;
       named.getAlert().setMuted(targets.isEmpty() && !liveMatches.isEmpty() && !mayBeLive);
     }
   }
@@ -305,7 +352,13 @@ public final class Forecaster {
    */
   private MatchForecaster getEventEntry(String match, long nowMs) {
     MatchForecaster existing = matches.get(match);
-    if (tenants.isEmpty() || (existing != null && isHeldByEvents(existing))) {
+    if (existing != null
+        && !match.equals(TrafficSampler.OVERFLOW_MATCH)
+        && (tenants.isEmpty() || isHeldByEvents(existing))) {
+      return existing;
+    }
+    if (tenants.isEmpty()) {
+      evictSmallerMatches(Map.of(match, ANY_TRAFFIC), nowMs + 1);
       return getMatch(match, nowMs);
     }
     Tenant tenant = tenants.getOwner(match);
@@ -319,7 +372,7 @@ public final class Forecaster {
         FairShare.isExhausted(ownCount, heldNames.size(), MAX_MATCH_COUNT)
             || match.equals(TrafficSampler.OVERFLOW_MATCH);
     if (!isExcess) {
-      evictSmallerMatch(match, Double.POSITIVE_INFINITY, nowMs + 1);
+      evictSmallerMatches(Map.of(match, ANY_TRAFFIC), nowMs + 1);
     }
     return matches.computeIfAbsent(
         isExcess ? tenant.matchPrefix() + EXCESS_EVENTS_NAME : match,
@@ -338,18 +391,31 @@ public final class Forecaster {
         .orElse(0);
   }
 
-  /** Frees an entry for a new {@code match} if a quiet one has less than half of its rate. */
-  private void evictSmallerMatch(String match, double rate, long nowMs) {
-    if (matches.size() >= MAX_MATCH_COUNT && !matches.containsKey(match)) {
-      matches.values().stream()
-          // A match that was added in this interval has no load yet.
-          .filter(other -> other.getLastActivityMs() < nowMs)
-          .filter(other -> other.getAlert().getActiveWarnings().isEmpty())
-          .filter(other -> other.getBurst().getLoad() < rate / 2)
-          .sorted(Comparator.comparingDouble(other -> other.getBurst().getLoad()))
-          .limit(matches.size() - MAX_MATCH_COUNT + 1L)
-          .toList()
-          .forEach(matches.values()::remove);
+  /** Frees an entry for each new match of {@code traffic} that has twice a quiet one's rate. */
+  private void evictSmallerMatches(Map<String, MatchTraffic> traffic, long nowMs) {
+    int freeCount = MAX_MATCH_COUNT - matches.size();
+    if (traffic.size() <= freeCount) {
+      return;
+    }
+    List<Double> addedRates =
+        traffic.entrySet().stream()
+            .filter(entry -> !matches.containsKey(entry.getKey()))
+            .map(entry -> entry.getValue().rate())
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    List<Map.Entry<String, Double>> quiet =
+        matches.entrySet().stream()
+            .filter(entry -> entry.getValue().getLastActivityMs() < nowMs)
+            .filter(entry -> entry.getValue().getAlert().getActiveWarnings().isEmpty())
+            .map(entry -> Map.entry(entry.getKey(), entry.getValue().getRecentRate()))
+            .sorted(Map.Entry.comparingByValue())
+            .limit(Math.max(0, addedRates.size() - freeCount))
+            .toList();
+    for (int index = 0; index < quiet.size() && !addedRates.isEmpty(); index++) {
+      // The overflow entry may exceed the limit, so freeCount may be negative.
+      if (quiet.get(index).getValue() < addedRates.get(Math.max(0, freeCount + index)) / 2) {
+        matches.remove(quiet.get(index).getKey());
+      }
     }
   }
 

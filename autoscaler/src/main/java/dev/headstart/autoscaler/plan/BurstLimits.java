@@ -14,6 +14,7 @@ import dev.headstart.core.config.Rate;
  * @param peakRate the highest total rate of a burst after a warning
  * @param rampMs shortest time in which a burst rises from {@code baseline} to {@code ceiling}
  * @param unwarnedRise the largest rise within 10 s without a warning
+ * @param audienceRise the most that the alerted audiences can add in {@code rampMs}
  */
 public record BurstLimits(
     double load,
@@ -22,7 +23,8 @@ public record BurstLimits(
     double ceiling,
     double peakRate,
     long rampMs,
-    double unwarnedRise) {
+    double unwarnedRise,
+    double audienceRise) {
   private static final long UNWARNED_RAMP_MS = 20_000;
   private static final double FIRST_HALF_OF_RAMP_HEIGHT = 0.75;
   private static final int RATE_STEP_COUNT = 300;
@@ -52,13 +54,25 @@ public record BurstLimits(
         ceiling,
         Math.min(ceiling, Math.max(peakRate, traffic.peakRate())),
         learned.rampMs() > 0 ? learned.rampMs() : config.minRamp().toMillis(),
-        Math.min(ceiling, traffic.estimateUnwarnedRise(config.unwarnedRise() * ceiling)));
+        Math.min(ceiling, traffic.estimateUnwarnedRise(config.unwarnedRise() * ceiling)),
+        ceiling);
   }
 
-  /** Returns these limits for warned bursts that add at most {@code rate} to the load. */
-  public BurstLimits limitRise(double rate) {
+  /**
+   * Returns these limits for warned bursts that rise by {@code audienceRate}, of which at most
+   * {@code admittedRate} adds to the load. A smaller audience reacts in the same time, and so less
+   * steeply, whereas a tenant's ceiling only cuts a ramp off.
+   */
+  public BurstLimits limitRise(double audienceRate, double admittedRate) {
     return new BurstLimits(
-        load, headroom, baseline, ceiling, Math.min(peakRate, load + rate), rampMs, unwarnedRise);
+        load,
+        headroom,
+        baseline,
+        ceiling,
+        Math.min(peakRate, load + admittedRate),
+        rampMs,
+        unwarnedRise,
+        Math.min(ceiling, audienceRate + Math.max(0, load - baseline)));
   }
 
   public double getMinHotCapacity() {
@@ -68,7 +82,10 @@ public record BurstLimits(
   /** The burst adds to any earlier one that is still decaying. */
   DesignBurst createWarnedBurst(long burstRampMs) {
     return new DesignBurst(
-        load, Math.max(0, ceiling - Math.min(load, baseline)), peakRate, burstRampMs);
+        load,
+        Math.min(audienceRise, Math.max(0, ceiling - Math.min(load, baseline))),
+        peakRate,
+        burstRampMs);
   }
 
   DesignBurst createUnwarnedBurst() {
@@ -85,7 +102,8 @@ public record BurstLimits(
         ceiling,
         roundRate(peakRate),
         rampMs,
-        roundRate(unwarnedRise));
+        roundRate(unwarnedRise),
+        roundRate(audienceRise));
   }
 
   private double roundRate(double rate) {

@@ -3,6 +3,7 @@ package dev.headstart.autoscaler.signal;
 import dev.headstart.core.config.Tenants;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,38 +11,45 @@ import java.util.Set;
 
 /**
  * Selects the matches with the most recent messages. A selected match is replaced only by one with
- * twice its count, because each replacement discards a text baseline. Bounded; not thread-safe.
+ * twice its count, because each replacement discards a text baseline. Bounded. Only {@link
+ * #isSelected} is thread-safe.
  */
 final class MatchRanking {
-  static final int MAX_CANDIDATE_COUNT = 1024;
+  static final int MAX_CANDIDATE_COUNT = 4 * TrafficSampler.MAX_MATCH_COUNT;
   private static final double WINDOW_MS = 10_000;
   private static final double REPLACEMENT_RATIO = 2;
   private static final double MIN_MESSAGE_COUNT = 0.1;
 
   private final Map<String, Double> messageCounts = new LinkedHashMap<>();
-  private Set<String> selectedMatches = Set.of();
+  private volatile Set<String> selectedMatches = Set.of();
 
-  /** Adds an interval of {@code durationMs}, and returns the selected matches. */
-  Set<String> selectLargest(
+  /** Adds an interval of {@code durationMs}, and returns the selected matches, largest first. */
+  List<String> selectLargest(
       Map<String, TextReservoir> reservoirs, Tenants tenants, long durationMs) {
     double decay = Math.exp(-durationMs / WINDOW_MS);
     messageCounts.replaceAll((match, count) -> count * decay);
     messageCounts.values().removeIf(count -> count < MIN_MESSAGE_COUNT);
     reservoirs.forEach(
         (match, reservoir) -> messageCounts.merge(match, reservoir.getMessageCount(), Double::sum));
-    if (messageCounts.keySet().equals(selectedMatches)) {
-      return selectedMatches;
-    }
     List<String> ranked =
         messageCounts.entrySet().stream()
-            .sorted(Comparator.comparingDouble(this::computeScore).reversed())
+            .map(entry -> Map.entry(entry.getKey(), computeScore(entry)))
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
             .map(Map.Entry::getKey)
             .toList();
     ranked = interleaveTenants(ranked, tenants).stream().limit(MAX_CANDIDATE_COUNT).toList();
-    messageCounts.keySet().retainAll(Set.copyOf(ranked));
-    selectedMatches =
-        Set.copyOf(ranked.subList(0, Math.min(ranked.size(), TrafficSampler.MAX_MATCH_COUNT)));
-    return selectedMatches;
+    if (ranked.size() < messageCounts.size()) {
+      messageCounts.keySet().retainAll(new HashSet<>(ranked));
+    }
+    List<String> selected =
+        ranked.subList(0, Math.min(ranked.size(), TrafficSampler.MAX_MATCH_COUNT));
+    selectedMatches = new HashSet<>(selected);
+    return selected;
+  }
+
+  /** Returns the recent messages per second of {@code match}. */
+  double getRate(String match) {
+    return messageCounts.getOrDefault(match, 0.0) * 1000 / WINDOW_MS;
   }
 
   /**
@@ -49,7 +57,7 @@ final class MatchRanking {
    * others.
    */
   private List<String> interleaveTenants(List<String> ranked, Tenants tenants) {
-    if (tenants.isEmpty() || ranked.size() <= TrafficSampler.MAX_MATCH_COUNT) {
+    if (tenants.isEmpty() || ranked.size() <= TrafficSampler.MAX_LARGE_MATCH_COUNT) {
       return ranked;
     }
     int[] ranks = new int[tenants.listTenants().size()];

@@ -38,4 +38,19 @@ public record SignalReading(
         List.of(),
         List.of());
   }
+
+  /** Returns this reading with other firings, and with at least the given strengths. */
+  public SignalReading withFirings(
+      List<TextFiring> otherFirings, double minSentimentStrength, double minKeywordStrength) {
+    return new SignalReading(
+        rate,
+        slope,
+        baselineRate,
+        sentiment,
+        Math.max(sentimentStrength, minSentimentStrength),
+        Math.max(keywordStrength, minKeywordStrength),
+        keywordShare,
+        otherFirings,
+        keywords);
+  }
 }

@@ -35,9 +35,8 @@ final class TextReservoir {
     this.random = random;
   }
 
-  void addAll(TextReservoir other) {
-    messageCount += other.messageCount;
-    other.slots.forEach(slot -> sampleText(slot.text, 0, slot.text.length, slot.weight));
+  int getSampleCount() {
+    return slots.size();
   }
 
   double getMessageCount() {
@@ -71,6 +70,9 @@ final class TextReservoir {
 
   /** Scores and tokenizes at most {@code maxSampleCount} distinct texts. */
   MatchDigest createDigest(String match, int maxSampleCount, Lexicon lexicon) {
+    if (maxSampleCount == 0) {
+      return new MatchDigest(match, messageCount, List.of());
+    }
     while (slots.size() > maxSampleCount) {
       mergeAdjacentSlots();
     }

@@ -10,23 +10,31 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
  * Counts and samples the traffic offered to one broker, before admission and before any queue.
  *
- * <p>Thread-safe. An offer takes constant time; texts are scored and tokenized in {@link #drain},
- * outside the lock. Memory and digest size are bounded for any traffic.
+ * <p>Thread-safe. An offer takes constant time; matches are ranked and texts tokenized in {@link
+ * #drain}, outside the lock. Memory and digest size are bounded for any traffic.
  */
 public final class TrafficSampler {
   /** The largest matches are reported separately, and the others as {@link #OVERFLOW_MATCH}. */
-  public static final int MAX_MATCH_COUNT = 64;
+  public static final int MAX_MATCH_COUNT = 2048;
+
+  /** This many of the largest matches share the samples that the full detectors need. */
+  public static final int MAX_LARGE_MATCH_COUNT = 64;
 
   /** The name under which the matches beyond {@link #MAX_MATCH_COUNT} are reported. */
   public static final String OVERFLOW_MATCH = HistoryNote.OTHER_MATCHES;
 
-  static final int MAX_SAMPLES_PER_DIGEST = 400;
+  private static final int MAX_LARGE_SAMPLE_COUNT = 400;
+  private static final int MAX_SCREEN_SAMPLE_COUNT = 2048;
+  private static final int MAX_SCREEN_SAMPLES_PER_MATCH = 8;
+  static final int MAX_SAMPLES_PER_DIGEST = MAX_LARGE_SAMPLE_COUNT + MAX_SCREEN_SAMPLE_COUNT;
+
+  /** Messages per second: one of twelve brokers' part of the smallest match that is screened. */
+  private static final double MIN_SCREENED_RATE = 8;
 
   private final String brokerId;
   private final Lexicon lexicon = Lexicon.getDefault();
@@ -38,7 +46,7 @@ public final class TrafficSampler {
   private Map<String, Double> countsByTenant = new HashMap<>();
 
   private record Interval(
-      Map<String, TextReservoir> reservoirs, Map<String, Double> countsByTenant) {}
+      Map<String, TextReservoir> reservoirs, Map<String, Double> countsByTenant, Tenants tenants) {}
 
   public TrafficSampler(String brokerId) {
     this.brokerId = brokerId;
@@ -63,24 +71,71 @@ public final class TrafficSampler {
     }
   }
 
-  /** Returns the digest of the {@code durationMs} since the previous call, and starts a new one. */
+  /**
+   * Returns the digest of the {@code durationMs} since the previous call, and starts a new one.
+   * Only one thread at a time may call it.
+   */
   public TrafficDigest drain(long durationMs) {
-    Interval interval = takeInterval(durationMs);
+    Interval interval = takeInterval();
     Map<String, TextReservoir> drained = interval.reservoirs();
-    // Shares by square root keep both many small matches and one burst from using up the samples.
-    double samplesPerShare =
-        (MAX_SAMPLES_PER_DIGEST - drained.size())
-            / drained.values().stream().mapToDouble(TrafficSampler::computeSampleShare).sum();
+    TextReservoir overflow = drained.remove(OVERFLOW_MATCH);
+    double overflowCount = overflow == null ? 0 : overflow.getMessageCount();
+    Map<String, Integer> sampleCounts =
+        allocateSamples(ranking.selectLargest(drained, interval.tenants(), durationMs), drained);
     List<MatchDigest> matches = new ArrayList<>();
-    drained.forEach(
-        (match, reservoir) -> {
-          int maxSampleCount = 1 + (int) (samplesPerShare * computeSampleShare(reservoir));
-          matches.add(reservoir.createDigest(match, maxSampleCount, lexicon));
-        });
+    for (Map.Entry<String, TextReservoir> entry : drained.entrySet()) {
+      String match = entry.getKey();
+      TextReservoir reservoir = entry.getValue();
+      countForTenant(
+          interval.countsByTenant(), interval.tenants(), match, reservoir.getMessageCount());
+      Integer sampleCount = sampleCounts.get(match);
+      if (sampleCount == null) {
+        overflowCount += reservoir.getMessageCount();
+      } else {
+        matches.add(reservoir.createDigest(match, sampleCount, lexicon));
+      }
+    }
+    // A mixture of changing matches has no baseline to test its texts against.
+    if (overflowCount > 0) {
+      matches.add(new MatchDigest(OVERFLOW_MATCH, overflowCount, List.of()));
+    }
     return new TrafficDigest(brokerId, durationMs, matches, interval.countsByTenant());
   }
 
-  private void countForTenant(String match, double messageCount) {
+  /** Returns the most samples for each of the {@code ranked} matches that has traffic. */
+  private Map<String, Integer> allocateSamples(
+      List<String> ranked, Map<String, TextReservoir> drained) {
+    List<String> offered = ranked.stream().filter(drained::containsKey).toList();
+    int largeCount = Math.min(offered.size(), MAX_LARGE_MATCH_COUNT);
+    // Shares by square root keep both many small matches and one burst from using up the samples.
+    double samplesPerShare =
+        (MAX_LARGE_SAMPLE_COUNT - largeCount)
+            / offered.stream()
+                .limit(largeCount)
+                .mapToDouble(match -> computeSampleShare(requireNonNull(drained.get(match))))
+                .sum();
+    long screenedCount =
+        offered.stream().filter(match -> ranking.getRate(match) >= MIN_SCREENED_RATE).count();
+    int samplesPerScreen =
+        (int)
+            Math.min(
+                MAX_SCREEN_SAMPLES_PER_MATCH, MAX_SCREEN_SAMPLE_COUNT / Math.max(1, screenedCount));
+    int remainingCount = MAX_SCREEN_SAMPLE_COUNT;
+    Map<String, Integer> sampleCounts = new HashMap<>();
+    for (String match : offered) {
+      TextReservoir reservoir = requireNonNull(drained.get(match));
+      int count = Math.min(Math.min(samplesPerScreen, reservoir.getSampleCount()), remainingCount);
+      remainingCount -= count;
+      if (sampleCounts.size() < largeCount) {
+        count = Math.max(count, 1 + (int) (samplesPerShare * computeSampleShare(reservoir)));
+      }
+      sampleCounts.put(match, count);
+    }
+    return sampleCounts;
+  }
+
+  private static void countForTenant(
+      Map<String, Double> countsByTenant, Tenants tenants, String match, double messageCount) {
     if (!tenants.isEmpty()) {
       countsByTenant.merge(tenants.getOwner(match).name(), messageCount, Double::sum);
     }
@@ -90,23 +145,9 @@ public final class TrafficSampler {
     return Math.sqrt(reservoir.getMessageCount());
   }
 
-  private synchronized Interval takeInterval(long durationMs) {
-    Map<String, TextReservoir> taken = reservoirs;
+  private synchronized Interval takeInterval() {
+    Interval interval = new Interval(reservoirs, countsByTenant, tenants);
     reservoirs = new LinkedHashMap<>();
-    taken.forEach(
-        (match, reservoir) -> {
-          if (!match.equals(OVERFLOW_MATCH)) {
-            countForTenant(match, reservoir.getMessageCount());
-          }
-        });
-    Set<String> selectedMatches = ranking.selectLargest(taken, tenants, durationMs);
-    for (String match : List.copyOf(taken.keySet())) {
-      if (!selectedMatches.contains(match) && !match.equals(OVERFLOW_MATCH)) {
-        TextReservoir removed = requireNonNull(taken.remove(match));
-        taken.computeIfAbsent(OVERFLOW_MATCH, unused -> createReservoir()).addAll(removed);
-      }
-    }
-    Interval interval = new Interval(taken, countsByTenant);
     countsByTenant = new HashMap<>();
     return interval;
   }
@@ -120,7 +161,7 @@ public final class TrafficSampler {
     boolean separate =
         reservoirs.size() < MatchRanking.MAX_CANDIDATE_COUNT || ranking.isSelected(match);
     if (!separate) {
-      countForTenant(match, messageCount);
+      countForTenant(countsByTenant, tenants, match, messageCount);
     }
     return reservoirs.computeIfAbsent(
         separate ? match : OVERFLOW_MATCH, unused -> createReservoir());

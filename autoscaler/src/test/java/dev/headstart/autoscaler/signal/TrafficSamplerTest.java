@@ -23,7 +23,7 @@ class TrafficSamplerTest {
 
   @Property(seed = "12", tries = 30)
   void countsEveryMessageInABoundedDigest(
-      @ForAll @IntRange(min = 1, max = 500) int matchCount,
+      @ForAll @IntRange(min = 1, max = 10_000) int matchCount,
       @ForAll @IntRange(min = 1, max = 20_000) int offerCount) {
     TrafficSampler sampler = new TrafficSampler("b1");
     for (int index = 0; index < offerCount; index++) {
@@ -36,7 +36,13 @@ class TrafficSamplerTest {
     assertThat(samples).hasSizeLessThanOrEqualTo(TrafficSampler.MAX_SAMPLES_PER_DIGEST);
     assertThat(matches.stream().mapToDouble(MatchDigest::messageCount).sum())
         .isEqualTo(3.0 * offerCount);
-    assertThat(samples.stream().mapToDouble(TextSample::weight).sum()).isEqualTo(3.0 * offerCount);
+    assertThat(matches)
+        .filteredOn(match -> !match.samples().isEmpty())
+        .isNotEmpty()
+        .allSatisfy(
+            match ->
+                assertThat(match.samples().stream().mapToDouble(TextSample::weight).sum())
+                    .isEqualTo(match.messageCount()));
     assertThat(sampler.drain(250).matches()).isEmpty();
   }
 
@@ -64,7 +70,7 @@ class TrafficSamplerTest {
     Random random = new Random(5);
     Set<String> reportedMatches = new HashSet<>();
     for (int interval = 0; interval < 200; interval++) {
-      for (int index = 0; index < 100; index++) {
+      for (int index = 0; index < 3 * TrafficSampler.MAX_MATCH_COUNT / 2; index++) {
         offerText(sampler, "m" + index, "watching", random.nextInt(80, 120));
       }
       sampler.drain(250).matches().forEach(match -> reportedMatches.add(match.match()));

@@ -13,7 +13,6 @@ import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.Utf8Slice;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,18 +75,11 @@ final class SamplingGate implements IngressGate {
   public void sampleBatch(OfferedBatch batch) {
     List<MatchSelector> selectors = new ArrayList<>();
     ByteStringTable selectorIndexes = new ByteStringTable();
-    List<Map.Entry<String, Integer>> counts =
-        new ArrayList<>(batch.getMessageCountsByMatch().entrySet());
-    counts.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
-    for (Map.Entry<String, Integer> count : counts) {
-      if (selectors.size() < TrafficSampler.MAX_MATCH_COUNT) {
-        byte[] name = count.getKey().getBytes(StandardCharsets.UTF_8);
-        selectors.add(
-            selectorIndexes.addString(name, 0, name.length),
-            new MatchSelector(count.getKey(), count.getValue()));
-      } else {
-        sampleCount(count.getKey(), count.getValue());
-      }
+    for (Map.Entry<String, Integer> count : batch.getMessageCountsByMatch().entrySet()) {
+      byte[] name = count.getKey().getBytes(StandardCharsets.UTF_8);
+      selectors.add(
+          selectorIndexes.addString(name, 0, name.length),
+          new MatchSelector(count.getKey(), count.getValue()));
     }
     for (byte[] block : batch.getMessageBlocks()) {
       MessageCursor cursor = new MessageCursor(block);

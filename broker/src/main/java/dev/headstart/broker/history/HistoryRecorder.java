@@ -3,6 +3,7 @@ package dev.headstart.broker.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.headstart.autoscaler.signal.TrafficDigest;
+import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.RecentItems;
 import dev.headstart.broker.control.state.RecordedEvent;
@@ -13,10 +14,12 @@ import dev.headstart.core.control.Refusal;
 import dev.headstart.core.control.ScalingDecision;
 import dev.headstart.core.history.HistoryNote;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +55,10 @@ public final class HistoryRecorder {
     final Map<Long, Long> countsByPartWaitMs = new TreeMap<>();
     double offered;
     long readmitted;
+
+    boolean hasOnlyOffers() {
+      return refused.isEmpty() && readmitted == 0 && countsByPartWaitMs.isEmpty();
+    }
   }
 
   private final int brokerId;
@@ -167,6 +174,9 @@ public final class HistoryRecorder {
       HistoryNote.@Nullable Sample sample,
       List<ClusterStatus.Event> events,
       List<ScalingDecision> decisions) {
+    if (simulatedLatencyMs == null) {
+      combineSmallMatches();
+    }
     List<HistoryNote.Traffic> traffic =
         countsByMatch.entrySet().stream()
             .map(
@@ -197,6 +207,22 @@ public final class HistoryRecorder {
               index == 0 ? events : List.of(),
               index == 0 ? decisions : List.of(),
               new HistoryNote.RunPosition(runStartMs, noteCount++, isStopped && isLast)));
+    }
+  }
+
+  /** Outside a shadow cluster the shards' logs count every match, so the notes need not. */
+  private void combineSmallMatches() {
+    List<String> smallMatches =
+        countsByMatch.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(HistoryNote.OTHER_MATCHES))
+            .filter(entry -> entry.getValue().hasOnlyOffers())
+            .sorted(Comparator.comparingDouble(entry -> -entry.getValue().offered))
+            .skip(TrafficSampler.MAX_LARGE_MATCH_COUNT)
+            .map(Map.Entry::getKey)
+            .toList();
+    for (String match : smallMatches) {
+      double offered = Objects.requireNonNull(countsByMatch.remove(match)).offered;
+      getCounts(HistoryNote.OTHER_MATCHES).offered += offered;
     }
   }
 

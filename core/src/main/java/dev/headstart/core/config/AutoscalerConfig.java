@@ -26,6 +26,10 @@ import java.util.Optional;
  *     journal/unwarned-rises.md.
  * @param maxPeak highest expected total rate, which sizes the hedge and the reserve; by default the
  *     ceiling
+ * @param maxBurstRatio highest expected peak of a match, as a multiple of its rate at the warning.
+ *     It halves the cost of a night of hundreds of matches. There is none by default, because a
+ *     burst above it is partly refused; set it above the largest ratio of your past nights. See
+ *     journal/many-matches.md.
  * @param minRamp shortest expected time from a burst's onset to the ceiling, on a ramp that begins
  *     at twice the linear slope
  * @param maxRamp longest expected time from the onset to the peak of a burst with {@code minLead}
@@ -52,6 +56,7 @@ public record AutoscalerConfig(
     double standingHedge,
     double unwarnedRise,
     Optional<Rate> maxPeak,
+    Optional<Double> maxBurstRatio,
     Duration minRamp,
     Duration maxRamp,
     Duration minLead,
@@ -74,6 +79,7 @@ public record AutoscalerConfig(
           1,
           0,
           0.25,
+          Optional.empty(),
           Optional.empty(),
           Duration.ofSeconds(10),
           Duration.ofSeconds(20),
@@ -112,6 +118,12 @@ public record AutoscalerConfig(
     ConfigChecks.requirePositive(maxRamp, "max_ramp");
     ConfigChecks.requireFraction(unwarnedRise, "unwarned_rise");
     maxPeak.ifPresent(rate -> ConfigChecks.requirePositive(rate.perSecond(), "max_peak"));
+    maxBurstRatio.ifPresent(
+        ratio ->
+            ConfigChecks.require(
+                ratio > 1 && Double.isFinite(ratio),
+                "max_burst_ratio",
+                "must be a number above 1, found " + ratio));
     ConfigChecks.requirePositive(minLead, "min_lead");
     ConfigChecks.require(
         maxLead.compareTo(minLead) >= 0

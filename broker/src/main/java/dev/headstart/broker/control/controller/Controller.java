@@ -249,7 +249,7 @@ public final class Controller {
             loadStatus,
             fleetStatus,
             cost.getTotal(),
-            StatusCalculator.describeMatches(decision),
+            StatusCalculator.describeMatches(decision.matches(), StatusCalculator.MAX_MATCHES),
             StatusCalculator.describeEvents(state),
             StatusCalculator.describeSignals(state),
             state.settings().tenants(),

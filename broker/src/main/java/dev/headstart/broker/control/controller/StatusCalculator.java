@@ -27,7 +27,7 @@ import java.util.Map;
 
 /** Derives the published status figures from a decision and the fleet. Not thread-safe. */
 public final class StatusCalculator {
-  private static final int MAX_MATCHES = 16;
+  static final int MAX_MATCHES = 16;
   private static final int MAX_EVENTS = 20;
 
   /** Launched workers that are bound for the warm pool have been suspended after this long. */
@@ -104,14 +104,17 @@ public final class StatusCalculator {
     return values;
   }
 
-  static List<MatchStatus> describeMatches(Decision decision) {
-    return decision.matches().stream()
-        .map(StatusCalculator::describeMatch)
+  /**
+   * Returns at most {@code limit} of {@code matches}: those with an alert, and then the busiest.
+   */
+  static List<MatchStatus> describeMatches(List<MatchForecast> matches, int limit) {
+    return matches.stream()
         .sorted(
-            Comparator.comparing(MatchStatus::alert)
-                .thenComparingDouble(MatchStatus::offeredRate)
+            Comparator.comparing((MatchForecast match) -> !match.alertSignals().isEmpty())
+                .thenComparingDouble(MatchForecast::measuredRate)
                 .reversed())
-        .limit(MAX_MATCHES)
+        .limit(limit)
+        .map(StatusCalculator::describeMatch)
         .sorted(Comparator.comparing(MatchStatus::match))
         .toList();
   }

@@ -1,6 +1,7 @@
 package dev.headstart.broker.control.controller;
 
 import dev.headstart.autoscaler.Decision;
+import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.RecordedEvent;
 import dev.headstart.core.config.Tenant;
@@ -19,7 +20,7 @@ import java.util.stream.Collectors;
 /**
  * The controller's figures for the tenants' own views of the status.
  *
- * @param matches every match that the detectors follow
+ * @param matches the alerted and the busiest of each tenant
  * @param events the latest of each tenant, oldest first
  */
 public record TenantOverview(
@@ -28,13 +29,27 @@ public record TenantOverview(
 
   private static final int MAX_EVENTS_PER_TENANT = 10;
 
+  /** Every broker receives the overview four times a second. */
+  private static final int MAX_MATCH_COUNT = 512;
+
   static TenantOverview create(
       Tenants tenants, Decision decision, ControlState state, TenantRateMeter meter, long nowMs) {
     if (tenants.isEmpty()) {
       return EMPTY;
     }
+    Map<Integer, List<MatchForecast>> matchesByTenant =
+        decision.matches().stream()
+            .collect(Collectors.groupingBy(match -> tenants.getOwner(match.match()).index()));
+    int limit =
+        Math.max(
+            1,
+            Math.min(
+                StatusCalculator.MAX_MATCHES,
+                MAX_MATCH_COUNT / Math.max(1, matchesByTenant.size())));
     List<MatchStatus> matches =
-        decision.matches().stream().map(StatusCalculator::describeMatch).toList();
+        matchesByTenant.values().stream()
+            .flatMap(own -> StatusCalculator.describeMatches(own, limit).stream())
+            .toList();
     Set<Tenant> alerted =
         matches.stream()
             .filter(match -> match.alert() && !match.match().equals(HistoryNote.OTHER_MATCHES))
