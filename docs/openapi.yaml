@@ -60,6 +60,7 @@ paths:
       security: [{produce: []}]
       parameters:
         - {name: count, in: query, required: true, description: The number of messages that the sample stands for., schema: {type: integer, minimum: 0, maximum: 1000000}, example: 10}
+        - {name: repeated, in: query, description: "The number of leading lines that an earlier sample or batch had. They help to divide count among the matches, and their texts are ignored.", schema: {type: integer, minimum: 0, default: 0}}
       requestBody:
         content:
           application/x-ndjson:

@@ -10,10 +10,32 @@ While a partition's fetch was late, the sink sent its previous 50 texts again ev
 On a real cluster, steady random texts gave a keyword level of 0.14 with fresh samples, 0.31 with each sent three times, and 1.5 with each sent ten times. A level of 1 opens an alert.
 The failed test run did not record its fetches, so this is its likely cause, and not a proven one.
 
+The test failed again after that was fixed, and there was a second source of copies. Each sample was the partition's last 50 records, however few were new.
+So a lagging partition below 500 messages/s, or one whose producer had stalled or stopped, repeated its texts every 100 ms.
+These figures come from the real sampler and detectors, fed with the test's texts on four partitions for 12 s:
+
+| New records in each partition | Runs with a false signal | Runs in which it fires at 12 s, when the test looks |
+|---|---|---|
+| 100 a second | 50 of 100 | 17 of 100 |
+| 2,500 a second, with a stall of 1.5 s | 94 of 100 | 24 of 100 |
+| 2,500 a second, so without copies | 23 of 1,000 | 4 of 1,000 |
+
+The test's pool of 5,000 texts is no cause: a pool of 500,000 gave no fewer signals.
+
 ## Fix
 
-`LagSampler` returns each sample once, with the demand that has accumulated since the last.
+`LagSampler` returns each sample once, with the demand that has accumulated since the last. It also counts the leading records that the detectors already know,
+and `POST /v1/demand?repeated=` uses those only to divide the demand among the matches. Sending only the new records would not do,
+because a partition without any still has a backlog, whose demand needs a match.
+
+## What remains
+
+The last row is the detector's own rate of false signals for a match that is seconds old and has 2,000 equally frequent words.
+With Zipf's distribution of words it is 3 of 1,000, and 0 at 12 s. A test with such texts would also miss most copies (5 of 100 runs in the first row), so the test keeps its texts.
+The margin in `TopicModel` counts only the words that the baseline has once. Adding the Good-Turing variance of those that it has twice gave 12 and 1 of 1,000.
+That change is not made, because its cost in sensitivity has not been measured.
 
 ## Test
 
-`LagSamplerTest.lateFetchRepeatsNoSampleAndLosesNoDemand`.
+`LagSamplerTest.lateFetchRepeatsNoSampleAndLosesNoDemand`, `LagSamplerTest.marksRecordsThatTheDetectorsAlreadyKnow` and
+`IngressRoutesTest.demandCountsRepeatedLinesWithoutSamplingTheirTexts`.

@@ -39,6 +39,11 @@ final class DemandLedger {
     isBufferEmpty = true;
   }
 
+  /** Returns the offset below which the detectors know every record. */
+  synchronized long getCountedEndOffset() {
+    return countedEndOffset;
+  }
+
   /** Returns the number of messages to report for the time since the previous poll, or 0. */
   synchronized long recordEndOffset(long endOffset, long nowMs) {
     long elapsedMs = nowMs - lastPollMs;

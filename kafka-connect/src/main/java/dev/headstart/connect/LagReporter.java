@@ -94,16 +94,20 @@ final class LagReporter {
     Set<TopicPartition> lagging = new HashSet<>();
     endOffsets.forEach(
         (partition, endOffset) -> {
-          long count =
-              Objects.requireNonNull(assigned.get(partition)).recordEndOffset(endOffset, nowMs);
+          DemandLedger ledger = Objects.requireNonNull(assigned.get(partition));
+          long countedEndOffset = ledger.getCountedEndOffset();
+          long count = ledger.recordEndOffset(endOffset, nowMs);
           if (count > 0) {
             lagging.add(partition);
-            sampler.addDemand(partition, endOffset, count);
+            sampler.addDemand(partition, countedEndOffset, endOffset, count);
           }
         });
     sampler.retainPartitions(lagging);
     for (LagSampler.Sample sample : sampler.readSamples(INTERVAL)) {
-      String target = "/v1/demand?count=" + Math.min(sample.demandCount(), MAX_DEMAND_COUNT);
+      String target =
+          "/v1/demand?count="
+              + Math.min(sample.demandCount(), MAX_DEMAND_COUNT)
+              + (sample.repeatedCount() == 0 ? "" : "&repeated=" + sample.repeatedCount());
       new BatchBody(sample.values())
           .sendValidLines(body -> connection.sendRequest("POST", target, body));
     }

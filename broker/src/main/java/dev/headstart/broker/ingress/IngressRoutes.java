@@ -63,7 +63,7 @@ public final class IngressRoutes implements RouteHandler {
         AccessRole.PRODUCE,
         new TimelineGuard(shards, routes));
     router.addTenantRoute(
-        "POST", "/v1/demand?count", AccessRole.PRODUCE, new DemandRoute(limits, gate));
+        "POST", "/v1/demand?count&repeated", AccessRole.PRODUCE, new DemandRoute(limits, gate));
   }
 
   @Override

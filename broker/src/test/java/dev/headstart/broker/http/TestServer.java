@@ -47,6 +47,11 @@ public final class TestServer implements AutoCloseable {
         BodyHandlers.ofString());
   }
 
+  public HttpResponse<String> sendPost(String path, String body) throws Exception {
+    return client.send(
+        buildRequest(path).POST(BodyPublishers.ofString(body)).build(), BodyHandlers.ofString());
+  }
+
   public URI getUrl() {
     return URI.create("http://127.0.0.1:" + server.getPort());
   }

@@ -250,6 +250,17 @@ class IngressRoutesTest implements IngressGate {
         "application/x-www-form-urlencoded");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 20", "16, 5", "21, 0", "99, 0"})
+  void demandCountsRepeatedLinesWithoutSamplingTheirTexts(int repeatedCount, int expectedTextCount)
+      throws Exception {
+    HttpResponse<String> response =
+        server.sendPost("/v1/demand?count=25&repeated=" + repeatedCount, "\n" + BODY.strip());
+
+    assertThat(response.body()).isEqualTo("{\"sampled\":" + expectedTextCount + "}\n");
+    assertThat(sampledCount).hasValue(25);
+  }
+
   @Test
   void savesABatchAfterItsAdmissionDelay() throws Exception {
     admissionDelayMs = 100;
