@@ -1003,7 +1003,7 @@ components:
                 start_ms: {type: integer, description: "The measured start time, or 0."}
                 price: {type: number, description: The billed cores of an instance.}
                 budget_used: {type: number, description: The last hour's cost as a share of functions.hourly_budget.}
-                problem: {type: string, enum: [unavailable, slow_starts, reclaims, budget]}
+                problem: {type: string, enum: [unavailable, failing_tasks, slow_starts, reclaims, budget]}
                 last_error: {type: string}
             tiers:
               type: array

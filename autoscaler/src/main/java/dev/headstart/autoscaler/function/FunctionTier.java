@@ -132,6 +132,7 @@ public final class FunctionTier {
     instances
         .addReading(reading, nowMs)
         .ifPresent(share -> provider.addReclaimedShare(share, nowMs));
+    provider.reviewTasks(reading.calls(), instances.getStartTimeoutMs(), nowMs);
     // Such instances could not be replaced between a warning and its burst.
     if (provider.getMeasuredStartMs() > instances.getStartTimeoutMs()
         || provider.getReclaimedShare() >= FunctionPricing.MAX_RECLAIMED_SHARE) {
@@ -296,6 +297,13 @@ public final class FunctionTier {
   private FunctionStatus.@Nullable Problem findProblem() {
     if (budget.isLow()) {
       return FunctionStatus.Problem.BUDGET;
+    }
+    // While calls fail, the start time and the reclaimed share are not measured again.
+    if (provider.getInstanceLimit() != null && provider.areStartsFailing()) {
+      return FunctionStatus.Problem.UNAVAILABLE;
+    }
+    if (provider.areTasksFailing()) {
+      return FunctionStatus.Problem.FAILING_TASKS;
     }
     if (provider.getMeasuredStartMs()
         > SLOW_START_FACTOR * functions.start().toMillis() + SLOW_START_MARGIN_MS) {

@@ -14,6 +14,10 @@ final class ProviderMeasurements {
 
   private static final long RECLAIM_EXPIRY_MS = 600_000;
   private static final int RECLAIM_SAMPLE_COUNT = 5;
+
+  /** Above the count of calls that a few texts which crash or hang the scorer can fail. */
+  private static final int MIN_FAILED_TASK_COUNT = 20;
+
   private static final double RATE_WINDOW_MS = 100_000;
   private static final double PRIOR_RATE_WEIGHT_MS = 5000;
 
@@ -31,6 +35,13 @@ final class ProviderMeasurements {
   private long startMs;
   private @Nullable String lastError;
   private boolean startsFailing;
+
+  /** The tasks that have failed in series, with no scored one between them. */
+  private long failedTaskCount;
+
+  private long firstTaskFailureMs;
+  private long lastTaskFailureMs;
+  private boolean tasksFailing;
 
   ProviderMeasurements(FunctionsConfig config, FunctionTierState saved, long nowMs) {
     this.config = config;
@@ -64,6 +75,27 @@ final class ProviderMeasurements {
     }
   }
 
+  /**
+   * Records a deficit of all instances once every task has failed for {@code timeoutMs}. A gateway
+   * that rejects large bodies, for example, lets only the keep-alive calls pass.
+   */
+  void reviewTasks(CallTotals calls, long timeoutMs, long nowMs) {
+    if (calls.scoredCount() > 0 || nowMs - lastTaskFailureMs > timeoutMs) {
+      failedTaskCount = 0;
+    }
+    if (calls.scoredCount() > 0) {
+      tasksFailing = false;
+    } else if (calls.failedTaskCount() > 0) {
+      firstTaskFailureMs = failedTaskCount == 0 ? nowMs : firstTaskFailureMs;
+      lastTaskFailureMs = nowMs;
+      failedTaskCount += calls.failedTaskCount();
+      if (failedTaskCount >= MIN_FAILED_TASK_COUNT && nowMs - firstTaskFailureMs > timeoutMs) {
+        tasksFailing = true;
+        recordDeficit(0, nowMs);
+      }
+    }
+  }
+
   /** The median ignores a single reclaim of everything, as after a deployment. */
   void addReclaimedShare(double share, long nowMs) {
     lastReclaimSampleMs = nowMs;
@@ -92,6 +124,7 @@ final class ProviderMeasurements {
 
   void clearLimit() {
     deficits.clear();
+    tasksFailing = false;
   }
 
   /** Returns the fewest instances that the provider recently supplied when asked for more. */
@@ -122,6 +155,11 @@ final class ProviderMeasurements {
   /** Returns whether a warm-up call has failed since the last start. */
   boolean areStartsFailing() {
     return startsFailing;
+  }
+
+  /** Returns whether failed tasks have caused a deficit, and no task has been scored since. */
+  boolean areTasksFailing() {
+    return tasksFailing;
   }
 
   @Nullable String getLastError() {

@@ -98,7 +98,7 @@ final class ReadinessCheck {
       case UNAVAILABLE ->
           addReason(
               Code.FUNCTIONS_UNAVAILABLE,
-              "The provider has not started all function instances: %d of %d are ready.%s%s"
+              "The provider has recently not started all function instances. Now %d of %d are ready.%s%s"
                   .formatted(
                       functions.ready(),
                       functions.target(),
@@ -106,6 +106,11 @@ final class ReadinessCheck {
                       functions.lastError() == null
                           ? ""
                           : " The latest error: " + functions.lastError()));
+      case FAILING_TASKS ->
+          addReason(
+              Code.FUNCTIONS_UNAVAILABLE,
+              "Every task that was sent to the function has failed or was overdue.%s The latest error: %s"
+                  .formatted(fallback, functions.lastError()));
       case RECLAIMS ->
           addReason(
               Code.FUNCTIONS_UNAVAILABLE,

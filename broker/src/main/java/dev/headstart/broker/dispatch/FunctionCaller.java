@@ -7,6 +7,7 @@ import dev.headstart.core.task.FunctionRequest;
 import dev.headstart.core.task.FunctionResponse;
 import dev.headstart.core.task.TaskResult;
 import dev.headstart.core.task.TextBatch;
+import dev.headstart.core.task.TextOutcome;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -159,14 +160,9 @@ final class FunctionCaller {
       return;
     }
     TaskAttempt attempt = call.attempt;
-    int expectedCount = attempt == null ? 0 : attempt.task.indexes().length;
-    if (response.scores().length != expectedCount) {
-      onFailure(
-          callId,
-          "the function returned %d scores for %d texts"
-              .formatted(response.scores().length, expectedCount),
-          durationMs,
-          nowMs);
+    String error = findError(response, attempt == null ? 0 : attempt.task.indexes().length);
+    if (error != null) {
+      onFailure(callId, error, durationMs, nowMs);
       return;
     }
     removeCall(callId, call);
@@ -223,6 +219,22 @@ final class FunctionCaller {
       }
     }
     log.setLoad(slowCount, taskCount + (double) queuedCount / taskSize);
+  }
+
+  /**
+   * An instance checks its scorer's results, so one invalid score discredits the whole response.
+   */
+  private static @Nullable String findError(FunctionResponse response, int expectedCount) {
+    if (response.scores().length != expectedCount) {
+      return "the function returned %d scores for %d texts"
+          .formatted(response.scores().length, expectedCount);
+    }
+    for (float score : response.scores()) {
+      if (!TextOutcome.isValidCode(score)) {
+        return "the function returned the invalid score " + score;
+      }
+    }
+    return null;
   }
 
   private void reviewSlowCall(Call call, long ageMs) {

@@ -16,6 +16,7 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -34,6 +35,8 @@ final class FunctionClient implements FunctionCaller.Link, AutoCloseable {
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
   private static final int MAX_ERROR_LENGTH = 200;
   private static final int THREAD_COUNT = 4;
+  private static final List<String> CREDENTIAL_HEADERS =
+      List.of(FunctionRequest.SECRET_HEADER, "Authorization", "X-Amz-Security-Token");
 
   /** Receives the end of each call, on one of the client's threads. */
   interface ResultListener {
@@ -130,9 +133,10 @@ final class FunctionClient implements FunctionCaller.Link, AutoCloseable {
   private void handleResponse(long callId, HttpResponse<byte[]> response, long durationMs) {
     int status = response.statusCode();
     if (status != 200) {
+      String body = new String(response.body(), UTF_8);
       listener.onFailure(
           callId,
-          formatError("status " + status + ": " + new String(response.body(), UTF_8)),
+          formatError(redactCredentials("status " + status + ": " + body, response.request())),
           status >= 500 ? Math.max(1, durationMs) : 0);
       return;
     }
@@ -140,7 +144,8 @@ final class FunctionClient implements FunctionCaller.Link, AutoCloseable {
       listener.onResponse(
           callId, FunctionResponse.decode(endpoint.extractPayload(response)), durationMs);
     } catch (IOException | RuntimeException e) {
-      listener.onFailure(callId, formatError(e.toString()), Math.max(1, durationMs));
+      String error = redactCredentials(e.toString(), response.request());
+      listener.onFailure(callId, formatError(error), Math.max(1, durationMs));
     }
   }
 
@@ -155,6 +160,18 @@ final class FunctionClient implements FunctionCaller.Link, AutoCloseable {
             || cause instanceof SSLHandshakeException;
     listener.onFailure(
         callId, formatError(cause.toString()), neverSent ? 0 : Math.max(1, durationMs));
+  }
+
+  /** A gateway's error page may repeat the headers of {@code request}. */
+  private static String redactCredentials(String error, HttpRequest request) {
+    String redacted = error;
+    for (String name : CREDENTIAL_HEADERS) {
+      for (String value : request.headers().allValues(name)) {
+        // The credential is the last word: an Authorization header begins with its scheme.
+        redacted = redacted.replace(value.substring(value.lastIndexOf(' ') + 1), "[redacted]");
+      }
+    }
+    return redacted;
   }
 
   /** The provider's text appears in logs and in the status. */

@@ -47,6 +47,7 @@ class ReadinessCheckTest {
   @ParameterizedTest
   @CsvSource({
     "UNAVAILABLE, FUNCTIONS_UNAVAILABLE, status 429",
+    "FAILING_TASKS, FUNCTIONS_UNAVAILABLE, status 429",
     "RECLAIMS, FUNCTIONS_UNAVAILABLE, keep_alive",
     "SLOW_STARTS, FUNCTIONS_SLOW, 9000 ms",
     "BUDGET, FUNCTIONS_BUDGET, 95%"

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One scheduler with two workers and a function, in virtual time. The fleet checks each score. */
 class FunctionCallerTest {
@@ -92,6 +94,24 @@ class FunctionCallerTest {
 
     assertThat(fleet.getUnscoredCount()).isZero();
     assertThat(log.takeReport(0).calls().lastError()).contains("returned 0 scores");
+  }
+
+  @ParameterizedTest
+  @ValueSource(floats = {1.5f, -7, Float.NaN, Float.POSITIVE_INFINITY})
+  void discardsAndReportsAResponseWithAnInvalidScore(float invalidScore) {
+    provider =
+        call -> {
+          float[] scores = new float[call.request().texts().getCount()];
+          scores[0] = invalidScore;
+          caller.onResponse(
+              call.id(), new FunctionResponse(1, false, "m", scores), 90, fleet.nowMs);
+        };
+
+    runLoad(3000, 1000);
+    runLoad(0, 2000);
+
+    assertThat(fleet.getUnscoredCount()).isZero();
+    assertThat(log.takeReport(0).calls().lastError()).contains("invalid score " + invalidScore);
   }
 
   @Test

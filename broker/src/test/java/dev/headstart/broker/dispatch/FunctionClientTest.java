@@ -55,6 +55,23 @@ class FunctionClientTest {
   }
 
   @Test
+  void redactsCredentialsThatAnErrorResponseRepeats() throws Exception {
+    String token = "t0k3n".repeat(100);
+    HeadstartConfig config =
+        HTTP.with(
+                "functions.secret_file",
+                Files.writeString(directory.resolve("s"), "0123456789abcdef").toString())
+            .with(
+                "functions.token_file",
+                Files.writeString(directory.resolve("t"), token).toString());
+
+    String outcome =
+        callServer(config, 403, ("secret=0123456789abcdef, token=" + token).getBytes(UTF_8));
+
+    assertThat(outcome).isEqualTo("unbilled: status 403: secret=[redacted], token=[redacted]");
+  }
+
+  @Test
   void failsACallWithAForeignOrHugeBody() throws Exception {
     assertThat(callServer(HTTP, 200, "<html>".getBytes(UTF_8)))
         .startsWith("billed:")

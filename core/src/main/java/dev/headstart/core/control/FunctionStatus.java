@@ -32,6 +32,8 @@ public record FunctionStatus(
   public enum Problem {
     /** The provider throttles calls, refuses starts, or does not answer. */
     UNAVAILABLE,
+    /** Instances answer keep-alive calls, but no task is scored in time. */
+    FAILING_TASKS,
     SLOW_STARTS,
     /** The provider stops many instances between two keep-alive calls. */
     RECLAIMS,

@@ -42,6 +42,11 @@ public enum TextOutcome {
     return RETRY;
   }
 
+  /** Returns whether {@code code} is a score or the code of another outcome. */
+  public static boolean isValidCode(float code) {
+    return fromCode(code) != RETRY || code == RETRY.code;
+  }
+
   /** Must not be called on {@link #SCORED}. */
   public float getCode() {
     return code;
