@@ -20,14 +20,17 @@ import java.util.function.Function;
 final class CorrectionRoutes {
   private final CorrectionService corrections;
   private final int shardCount;
+  private final Function<ApiRequest, ScoresQuery> queryParser;
   private final Function<ScoresQuery, Runnable> consumerPermits;
 
   private CorrectionRoutes(
       CorrectionService corrections,
       int shardCount,
+      Function<ApiRequest, ScoresQuery> queryParser,
       Function<ScoresQuery, Runnable> consumerPermits) {
     this.corrections = corrections;
     this.shardCount = shardCount;
+    this.queryParser = queryParser;
     this.consumerPermits = consumerPermits;
   }
 
@@ -36,16 +39,18 @@ final class CorrectionRoutes {
       HttpRouter router,
       CorrectionService corrections,
       int shardCount,
+      Function<ApiRequest, ScoresQuery> queryParser,
       Function<ScoresQuery, Runnable> consumerPermits) {
     router.addTenantRoute(
         "GET",
         "/v1/corrections?from&match&player&shard&follow&positions",
         AccessRole.CONSUME,
-        new CorrectionRoutes(corrections, shardCount, consumerPermits)::getCorrections);
+        new CorrectionRoutes(corrections, shardCount, queryParser, consumerPermits)
+            ::getCorrections);
   }
 
   private CompletableFuture<ApiResponse> getCorrections(ApiRequest request) {
-    ScoresQuery query = ScoresQuery.parse(request, shardCount);
+    ScoresQuery query = queryParser.apply(request);
     if (!query.follow() && EndEvent.isReceived(request)) {
       return CompletableFuture.completedFuture(EndEvent.createStopResponse());
     }

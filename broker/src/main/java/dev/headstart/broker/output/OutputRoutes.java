@@ -1,6 +1,7 @@
 package dev.headstart.broker.output;
 
 import dev.headstart.broker.http.AccessRole;
+import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiRequest;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.EndEvent;
@@ -45,7 +46,21 @@ public final class OutputRoutes {
   /** Adds {@code GET /v1/corrections}, whose responses share {@code limits.max_consumers}. */
   public void addCorrectionsRoute(HttpRouter router, CorrectionService corrections) {
     CorrectionRoutes.registerRoutes(
-        router, corrections, shards.getShardCount(), this::acquirePermit);
+        router, corrections, shards.getShardCount(), this::parseQuery, this::acquirePermit);
+  }
+
+  /**
+   * A broker with an empty disk learns the cluster's shard count when it joins. Until then it
+   * cannot tell an invalid query from a valid one, and a 400 would stop the consumer.
+   */
+  private ScoresQuery parseQuery(ApiRequest request) {
+    try {
+      return ScoresQuery.parse(request, shards.getShardCount());
+    } catch (ApiException e) {
+      throw shards.findTimelineId().isPresent()
+          ? e
+          : ApiException.ofUnavailable("this broker has not joined a cluster");
+    }
   }
 
   /** Returns the action that releases the permit. */
@@ -56,7 +71,7 @@ public final class OutputRoutes {
   }
 
   private CompletableFuture<ApiResponse> getScores(ApiRequest request) {
-    ScoresQuery query = ScoresQuery.parse(request, shards.getShardCount());
+    ScoresQuery query = parseQuery(request);
     StreamFormat format = StreamFormat.negotiateFormat(request, query.filter());
     if (!query.follow() && EndEvent.isReceived(request)) {
       return CompletableFuture.completedFuture(EndEvent.createStopResponse());

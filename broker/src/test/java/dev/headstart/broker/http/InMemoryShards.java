@@ -63,6 +63,7 @@ public final class InMemoryShards implements ShardService {
   public volatile long firstReusedOffset = Long.MAX_VALUE;
 
   public volatile String timelineId = "first";
+  public volatile boolean hasJoined = true;
   public volatile long expiredEndMs;
   public volatile ShardPosition checkedPosition = ShardPosition.START;
   public volatile List<OffsetGap> shardZeroGaps = List.of();
@@ -254,7 +255,7 @@ public final class InMemoryShards implements ShardService {
 
   @Override
   public Optional<String> findTimelineId() {
-    return Optional.of(timelineId);
+    return hasJoined ? Optional.of(timelineId) : Optional.empty();
   }
 
   @Override

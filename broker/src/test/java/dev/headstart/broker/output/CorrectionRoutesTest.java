@@ -33,12 +33,13 @@ class CorrectionRoutesTest {
   private static final String TARGET = "/v1/corrections?shard=0";
 
   private final TestServer server = new TestServer(CONFIG);
+  private final InMemoryShards shards = new InMemoryShards();
   private volatile long earliestId = 10;
   private volatile long endId = 13;
 
   @BeforeEach
   void registerRoutes() {
-    OutputRoutes.registerRoutes(server.router, CONFIG.limits(), new InMemoryShards(), server.meters)
+    OutputRoutes.registerRoutes(server.router, CONFIG.limits(), shards, server.meters)
         .addCorrectionsRoute(server.router, (shard, query) -> readOneCorrection(query));
   }
 
@@ -69,6 +70,21 @@ class CorrectionRoutesTest {
 
     assertThat(response.statusCode()).isEqualTo(expectedStatus);
     assertThat(response.body()).contains("\"resume_from\":\"" + resumeFrom + "\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'/v1/scores?from=0:2,1:2,2:2'",
+    "/v1/scores?from=0:2",
+    "/v1/scores?shard=2",
+    "'/v1/corrections?from=0:2,1:2,2:2'"
+  })
+  void rejectsAnotherShardCountOnlyAfterTheBrokerHasJoined(String target) throws Exception {
+    shards.hasJoined = false;
+    assertThat(server.sendGet(target).statusCode()).isEqualTo(503);
+
+    shards.hasJoined = true;
+    assertThat(server.sendGet(target).statusCode()).isEqualTo(400);
   }
 
   @Test
