@@ -312,6 +312,7 @@ paths:
       security: [{consume: []}]
       parameters:
         - {name: from_second, in: query, description: Unix seconds., schema: {type: integer, minimum: 0}, example: 0}
+        - {name: match, in: query, description: "The only match with rows of its own. The others are summed by tenant, as its prefix and (other matches).", schema: {type: string}}
       responses:
         "200":
           description: One row for each shard, match and second before next_second.
@@ -388,6 +389,31 @@ paths:
         "200":
           description: A self-contained page.
           content: {text/html: {schema: {type: string}}, application/json: {schema: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status/matches:
+    get:
+      operationId: listLiveMatches
+      summary: List, search and page the live matches
+      description: The matches with recent messages or events. A tenant's token gets only its own. Without a controller the answer is 503.
+      security: [{consume: []}]
+      parameters:
+        - {name: search, in: query, description: "Text that the name must contain, in any case.", schema: {type: string}}
+        - {name: alerts_only, in: query, schema: {type: boolean, default: false}}
+        - {name: after, in: query, description: The previous page's next., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}, example: 10}
+      responses:
+        "200":
+          description: In the order of the names.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [matches, total]
+                properties:
+                  matches: {type: array, items: {$ref: "#/components/schemas/MatchStatus"}}
+                  total: {type: integer, description: The count of the selected matches on all pages.}
+                  next: {type: string, description: Absent on the last page.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/decisions:
@@ -1029,7 +1055,7 @@ components:
             broker: {type: number}
             functions: {type: number, description: "The calls or instances of the function tier. Absent if 0."}
             estimated: {type: number, description: "The part of core_seconds that was billed afterwards, for times in which no broker ran. Absent if 0."}
-        matches: {type: array, items: {$ref: "#/components/schemas/MatchStatus"}, description: "Up to 16, chosen by alert and then by rate. Each signal fires at 1."}
+        matches: {type: array, items: {$ref: "#/components/schemas/MatchStatus"}, description: "Up to 16, chosen by alert and then by rate; /v1/status/matches has all. Each signal fires at 1."}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}, description: "The last 20 match events."}
         signal_records:
           type: array

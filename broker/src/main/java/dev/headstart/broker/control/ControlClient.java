@@ -1,12 +1,14 @@
 package dev.headstart.broker.control;
 
 import dev.headstart.autoscaler.RuntimeSettings;
+import dev.headstart.broker.control.controller.MatchQuery;
 import dev.headstart.broker.control.state.ControlEntry;
 import dev.headstart.broker.rpc.LeaderClient;
 import dev.headstart.broker.rpc.PeerRpc;
 import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.SettingVersion;
+import dev.headstart.core.control.MatchStatusPage;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
 import java.time.Duration;
@@ -50,6 +52,10 @@ final class ControlClient implements AutoCloseable {
   /** Reads the settings and the last {@code decisionCount} decisions. */
   CompletableFuture<ControlView> readView(int decisionCount) {
     return callLeader(ControlMethods.READ_VIEW, decisionCount);
+  }
+
+  CompletableFuture<MatchStatusPage> listMatches(MatchQuery query) {
+    return callLeader(ControlMethods.LIST_MATCHES, query);
   }
 
   @Override

@@ -5,9 +5,11 @@ import static dev.headstart.core.net.TrafficClass.CONTROL;
 import dev.headstart.autoscaler.admission.AdmissionNotice;
 import dev.headstart.broker.control.controller.ControllerUpdate;
 import dev.headstart.broker.control.controller.LoadReport;
+import dev.headstart.broker.control.controller.MatchQuery;
 import dev.headstart.broker.control.state.ControlEntry.VersionedRequest;
 import dev.headstart.broker.dispatch.FunctionReport;
 import dev.headstart.broker.rpc.RpcMethod;
+import dev.headstart.core.control.MatchStatusPage;
 
 /** The control plane's calls between brokers. */
 final class ControlMethods {
@@ -36,6 +38,9 @@ final class ControlMethods {
 
   static final RpcMethod<FunctionReport, Boolean> REPORT_FUNCTIONS =
       RpcMethod.ofJson(430, "report functions", CONTROL, FunctionReport.class, Boolean.class);
+
+  static final RpcMethod<MatchQuery, MatchStatusPage> LIST_MATCHES =
+      RpcMethod.ofJson(416, "list matches", CONTROL, MatchQuery.class, MatchStatusPage.class);
 
   private ControlMethods() {}
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.admission.AdmissionReport;
+import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.forecast.Phase;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
@@ -293,6 +294,12 @@ public final class ControlService implements AutoCloseable {
     rpc.registerHandler(
         ControlMethods.APPEND_REQUEST,
         (sender, request) -> getLeadingRunner().appendRequest(request));
+    rpc.registerHandler(
+        ControlMethods.LIST_MATCHES,
+        (sender, query) -> {
+          List<MatchForecast> matches = getLeadingRunner().getMatches();
+          return CompletableFuture.supplyAsync(() -> query.selectPage(matches, getTenants()));
+        });
     rpc.registerHandler(
         ControlMethods.READ_VIEW,
         (sender, decisionCount) -> getLeadingRunner().readView(decisionCount));

@@ -1,5 +1,6 @@
 package dev.headstart.broker.control;
 
+import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.broker.BrokerContext;
 import dev.headstart.broker.control.controller.Controller;
 import dev.headstart.broker.control.controller.ControllerOutput;
@@ -121,6 +122,10 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
 
   ControlState getState() {
     return replica.state();
+  }
+
+  List<MatchForecast> getMatches() {
+    return controller.getMatches();
   }
 
   boolean isLeader() {

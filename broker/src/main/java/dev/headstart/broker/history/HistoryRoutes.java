@@ -14,7 +14,9 @@ import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.HistorySource;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.history.NotePage;
+import dev.headstart.core.message.Identifiers;
 import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/history} and the pages below it. */
 public final class HistoryRoutes implements HistorySource {
@@ -69,13 +72,16 @@ public final class HistoryRoutes implements HistorySource {
                     .thenApplyAsync(ApiResponse::ofJson)));
     router.addRoute(
         "GET",
-        "/v1/history/latencies?from_second",
+        "/v1/history/latencies?from_second&match",
         AccessRole.CONSUME,
         limitConcurrency(
             routes.latencyPermits,
             request ->
                 store
-                    .readLatencies(request.getWholeNumber("from_second", 0))
+                    .readLatencies(
+                        routes.createQuery(
+                            request.getWholeNumber("from_second", 0),
+                            request.getQueryParameter("match").orElse(null)))
                     .thenApplyAsync(ApiResponse::ofJson)));
     router.addSyncRoute(
         "GET",
@@ -97,7 +103,24 @@ public final class HistoryRoutes implements HistorySource {
 
   @Override
   public LatencyPage readLatencies(long fromSecond) {
-    return store.readLatencies(fromSecond).join();
+    return store.readLatencies(LatencyQuery.ofAllMatches(fromSecond)).join();
+  }
+
+  @Override
+  public LatencyPage readLatencies(long fromSecond, String match) {
+    return store.readLatencies(createQuery(fromSecond, match)).join();
+  }
+
+  private LatencyQuery createQuery(long fromSecond, @Nullable String match) {
+    return match == null
+        ? LatencyQuery.ofAllMatches(fromSecond)
+        : new LatencyQuery(
+            fromSecond,
+            Identifiers.normalize(match),
+            tenants.get().ownerships().stream()
+                .map(TenantSettings.Ownership::matchPrefix)
+                .distinct()
+                .toList());
   }
 
   @Override

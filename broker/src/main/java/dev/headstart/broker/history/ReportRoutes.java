@@ -7,11 +7,11 @@ import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.http.HttpRouter;
 import dev.headstart.broker.http.SharedLimit;
 import dev.headstart.core.Json;
+import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.HistorySource;
 import dev.headstart.workload.report.MatchStatement;
 import dev.headstart.workload.report.RangeReport;
 import dev.headstart.workload.report.RangeUsage;
-import dev.headstart.workload.report.Report;
 import dev.headstart.workload.report.ReportFiles;
 import dev.headstart.workload.report.TenantStatement;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -38,6 +38,7 @@ final class ReportRoutes {
   /** The {@code report} command takes longer ranges. */
   private static final Duration MAX_REPORT_DURATION = Duration.ofHours(12);
 
+  private static final Duration DEFAULT_REPORT_DURATION = Duration.ofHours(3);
   private static final int MAX_REPORT_REQUESTS = 3;
   private static final int USAGE_THREAD_COUNT = 4;
   private static final int MAX_USAGE_REQUESTS = 128;
@@ -116,7 +117,9 @@ final class ReportRoutes {
   private CompletableFuture<ApiResponse> getReport(ApiRequest request) {
     long toMs =
         Math.min(request.getWholeNumber("to_ms", Long.MAX_VALUE), confirmedTimeMs.getAsLong());
-    long fromMs = request.getWholeNumber("from_ms", toMs - Duration.ofHours(3).toMillis());
+    long requestedFromMs =
+        request.getWholeNumber("from_ms", toMs - DEFAULT_REPORT_DURATION.toMillis());
+    boolean hasStart = request.getQueryParameter("from_ms").isPresent();
     Optional<String> match = request.getQueryParameter("match");
     Optional<String> tenant = selectTenant(request);
     String format = request.getQueryParameter("format").orElse("html");
@@ -128,20 +131,30 @@ final class ReportRoutes {
     return runTask(
         reportExecutor,
         () -> {
+          long fromMs = hasStart ? requestedFromMs : clipToHistory(requestedFromMs, toMs);
           if (tenant.isEmpty()) {
-            Report report =
-                RangeReport.buildReport(
-                    source, fromMs, toMs, MAX_REPORT_DURATION, MAX_REPORT_BYTES);
             return createPageResponse(
                 match.isPresent()
-                    ? ReportFiles.formatPage(MatchStatement.of(report, match.get()), MAX_PAGE_BYTES)
-                    : ReportFiles.formatPage(report, MAX_PAGE_BYTES));
+                    ? ReportFiles.formatPage(
+                        MatchStatement.buildStatement(
+                            source,
+                            match.get(),
+                            fromMs,
+                            toMs,
+                            MAX_REPORT_DURATION,
+                            MAX_REPORT_BYTES),
+                        MAX_PAGE_BYTES)
+                    : ReportFiles.formatPage(
+                        RangeReport.buildReport(
+                            source, fromMs, toMs, MAX_REPORT_DURATION, MAX_REPORT_BYTES),
+                        MAX_PAGE_BYTES));
           }
           TenantStatement statement =
               TenantStatement.buildStatement(
                   source,
                   tenant.get(),
                   request.findTenantScope().orElse(null),
+                  match.orElse(null),
                   fromMs,
                   toMs,
                   MAX_REPORT_DURATION,
@@ -153,6 +166,18 @@ final class ReportRoutes {
                       ? ReportFiles.formatPage(statement.selectMatch(match.get()), MAX_PAGE_BYTES)
                       : ReportFiles.formatPage(statement, MAX_PAGE_BYTES));
         });
+  }
+
+  /** Returns the time of the first note if the whole history is younger than {@code fromMs}. */
+  private long clipToHistory(long fromMs, long toMs) throws IOException {
+    // An empty range finds the position of fromMs.
+    if (source.readNotes(fromMs, 0, 0).next() > 0) {
+      return fromMs;
+    }
+    return source.readNotes(fromMs, toMs, 0).notes().stream()
+        .mapToLong(HistoryNote::timeMs)
+        .min()
+        .orElse(fromMs);
   }
 
   /**

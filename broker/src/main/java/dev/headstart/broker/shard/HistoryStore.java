@@ -2,6 +2,7 @@ package dev.headstart.broker.shard;
 
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.history.NotePage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,5 +33,5 @@ public interface HistoryStore {
   /** See {@link HistorySource#readNotes}. */
   CompletableFuture<NotePage> readNotes(long fromMs, long toMs, long after);
 
-  CompletableFuture<LatencyPage> readLatencies(long fromSecond);
+  CompletableFuture<LatencyPage> readLatencies(LatencyQuery query);
 }

@@ -50,6 +50,11 @@ export async function fetchMatchNames() {
   return names;
 }
 
+/** Returns a page of all live matches, by name, and their `total`. */
+export function fetchLiveMatches(search, after, limit) {
+  return fetchJson(`v1/status/matches?${new URLSearchParams({ search, limit, ...(after && { after }) })}`);
+}
+
 /** A browser removes these two names from a URL's path, even if they are percent-encoded. */
 export const isAddressable = (match) => match !== "." && match !== "..";
 

@@ -1,10 +1,11 @@
 // Polls the broker, and sets the page's state: live, stale or unauthorized.
 import {
-  downloadReport, fetchJson, fetchMatchNames, fetchSeries, fetchTopPlayers, getToken, isAddressable, removeToken, selectTopPlayers, setToken,
+  downloadReport, fetchJson, fetchLiveMatches, fetchMatchNames, fetchSeries, fetchTopPlayers, getToken, isAddressable, removeToken,
+  selectTopPlayers, setToken,
 } from "./api.js";
 import { renderCharts, renderSentiment } from "./charts.js";
 import { formatName, formatTime } from "./format.js";
-import { renderDecisions, renderPlayers, renderStatus } from "./panels.js";
+import { OTHER_MATCHES, renderDecisions, renderMatches, renderPlayers, renderStatus } from "./panels.js";
 
 const MAX_STATUS_AGE_MS = 3000;
 const MAX_SAMPLES = 900;
@@ -14,14 +15,17 @@ const TOP_PLAYER_COUNT = 5;
 const MAX_REPORT_MS = 12 * 3_600_000;
 /** A match's refusals can lie before its first scored message, and after its last one. */
 const REPORT_MARGIN_MS = 3_600_000;
-/** The status has the small matches' sum under this name, which has no scores. */
-const OTHER_MATCHES = "(other matches)";
+const MATCHES_PER_PAGE = 50;
+const SELECTION_KEY = "headstart.match";
 const STATE_LABELS = { live: "Live", stale: "Stale", unauthorized: "Signed out" };
 
 const getElement = (id) => document.getElementById(id);
 let status = null;
 let samples = [];
 let storedMatches = [];
+/** The `after` of each page up to the shown one. Without any, the table has the status's alerted and busiest matches. */
+let pageCursors = [];
+let matchPage = { matches: [], total: 0 };
 
 function setState(state, staleReason = "") {
   document.body.dataset.state = state;
@@ -37,6 +41,48 @@ function setState(state, staleReason = "") {
 function listLiveMatches() {
   return status.matches.filter(({ match }) => match !== OTHER_MATCHES)
     .sort((left, right) => right.offered_rate - left.offered_rate).map(({ match }) => match);
+}
+
+/** The status lists only some matches, and the controller all. Without one, no other match counts as live. */
+async function isLiveMatch(match) {
+  if (listLiveMatches().includes(match)) return true;
+  const page = await fetchLiveMatches(match, [...match].slice(0, -1).join(""), 1000).catch(() => ({ matches: [] }));
+  return page.matches.some((live) => live.match === match);
+}
+
+function renderMatchTable() {
+  const isPaged = pageCursors.length > 0;
+  const search = getElement("match-search").value;
+  renderMatches(isPaged ? matchPage.matches : status.matches, status.events, getElement("match").value,
+    search ? "No live match has that name." : "No match is live.");
+  const shownCount = isPaged ? matchPage.matches.length : listLiveMatches().length;
+  const hasMore = matchPage.total > shownCount;
+  getElement("previous-matches").disabled = pageCursors.length <= (search ? 1 : 0);
+  getElement("next-matches").disabled = isPaged ? matchPage.next == null : !hasMore;
+  getElement("match-count").textContent = hasMore
+    ? `${shownCount} of ${matchPage.total}${isPaged ? `, page ${pageCursors.length} by name` : ", the busiest"}` : "";
+}
+
+async function refreshMatches() {
+  const cursors = pageCursors;
+  const page = await fetchLiveMatches(getElement("match-search").value, cursors.at(-1), cursors.length > 0 ? MATCHES_PER_PAGE : 1);
+  if (cursors !== pageCursors) return;
+  matchPage = page;
+  renderMatchTable();
+}
+
+function showMatchPage(cursors) {
+  pageCursors = cursors;
+  // A second click must not reuse this page's cursor.
+  getElement("next-matches").disabled = true;
+  matchPage = { ...matchPage, next: null };
+  refreshMatches().catch(console.error);
+}
+
+function selectMatch(match) {
+  const selector = getElement("match");
+  if (![...selector.options].some(({ value }) => value === match)) selector.add(new Option(match, match));
+  selector.value = match;
 }
 
 function describeAge() {
@@ -66,6 +112,7 @@ async function refreshStatus() {
   }
   document.body.classList.add("loaded");
   renderStatus(status);
+  renderMatchTable();
   if (status.age_ms == null || status.age_ms > MAX_STATUS_AGE_MS) {
     setState("stale", `This broker receives no figures from a controller.${describeAge()}`);
   } else {
@@ -106,7 +153,7 @@ async function refreshSentiment() {
   const players = selectTopPlayers(
     (await Promise.all(matches.map((match) => fetchTopPlayers(match, TOP_PLAYER_COUNT)))).flat(), TOP_PLAYER_COUNT);
   const windowS = Number(getElement("time-window").value);
-  const isLive = matches.every((match) => liveMatches.includes(match));
+  const isLive = !selected || await isLiveMatch(selected);
   const intervalS = isLive ? windowS / 60 : 10;
   const range = { interval: `${intervalS}s`, ...(isLive && { from_ms: status.time_ms - 1000 * windowS }) };
   const curves = await Promise.all(
@@ -118,8 +165,9 @@ async function refreshSentiment() {
   storedMatches = await fetchMatchNames();
   if (selected === getElement("match").value) {
     const shownCount = Math.min(matches.length, CURVE_COUNT);
+    const liveCount = Math.max(requested.length, getElement("match-search").value ? 0 : matchPage.total);
     getElement("sentiment-note").textContent = [
-      ...(shownCount < requested.length && !selected ? [`Showing the busiest ${shownCount} of ${requested.length} listed matches.`] : []),
+      ...(shownCount < liveCount && !selected ? [`Showing the busiest ${shownCount} of ${liveCount} live matches.`] : []),
       ...(matches.length < requested.length ? ["A browser cannot request the scores of a match named . or .."] : []),
     ].join(" ");
     renderPlayers(players, matches.length > 0 ? "No scored message names a player." : "Select a match to see its players.");
@@ -130,7 +178,7 @@ async function refreshSentiment() {
 /** Reports the last three hours, or up to twelve around a selected match that has ended. */
 async function requestReport() {
   const match = getElement("match").value;
-  const hasEnded = match && isAddressable(match) && !status.matches.some((live) => live.match === match);
+  const hasEnded = match && isAddressable(match) && !(await isLiveMatch(match));
   const rows = hasEnded ? await fetchSeries(match, { interval: "60s" }) : [];
   if (rows.length === 0) return downloadReport(match ? { match } : {});
   const toMs = Math.min(status.time_ms, rows.at(-1).start_ms + REPORT_MARGIN_MS);
@@ -164,18 +212,33 @@ getElement("sign-in").addEventListener("submit", (event) => {
 });
 getElement("sign-out").addEventListener("click", () => {
   removeToken();
+  sessionStorage.removeItem(SELECTION_KEY);
   location.reload();
 });
 getElement("report").addEventListener("click", () => requestReport().then(() => "", (error) => `No report: ${error.detail ?? error.message}`)
   .then((text) => { getElement("report-error").textContent = text; }));
 for (const id of ["time-window", "match"]) {
   getElement(id).addEventListener("change", () => {
+    sessionStorage.setItem(SELECTION_KEY, getElement("match").value);
+    if (status === null) return;
+    renderMatchTable();
     renderHistory();
     refreshSentiment().catch(console.error);
   });
 }
+getElement("matches").addEventListener("click", ({ target }) => {
+  const match = target.closest("tr")?.dataset.match;
+  if (match === undefined) return;
+  selectMatch(match === getElement("match").value ? "" : match);
+  getElement("match").dispatchEvent(new Event("change"));
+});
+getElement("match-search").addEventListener("input", ({ target }) => showMatchPage(target.value ? [""] : []));
+getElement("previous-matches").addEventListener("click", () => showMatchPage(pageCursors.slice(0, -1)));
+getElement("next-matches").addEventListener("click", () => showMatchPage([...pageCursors, pageCursors.length > 0 ? matchPage.next : ""]));
+selectMatch(sessionStorage.getItem(SELECTION_KEY) ?? "");
 
 startPolling(refreshStatus, 1000);
 startPanelPolling("#load-chart, #signal-chart, #pool-chart, #latency-chart", refreshHistory, 1000);
+startPanelPolling("#match-count", refreshMatches, 2000);
 startPanelPolling("#decisions", refreshDecisions, 2000);
 startPanelPolling("#players, #sentiment-chart", refreshSentiment, 5000);

@@ -1,6 +1,8 @@
 // The tiles and tables. Cluster data reaches the DOM as text only, never as markup.
 import { UNKNOWN, formatName, formatNumber, formatRate, formatTime } from "./format.js";
 
+/** The status has the smallest matches' sum under this name, which has no scores. */
+export const OTHER_MATCHES = "(other matches)";
 const MAX_GROUP_GAP_MS = 60_000;
 const REFUSAL_REASONS = { ceiling: "above the ceiling", quota: "above a tenant's ceiling", capacity: "too few workers", disk: "disks are full" };
 const LIMIT_EXPLANATIONS = {
@@ -38,12 +40,16 @@ function updateChildren(id, children) {
 }
 
 /** Each column is its heading, a function from a row to a string or a node, and a CSS class. */
-function renderTable(id, rows, emptyText, columns) {
+function renderTable(id, rows, emptyText, columns, decorateRow = () => {}) {
   const createRow = (tag, getContent) => createElement("tr", {},
     ...columns.map((column) => createElement(tag, { className: column[2] ?? "" }, getContent(column))));
   updateChildren(id, rows.length === 0 ? [createElement("caption", {}, emptyText)] : [
     createRow("th", ([heading]) => heading),
-    ...rows.map((row) => createRow("td", ([, getCell]) => getCell(row))),
+    ...rows.map((row) => {
+      const element = createRow("td", ([, getCell]) => getCell(row));
+      decorateRow(element, row);
+      return element;
+    }),
   ]);
 }
 
@@ -79,7 +85,7 @@ function renderTiles({ tenant, age_ms, load, workers, cost, ceiling, parameters,
     .map((part) => `${part} ${formatCoreHours(cost[part])}`).join(", ")}`);
 }
 
-function renderMatches({ matches, events }) {
+export function renderMatches(matches, events, selectedMatch, emptyText) {
   const createSignalColumn = (heading) => [heading, ({ signals }) => {
     const level = signals[heading.toLowerCase()];
     return level >= 1 ? createBadge(formatNumber(level, 1), "alert") : formatNumber(level, 1);
@@ -89,12 +95,18 @@ function renderMatches({ matches, events }) {
   const getMagnitude = (match) => Math.floor(Math.log10(Math.max(10, match.offered_rate)));
   const sortedMatches = [...matches].sort((left, right) =>
     right.alert - left.alert || getLastEventMs(right) - getLastEventMs(left) || getMagnitude(right) - getMagnitude(left));
-  renderTable("matches", sortedMatches, "No match is live.", [
+  renderTable("matches", sortedMatches, emptyText, [
     createNameColumn("Match", "match"),
-    ["", ({ alert }) => (alert ? createBadge("alert") : "")],
+    ["", ({ alert, signals }) => (alert ? createBadge(signals.event >= 1 ? "alert: event" : "alert", "alert") : "")],
     ["Load", (match) => formatRate(match.offered_rate), "number"],
     ...["Sentiment", "Keyword"].map(createSignalColumn),
-  ]);
+  ], (element, { match }) => {
+    if (match !== OTHER_MATCHES) element.dataset.match = match;
+    element.classList.toggle("selected", match === selectedMatch);
+  });
+}
+
+function renderEvents({ events }) {
   renderTable("events", [...events].reverse(), "No event has been received.", [
     ["Time", (event) => formatTime(event.time_ms)],
     createNameColumn("Match", "match"),
@@ -145,7 +157,7 @@ export function renderStatus(status) {
   updateChildren("warnings", warnings.map((warning) => createElement("li", {}, warning)));
   renderTiles(status);
   renderTenants(status);
-  renderMatches(status);
+  renderEvents(status);
   renderBrokers(status);
 }
 

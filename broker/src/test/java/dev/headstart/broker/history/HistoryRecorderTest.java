@@ -16,6 +16,7 @@ import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.history.NotePage;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.ZstdBlocks;
@@ -170,7 +171,7 @@ class HistoryRecorderTest implements HistoryStore {
   }
 
   @Override
-  public CompletableFuture<LatencyPage> readLatencies(long fromSecond) {
+  public CompletableFuture<LatencyPage> readLatencies(LatencyQuery query) {
     throw new UnsupportedOperationException();
   }
 }

@@ -10,6 +10,7 @@ import dev.headstart.core.Json;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.history.NotePage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -118,7 +119,7 @@ class HistoryRoutesTest implements HistoryStore {
   }
 
   @Override
-  public CompletableFuture<LatencyPage> readLatencies(long fromSecond) {
+  public CompletableFuture<LatencyPage> readLatencies(LatencyQuery query) {
     readCount.incrementAndGet();
     return page;
   }

@@ -12,6 +12,7 @@ import dev.headstart.core.history.LateCommit;
 import dev.headstart.core.history.LatencyPage;
 import dev.headstart.core.history.LatencyPage.Cohort;
 import dev.headstart.core.history.LatencyPage.RefusalRow;
+import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.history.LatencyStage;
 import dev.headstart.core.history.ProducerWait;
 import dev.headstart.core.history.ProducerWait.Kind;
@@ -229,6 +230,6 @@ class LoggedCountsTest {
 
   private LatencyPage readPage(int nowMs) throws IOException {
     log.applyCommands(nowMs);
-    return log.getState().readLatencies(START_S);
+    return log.getState().readLatencies(LatencyQuery.ofAllMatches(START_S));
   }
 }

@@ -14,6 +14,7 @@ import dev.headstart.core.control.Refusal;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.HistorySource;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.history.NotePage;
 import dev.headstart.workload.report.RangeReport;
 import dev.headstart.workload.report.Report;
@@ -339,7 +340,7 @@ final class SimulatedNight implements HistorySource {
     }
 
     @Override
-    public CompletableFuture<LatencyPage> readLatencies(long fromSecond) {
+    public CompletableFuture<LatencyPage> readLatencies(LatencyQuery query) {
       throw new UnsupportedOperationException();
     }
   }
@@ -377,7 +378,7 @@ final class SimulatedNight implements HistorySource {
 
   @Override
   public LatencyPage readLatencies(long fromSecond) throws IOException {
-    return log.getState().readLatencies(fromSecond);
+    return log.getState().readLatencies(LatencyQuery.ofAllMatches(fromSecond));
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.headstart.core.config.ConfigLoader;
 import dev.headstart.core.config.Tenants;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.LatencyQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,7 +40,11 @@ class TenantRefusalsTest {
     log.applyCommands(5000);
 
     assertThat(
-            log.getState().readLatencies(START_MS / 1000).refusals().stream()
+            log
+                .getState()
+                .readLatencies(LatencyQuery.ofAllMatches(START_MS / 1000))
+                .refusals()
+                .stream()
                 .collect(
                     Collectors.groupingBy(
                         row -> tenants.getOwner(row.match()).name(),

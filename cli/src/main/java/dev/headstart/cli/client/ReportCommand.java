@@ -81,9 +81,9 @@ public final class ReportCommand implements Callable<Integer> {
       } else if (tenant != null) {
         return printStatement(
             TenantStatement.buildStatement(
-                history, tenant, null, fromMs, toMs, MAX_DURATION, Long.MAX_VALUE));
+                history, tenant, null, match, fromMs, toMs, MAX_DURATION, Long.MAX_VALUE));
       }
-      report = RangeReport.buildReport(history, fromMs, toMs, MAX_DURATION);
+      report = RangeReport.buildReport(history, match, fromMs, toMs, MAX_DURATION);
     } catch (RequestRejectedException e) {
       throw ClientOptions.createInputError(e);
     }

@@ -1,16 +1,20 @@
 package dev.headstart.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.headstart.core.Json;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.FunctionStatus;
 import dev.headstart.core.control.LoadStatus;
 import dev.headstart.core.control.MatchStatus;
+import dev.headstart.core.control.MatchStatusPage;
 import dev.headstart.core.control.TenantStatus;
 import dev.headstart.core.control.TierStatus;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.URLEncoder;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -26,15 +30,27 @@ import picocli.CommandLine.Spec;
     name = "status",
     description = "Shows readiness, the controller, brokers, shards, workers and load.")
 public final class StatusCommand implements Callable<Integer> {
+  private static final int MAX_STATUS_MATCH_COUNT = 16;
+
   @Option(names = "--json", description = "Prints the whole status as JSON.")
   boolean json;
+
+  @Option(
+      names = "--matches",
+      arity = "0..1",
+      fallbackValue = "",
+      paramLabel = "TEXT",
+      description = "Lists every live match instead, or those whose names contain TEXT.")
+  @Nullable String matchSearch;
 
   @Mixin ClientOptions clientOptions = new ClientOptions();
   @Spec @Nullable CommandSpec spec;
 
   @Override
   public Integer call() throws IOException {
-    if (json) {
+    if (matchSearch != null) {
+      printMatches(matchSearch);
+    } else if (json) {
       requireNonNull(spec)
           .commandLine()
           .getOut()
@@ -62,12 +78,43 @@ public final class StatusCommand implements Callable<Integer> {
                   tenant.ceiling() == null ? "" : "; ceiling %,.0f/s".formatted(tenant.ceiling()),
                   tenant.alert() ? "; alert" : ""));
     }
-    for (MatchStatus match : status.matches()) {
-      printRow(
-          "Match",
-          "%s: %,.0f/s%s"
-              .formatted(match.match(), match.offeredRate(), match.alert() ? ", alert" : ""));
+    status.matches().forEach(this::printMatch);
+    if (status.matches().size() >= MAX_STATUS_MATCH_COUNT) {
+      printRow("Matches", "these are the alerted and the busiest; --matches lists all");
     }
+  }
+
+  /** With {@code --json}, prints one JSON line for each match. */
+  private void printMatches(String search) throws IOException {
+    for (String after = ""; after != null; ) {
+      MatchStatusPage page =
+          clientOptions.getJson(
+              "/v1/status/matches?limit=1000&search=%s&after=%s"
+                  .formatted(encodeParameter(search), encodeParameter(after)),
+              MatchStatusPage.class);
+      for (MatchStatus match : page.matches()) {
+        if (json) {
+          requireNonNull(spec)
+              .commandLine()
+              .getOut()
+              .println(new String(Json.encode(match), UTF_8));
+        } else {
+          printMatch(match);
+        }
+      }
+      after = page.next();
+    }
+  }
+
+  private static String encodeParameter(String text) {
+    return URLEncoder.encode(text, UTF_8);
+  }
+
+  private void printMatch(MatchStatus match) {
+    printRow(
+        "Match",
+        "%s: %,.0f/s%s"
+            .formatted(match.match(), match.offeredRate(), match.alert() ? ", alert" : ""));
   }
 
   private void printCluster(ClusterStatus status) {

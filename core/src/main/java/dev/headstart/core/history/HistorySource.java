@@ -13,6 +13,11 @@ public interface HistorySource {
 
   LatencyPage readLatencies(long fromSecond) throws IOException;
 
+  /** Is like {@link #readLatencies(long)}, but may combine the rows of the other matches. */
+  default LatencyPage readLatencies(long fromSecond, String match) throws IOException {
+    return readLatencies(fromSecond);
+  }
+
   default TenantSettings readTenants() throws IOException {
     return TenantSettings.NONE;
   }

@@ -53,6 +53,7 @@ class PageFiguresTest {
     putJson("/v1/history", Map.of("samples", List.of()));
     putJson("/v1/decisions", Map.of("decisions", List.of()));
     putJson("/v1/matches", Map.of("matches", describeMatches("m1", "m2")));
+    putJson("/v1/status/matches", Map.of("matches", List.of(), "total", 0));
     addMatch("m1");
     addMatch("m2");
   }
@@ -60,6 +61,52 @@ class PageFiguresTest {
   @AfterEach
   void closePage() {
     browser.driver().get("about:blank");
+  }
+
+  @Test
+  void pagesAllLiveMatchesAndKeepsAClickedOneAcrossAReload() throws Exception {
+    putJson(
+        "/v1/status/matches", Map.of("matches", describeMatches("m1"), "total", 301, "next", "m1"));
+    putJson("/v1/status/matches?after", Map.of("matches", describeMatches("m2"), "total", 301));
+    openDashboard("m1");
+    browser.waitForText("#match-count", "1 of 301");
+
+    browser.findElement("#next-matches").click();
+    browser.waitForText("#match-count", "page 1");
+    browser.findElement("#next-matches").click();
+    browser.waitForText("#matches", "m2");
+    runScript("document.querySelector('#matches tr[data-match] td').click();");
+    browser.driver().navigate().refresh();
+
+    browser.waitForText("#players", "player of m2");
+    assertThat(readText("#players")).doesNotContain("player of m1");
+  }
+
+  @Test
+  void namesAnEventAsTheReasonOfAnAlert() throws Exception {
+    openDashboard(
+        List.of(
+            Map.of(
+                "match", "m1", "offered_rate", 5, "alert", true, "signals", Map.of("event", 1))));
+
+    assertThat(readText("#matches")).contains("alert: event");
+  }
+
+  @Test
+  void reportPagesAndSearchesALongTable() throws IOException {
+    openStatement(
+        new MatchVerdict("m1", true, false, 1, 0, 1),
+        IntStream.range(0, 300)
+            .mapToObj(
+                index ->
+                    new ContractWindow(
+                        "minute", "match-" + index, 0, 60, 1, 0, 1, 1, true, false, null))
+            .toArray(ContractWindow[]::new));
+    assertThat(readText("main")).contains("1 to 200 of 300").doesNotContain("match-299");
+
+    browser.findElement(".pager input").sendKeys("match-299");
+
+    assertThat(readText("main")).contains("1 to 1 of 1", "match-299");
   }
 
   @Test
@@ -421,9 +468,9 @@ class PageFiguresTest {
     openStatement(verdict, window);
   }
 
-  private void openStatement(MatchVerdict verdict, ContractWindow window) throws IOException {
+  private void openStatement(MatchVerdict verdict, ContractWindow... windows) throws IOException {
     MatchStatement statement =
-        new MatchStatement("live", NOW_MS, 60, 2000, verdict, List.of(window));
+        new MatchStatement("live", NOW_MS, 60, 2000, verdict, List.of(windows));
     server.bodiesByPath.put(
         "/statement.html", new String(ReportFiles.formatPage(statement, Integer.MAX_VALUE), UTF_8));
     openUrl("/statement.html");

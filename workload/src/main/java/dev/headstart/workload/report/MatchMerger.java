@@ -2,8 +2,11 @@ package dev.headstart.workload.report;
 
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.history.HistoryNote;
+import dev.headstart.core.history.HistorySource;
 import dev.headstart.core.history.LatencyPage;
 import dev.headstart.core.history.LatencyStage;
+import dev.headstart.core.message.Identifiers;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,12 +15,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins the rows of the matches that a report need not name. The cluster's totals stay right, and
  * one tenant's thousands of matches cost another's report no memory.
+ *
+ * @param onlyMatch if not null, no other match is named, so the shards can join their rows
  */
-record MatchMerger(Predicate<String> isNamed) {
+record MatchMerger(Predicate<String> isNamed, @Nullable String onlyMatch) {
   /** No match has this name. */
   static final String MERGED_NAME = "";
 
@@ -27,6 +33,22 @@ record MatchMerger(Predicate<String> isNamed) {
       long offeredSecond, boolean retried, int latencyMs, LatencyStage stage) {}
 
   private record RefusalKey(long second, Refusal.Reason reason) {}
+
+  MatchMerger(Predicate<String> isNamed) {
+    this(isNamed, null);
+  }
+
+  /** Returns a merger that names at most {@code match}. */
+  MatchMerger selectMatch(String match) {
+    String name = Identifiers.normalize(match);
+    return new MatchMerger(isNamed.and(name::equals), name);
+  }
+
+  LatencyPage readPage(HistorySource source, long fromSecond) throws IOException {
+    return onlyMatch == null
+        ? source.readLatencies(fromSecond)
+        : source.readLatencies(fromSecond, onlyMatch);
+  }
 
   LatencyPage mergeRows(LatencyPage page) {
     List<LatencyPage.Row> rows = new ArrayList<>();

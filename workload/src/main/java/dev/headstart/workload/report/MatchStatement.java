@@ -1,7 +1,10 @@
 package dev.headstart.workload.report;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.history.HistorySource;
 import dev.headstart.core.message.Identifiers;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -14,6 +17,21 @@ public record MatchStatement(
     long deadlineMs,
     MatchVerdict verdict,
     List<ContractWindow> windows) {
+  /** Reads the other matches only as sums. See {@link RangeReport#buildReport}. */
+  public static MatchStatement buildStatement(
+      HistorySource source,
+      String match,
+      long fromMs,
+      long toMs,
+      Duration maxDuration,
+      long maxBytes)
+      throws IOException {
+    return of(
+        RangeReport.buildReport(
+            source, fromMs, toMs, maxDuration, maxBytes, MatchMerger.NONE.selectMatch(match)),
+        match);
+  }
+
   public static MatchStatement of(Report report, String match) {
     String name = Identifiers.normalize(match);
     MatchVerdict verdict = requireVerdict(report.matches(), match);

@@ -122,6 +122,34 @@ public final class RangeReport {
   public static Report buildReport(
       HistorySource source, long fromMs, long toMs, Duration maxDuration, long maxBytes)
       throws IOException {
+    return buildReport(source, fromMs, toMs, maxDuration, maxBytes, MatchMerger.NONE);
+  }
+
+  /** With {@code onlyMatch}, the report has the other matches only as their sum. */
+  public static Report buildReport(
+      HistorySource source,
+      @Nullable String onlyMatch,
+      long fromMs,
+      long toMs,
+      Duration maxDuration)
+      throws IOException {
+    return buildReport(
+        source,
+        fromMs,
+        toMs,
+        maxDuration,
+        Long.MAX_VALUE,
+        onlyMatch == null ? MatchMerger.NONE : MatchMerger.NONE.selectMatch(onlyMatch));
+  }
+
+  static Report buildReport(
+      HistorySource source,
+      long fromMs,
+      long toMs,
+      Duration maxDuration,
+      long maxBytes,
+      MatchMerger merger)
+      throws IOException {
     ClusterStatus status = source.readStatus();
     boolean hasTenants = !status.tenants().isEmpty();
     RangeReport range =
@@ -133,7 +161,7 @@ public final class RangeReport {
             maxDuration,
             maxBytes,
             hasTenants ? source.readTenants() : TenantSettings.NONE,
-            MatchMerger.NONE);
+            merger);
     return range.readHistory(status, hasTenants);
   }
 
@@ -237,7 +265,7 @@ public final class RangeReport {
             Math.min(endSecond + MARGIN_S, nowSecond - 3));
     long nextSecond = Math.max(0, startMs / 1000 - MARGIN_S);
     while (nextSecond < settledSecond) {
-      LatencyPage page = source.readLatencies(nextSecond);
+      LatencyPage page = merger.readPage(source, nextSecond);
       if (page.nextSecond() == nextSecond
           && source.readStatus().timeMs() > settledSecond * 1000 + SETTLING_TIME_MS) {
         break;

@@ -12,6 +12,7 @@ import dev.headstart.core.history.LatencyPage;
 import dev.headstart.core.history.NotePage;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 
 /** The history of a cluster, over HTTP. */
@@ -34,6 +35,14 @@ public record RemoteHistory(HeadstartClient client) implements HistorySource {
   @Override
   public LatencyPage readLatencies(long fromSecond) throws IOException {
     return readJson("/v1/history/latencies?from_second=" + fromSecond, LatencyPage.class);
+  }
+
+  @Override
+  public LatencyPage readLatencies(long fromSecond, String match) throws IOException {
+    return readJson(
+        "/v1/history/latencies?from_second=%d&match=%s"
+            .formatted(fromSecond, URLEncoder.encode(match, StandardCharsets.UTF_8)),
+        LatencyPage.class);
   }
 
   @Override

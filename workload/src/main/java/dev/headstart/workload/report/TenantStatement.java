@@ -51,6 +51,20 @@ public record TenantStatement(
       Duration maxDuration,
       long maxBytes)
       throws IOException {
+    return buildStatement(source, tenant, scope, null, fromMs, toMs, maxDuration, maxBytes);
+  }
+
+  /** With {@code onlyMatch}, the statement judges no other match, and is faster to build. */
+  public static TenantStatement buildStatement(
+      HistorySource source,
+      String tenant,
+      @Nullable TenantScope scope,
+      @Nullable String onlyMatch,
+      long fromMs,
+      long toMs,
+      Duration maxDuration,
+      long maxBytes)
+      throws IOException {
     TenantSettings settings = source.readTenants();
     if (!tenant.equals(Tenant.DEFAULT_NAME)
         && settings.ownerships().stream()
@@ -65,9 +79,16 @@ public record TenantStatement(
                 && (scope != null
                     ? scope.includesMatch(match)
                     : owners.listOwners(match, requestedS).contains(tenant));
+    MatchMerger merger = new MatchMerger(isOwned);
     Report report =
         RangeReport.buildTenantReport(
-            source, fromMs, toMs, maxDuration, maxBytes, settings, new MatchMerger(isOwned));
+            source,
+            fromMs,
+            toMs,
+            maxDuration,
+            maxBytes,
+            settings,
+            onlyMatch == null ? merger : merger.selectMatch(onlyMatch));
     List<MatchVerdict> verdicts =
         report.matches().stream().filter(verdict -> isOwned.test(verdict.match())).toList();
     List<ContractWindow> windows = selectWindows(report, verdicts);

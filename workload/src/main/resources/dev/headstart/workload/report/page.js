@@ -2,6 +2,7 @@
 // Shared by the report and the comparison page. Data reaches the DOM through textContent only.
 const data = JSON.parse(document.getElementById("data").textContent);
 const main = document.querySelector("main");
+const ROWS_PER_PAGE = 200;
 const COLORS = {
   blue: "#2563eb", green: "#15803d", red: "#dc2626", amber: "#d97706", purple: "#7c3aed",
   teal: "#0891b2", pink: "#db2777", gray: "#64748b", olive: "#737a12", brown: "#7c4a21",
@@ -21,18 +22,53 @@ function appendSection(title, description) {
   return section;
 }
 
-/** `columns` maps each heading to a function that formats a row's cell. */
+/** `columns` maps each heading to a function that formats a row's cell. A long table has a search field and pages. */
 function appendTable(section, rows, columns, getRowClass = () => "") {
   if (rows.length === 0) return appendElement(section, "p", "None.");
+  const pager = rows.length > ROWS_PER_PAGE ? appendElement(section, "p", "", "pager") : null;
   const container = appendElement(section, "div", "", "scroll");
   const table = appendElement(container, "table");
-  const header = appendElement(table, "tr");
-  Object.keys(columns).forEach((heading) => appendElement(header, "th", heading));
-  for (const row of rows) {
-    const line = appendElement(table, "tr", "", getRowClass(row));
-    Object.values(columns).forEach((formatCell) => appendElement(line, "td", formatCell(row)));
+  const renderRows = (shownRows) => {
+    table.replaceChildren();
+    const header = appendElement(table, "tr");
+    Object.keys(columns).forEach((heading) => appendElement(header, "th", heading));
+    for (const row of shownRows) {
+      const line = appendElement(table, "tr", "", getRowClass(row));
+      Object.values(columns).forEach((formatCell) => appendElement(line, "td", formatCell(row)));
+    }
+  };
+  if (pager === null) {
+    renderRows(rows);
+  } else {
+    appendPager(pager, rows, (row) => Object.values(columns).map((formatCell) => formatCell(row)).join(" "), renderRows);
   }
   return container;
+}
+
+/** Calls `renderRows` with the current page of the rows whose `getText` contains the searched text. */
+function appendPager(parent, rows, getText, renderRows) {
+  const search = Object.assign(appendElement(parent, "input"), { type: "search", placeholder: "Search", ariaLabel: "Search" });
+  const [previous, next] = ["Previous", "Next"].map((label) => appendElement(parent, "button", label));
+  const position = appendElement(parent, "span");
+  let texts = null;
+  let selected = rows;
+  let startIndex = 0;
+  const showPage = (index) => {
+    startIndex = index;
+    const endIndex = Math.min(selected.length, index + ROWS_PER_PAGE);
+    position.textContent = ` ${formatNumber(Math.min(index + 1, endIndex))} to ${formatNumber(endIndex)} of ${formatNumber(selected.length)}`;
+    previous.disabled = index === 0;
+    next.disabled = endIndex === selected.length;
+    renderRows(selected.slice(index, endIndex));
+  };
+  search.addEventListener("input", () => {
+    texts ??= rows.map((row) => getText(row).toLowerCase());
+    selected = rows.filter((row, index) => texts[index].includes(search.value.toLowerCase()));
+    showPage(0);
+  });
+  previous.addEventListener("click", () => showPage(startIndex - ROWS_PER_PAGE));
+  next.addEventListener("click", () => showPage(startIndex + ROWS_PER_PAGE));
+  showPage(0);
 }
 
 /** Appends a row of tiles, and returns the function that appends one to it. */

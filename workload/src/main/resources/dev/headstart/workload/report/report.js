@@ -141,14 +141,15 @@ function appendVerdicts() {
       Verdict: (entry) => describeVerdict(entry).label.toLowerCase(),
     }, getVerdictRowClass);
   }
+  const windowsByMatch = new Map(data.matches.map(({ match }) => [match, []]));
+  data.windows.filter((entry) => !spansAllMatches(entry)).forEach((entry) => windowsByMatch.get(entry.match)?.push(entry));
   appendTable(appendSection("Matches"), data.matches, {
     Match: (entry) => entry.match,
     Verdict: (entry) => describeVerdict(entry).label.toLowerCase(),
     Offered: (entry) => formatNumber(entry.offered),
     Late: (entry) => formatNumber(entry.offered - entry.refused - entry.on_time),
     Refused: (entry) => formatNumber(entry.refused),
-    "On time": (entry) => formatPercent(computeOnTimeShare(
-      data.windows.filter((other) => other.match === entry.match && !spansAllMatches(other))), 3),
+    "On time": (entry) => formatPercent(computeOnTimeShare(windowsByMatch.get(entry.match)), 3),
   }, getVerdictRowClass);
   appendWindows(data.windows, startMs);
 }

@@ -5,6 +5,7 @@ import dev.headstart.autoscaler.AutoscalerState;
 import dev.headstart.autoscaler.Decision;
 import dev.headstart.autoscaler.Observation;
 import dev.headstart.autoscaler.admission.AdmissionGate;
+import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.function.FunctionReading;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.ControllerCheckpoint;
@@ -62,6 +63,7 @@ public final class Controller {
   private final LoadMeter load = new LoadMeter();
   private final TenantRateMeter tenantRates = new TenantRateMeter();
   private final List<LoadReport> newReports = new ArrayList<>();
+  private volatile List<MatchForecast> matches = List.of();
   private Autoscaler autoscaler;
   private EventCursor eventCursor;
   private AutoscalerConfig.Policy policy;
@@ -183,6 +185,11 @@ public final class Controller {
     return term != null && state.events().totalCount() > eventCursor.getHandledCount();
   }
 
+  /** Returns every match of the latest decision, in the order of their names. Thread-safe. */
+  public List<MatchForecast> getMatches() {
+    return matches;
+  }
+
   /** Makes one decision. Call it at least every {@link TrafficDigest#INTERVAL_MS}. */
   public void makeDecision(List<ShardStatistics> shards, long wallClockMs, long nowMs) {
     long elapsedMs = nowMs - lastDecisionMs;
@@ -206,6 +213,7 @@ public final class Controller {
     cost.addFunctionCost(reading.cost());
     Decision decision =
         autoscaler.decide(createObservation(fleet, shards, reading, wallClockMs, nowMs), nowMs);
+    matches = decision.matches();
     Map<Integer, FunctionAllowance> allowances =
         decision.functions() == null
             ? Map.of()

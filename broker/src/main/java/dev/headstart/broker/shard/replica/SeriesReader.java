@@ -22,6 +22,7 @@ import dev.headstart.broker.shard.state.NoteCodec;
 import dev.headstart.broker.shard.state.ShardState;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.history.NotePage;
 import dev.headstart.core.record.MissingRange;
 import dev.headstart.core.record.SegmentRecord;
@@ -94,8 +95,8 @@ public final class SeriesReader {
         .toList();
   }
 
-  public CompletableFuture<LatencyPage> readLatencies(long fromSecond) {
-    return readWhenFinal(fromSecond, () -> state.readLatencies(fromSecond));
+  public CompletableFuture<LatencyPage> readLatencies(LatencyQuery query) {
+    return readWhenFinal(query.fromSecond(), () -> state.readLatencies(query));
   }
 
   public CompletableFuture<NotePage> readNotes(NoteQuery query) {

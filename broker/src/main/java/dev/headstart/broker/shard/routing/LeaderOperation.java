@@ -32,6 +32,7 @@ import dev.headstart.core.Json;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.history.NotePage;
 import dev.headstart.core.net.TrafficClass;
 import dev.headstart.core.record.MissingRange;
@@ -155,13 +156,13 @@ record LeaderOperation<Q, R>(RpcMethod<ShardRequest<Q>, R> method, Handler<Q, R>
           (replica, leader, unused) ->
               CompletableFuture.completedFuture(replica.getSeriesReader().listMissingRanges()));
 
-  static final LeaderOperation<Long, LatencyPage> READ_LATENCIES =
+  static final LeaderOperation<LatencyQuery, LatencyPage> READ_LATENCIES =
       declareQuery(
           233,
           "shard-read-latencies",
-          Long.class,
+          LatencyQuery.class,
           Codec.ofJson(LatencyPage.class),
-          (replica, leader, fromSecond) -> replica.getSeriesReader().readLatencies(fromSecond));
+          (replica, leader, query) -> replica.getSeriesReader().readLatencies(query));
 
   static final LeaderOperation<SeriesReader.NoteQuery, NotePage> READ_NOTES =
       declareQuery(

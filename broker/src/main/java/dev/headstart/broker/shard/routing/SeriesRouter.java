@@ -13,6 +13,7 @@ import dev.headstart.broker.shard.state.NoteCodec;
 import dev.headstart.broker.shard.state.ShardCommand;
 import dev.headstart.core.history.HistoryNote;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.history.NotePage;
 import dev.headstart.core.message.ShardHash;
 import dev.headstart.core.record.MissingRange;
@@ -115,12 +116,12 @@ final class SeriesRouter implements SeriesService, HistoryStore {
   }
 
   @Override
-  public CompletableFuture<LatencyPage> readLatencies(long fromSecond) {
+  public CompletableFuture<LatencyPage> readLatencies(LatencyQuery query) {
     return leaders
         .callShards(
             LeaderOperation.READ_LATENCIES,
             IntStream.range(0, shardCount),
-            fromSecond,
+            query,
             SeriesReader.MAX_WAIT_MS)
         .thenApply(LatencyPage::merge);
   }

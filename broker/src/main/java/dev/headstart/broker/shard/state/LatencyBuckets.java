@@ -152,6 +152,13 @@ final class LatencyBuckets {
     }
   }
 
+  void addBuckets(LatencyBuckets other) {
+    for (int position = 0; position < other.size; position++) {
+      addCount(other.packedKeys[position], other.counts[position]);
+    }
+    Arrays.setAll(stageSumsMs, index -> stageSumsMs[index] + other.stageSumsMs[index]);
+  }
+
   LatencyPage.Row toRow(long second, String match) {
     Map<Integer, Integer> countsByLatencyMs = new TreeMap<>();
     List<LatencyPage.Cohort> cohorts = new ArrayList<>();

@@ -10,6 +10,7 @@ import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.record.SegmentRecord;
 import java.io.IOException;
@@ -105,15 +106,15 @@ public final class SeriesLog {
   }
 
   /** Like {@link #readPage}, for the latencies of all matches. */
-  public LatencyPage readLatencies(long fromSecond) throws IOException {
-    List<LatencyPage.Row> rows = new ArrayList<>();
+  public LatencyPage readLatencies(LatencyQuery query) throws IOException {
+    LatencyRows rows = new LatencyRows(query);
     long nextSecond =
         scanSections(
-            fromSecond,
+            query.fromSecond(),
             null,
-            () -> rows.size() >= MAX_LATENCY_PAGE_ROWS,
-            section -> rows.add(section.readLatencies().toRow(section.second(), section.match())));
-    return new LatencyPage(rows, getEarliestSecond(), nextSecond);
+            () -> rows.getRowCount() >= MAX_LATENCY_PAGE_ROWS,
+            rows::addSection);
+    return new LatencyPage(rows.finishRows(), getEarliestSecond(), nextSecond);
   }
 
   /** Loads the section of {@link #captureState}, which is empty in a checkpoint without series. */

@@ -11,6 +11,7 @@ import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import dev.headstart.core.history.LateCommit;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.record.ScoredCursor;
 import dev.headstart.core.record.SegmentRecord;
 import dev.headstart.core.record.StoredRecords;
@@ -298,9 +299,9 @@ public final class ShardState {
   }
 
   /** Reads the counts of final seconds. It blocks on the disk for old ones. */
-  public LatencyPage readLatencies(long fromSecond) throws IOException {
-    LatencyPage latencies = series.readLatencies(fromSecond);
-    long firstSecond = Math.max(fromSecond, latencies.firstSecond());
+  public LatencyPage readLatencies(LatencyQuery query) throws IOException {
+    LatencyPage latencies = series.readLatencies(query);
+    long firstSecond = Math.max(query.fromSecond(), latencies.firstSecond());
     return LatencyPage.merge(
         List.of(latencies, ingress.readPage(firstSecond, latencies.nextSecond())));
   }

@@ -8,6 +8,7 @@ import dev.headstart.broker.shard.SeriesPage;
 import dev.headstart.broker.shard.SeriesQuery;
 import dev.headstart.broker.shard.ShardFixtures;
 import dev.headstart.core.history.LatencyPage;
+import dev.headstart.core.history.LatencyQuery;
 import dev.headstart.core.io.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,11 +91,40 @@ class SeriesLogTest {
     }
     SeriesLog series = replica.getState().getSeries();
 
-    LatencyPage page = series.readLatencies(0);
+    LatencyPage page = series.readLatencies(LatencyQuery.ofAllMatches(0));
 
     assertThat(page.rows()).hasSizeBetween(2048, 2049);
-    assertThat(series.readLatencies(page.nextSecond()).rows().get(0).second())
+    assertThat(
+            series
+                .readLatencies(LatencyQuery.ofAllMatches(page.nextSecond()))
+                .rows()
+                .get(0)
+                .second())
         .isEqualTo(page.rows().get(page.rows().size() - 1).second() + 1);
+  }
+
+  @Example
+  void combinesTheLatenciesOfAllMatchesButOneByPrefix() throws IOException {
+    Random random = new Random(1);
+    for (int second = 0; second < 20; second++) {
+      applyEntry(1000, 50, 50, random);
+    }
+    SeriesLog series = replica.getState().getSeries();
+    List<LatencyPage.Row> rows = series.readLatencies(LatencyQuery.ofAllMatches(0)).rows();
+
+    assertThat(series.readLatencies(new LatencyQuery(0, "m0", List.of("m", "m1", "x"))).rows())
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("match")
+        .containsExactlyElementsOf(rows)
+        .extracting(LatencyPage.Row::match)
+        .containsOnly("m0", "m1(other matches)");
+    List<LatencyPage.Row> combined =
+        series.readLatencies(new LatencyQuery(0, "absent", List.of())).rows();
+    assertThat(combined).hasSize(19).allMatch(row -> row.count() == 50);
+    assertThat(sumStages(combined)).isEqualTo(sumStages(rows));
+  }
+
+  private static long sumStages(List<LatencyPage.Row> rows) {
+    return rows.stream().flatMap(row -> row.stageSumsMs().stream()).mapToLong(sum -> sum).sum();
   }
 
   @Example
@@ -107,10 +137,11 @@ class SeriesLogTest {
     assertThat(replica.getState().getOffsets().earliest()).isEqualTo(20);
     assertThat(series.readPage(query).rows()).hasSize(1);
     assertThat(series.listMatches("", 10).names()).containsExactly("m0", "m1");
-    assertThat(series.readLatencies(0).firstSecond()).isZero();
+    assertThat(series.readLatencies(LatencyQuery.ofAllMatches(0)).firstSecond()).isZero();
 
     applyEntry(DAY_MS, 0, 0, new Random(1));
-    assertThat(series.readLatencies(0).firstSecond()).isEqualTo(receivedTimesMs.get(0) / 1000 + 1);
+    assertThat(series.readLatencies(LatencyQuery.ofAllMatches(0)).firstSecond())
+        .isEqualTo(receivedTimesMs.get(0) / 1000 + 1);
     assertThat(series.readPage(query))
         .isEqualTo(new SeriesPage(receivedTimesMs.get(0) / 1000 + 1, timeMs / 1000, List.of()));
     assertThat(series.listMatches("", 10).names()).isEmpty();
