@@ -80,3 +80,17 @@ The rule is one line, but measuring a rate from lumpy, delayed readings is not.
 Ten lightly loaded workers showed 9,600/s, and the busy fleet scored 6,500/s ([the run](where-the-time-goes.md#a-hard-case-the-first-burst-of-a-new-cluster)). `LoadedRateLimit` now keeps the configured
 7,000/s until half of the ceiling has been scored, so `FirstBurstTest` resumes up to 70 workers, not 51. Discounting every lightly loaded rate by a third was rejected by calculation:
 a scorer 7.8 times as fast as the default setting would keep a reserve half as large again. So a cluster whose `worker_rate` is under half of the true one is still exposed, and that test is expected to fail.
+
+## Flushes, sudden debts and several large batches
+
+An independent test of the model found three refusals of traffic that was within every limit.
+
+| Case | Refused before | After |
+|---|---|---|
+| A tenant at 95% of its quota flushes every 5 s | 279,200 of 760,000 | 0 |
+| Rare matches, while three gates each admit half of the ceiling's bucket at once | 1,850 of 6,000 | 0 |
+| A tenant's batches of 9,000, while another's batch of 200,000 is saved in parts | 54,000 of 117,000 | 0 |
+
+A bucket of 5 s would admit the flush, but would give a flood of 30 s 117% of its quota. So a flush borrows, and a flood repays the debt in its first seconds.
+A flood that pauses between its flushes could borrow again and end in debt, so a refusal suspends the credit until tokens have overflowed.
+Light ranks are exempt from a sudden debt. The first version recorded the level only at a refill, and so missed the debt on a gate with few batches.

@@ -168,17 +168,18 @@ public final class AdmissionGate {
   public synchronized Optional<Refusal> admitLargeBatch(
       Map<String, ? extends Number> countsByMatch, long nowMs) {
     RankedBatch batch = ranking.rankBatch(countsByMatch);
-    Optional<Refusal> refusal = limits.checkLargeBatch(batch, nowMs);
-    if (refusal.isEmpty()
-        && usesWindow
-        && (window.isOutputBlocked() || window.getLargeBatchRoom(0.5, nowMs) <= 0)) {
-      refusal = Optional.of(Refusal.ofCapacity(window.getShortResource(), CAPACITY_RETRY_AFTER_MS));
-    }
+    Optional<Refusal> refusal =
+        limits.checkQuotas(batch.parts(), nowMs).or(() -> reserveLargeBatch(batch, nowMs));
     ranking.countBatch(batch, /* isOffered= */ true, refusal.isPresent());
     if (refusal.isEmpty()) {
       limits.chargeQuotas(batch, 1, nowMs);
     }
     return refusal;
+  }
+
+  /** Returns the tenant that owns most of a batch's messages. */
+  public synchronized String findMainTenant(Map<String, ? extends Number> countsByMatch) {
+    return ranking.rankBatch(countsByMatch).findMainTenant();
   }
 
   /** Admits up to {@code remainingCount} messages of a large batch, and returns their number. */
@@ -296,6 +297,28 @@ public final class AdmissionGate {
 
   public synchronized WindowStatus getStatus(long nowMs) {
     return window.getStatus(queue.getWaitingCount(), nowMs);
+  }
+
+  /**
+   * Checks the cluster's limits. One large batch keeps the window half full and the ceiling in
+   * debt, which must not get the large batches of other tenants refused.
+   */
+  private Optional<Refusal> reserveLargeBatch(RankedBatch batch, long nowMs) {
+    String tenant = batch.findMainTenant();
+    boolean sharesLimits =
+        window.isOverloaded() ? ranking.hasHeavierTenant(tenant) : ranking.hasOtherTenant(tenant);
+    boolean isWindowFull =
+        usesWindow
+            && (window.isOutputBlocked()
+                || (!sharesLimits && window.getLargeBatchRoom(0.5, nowMs) <= 0));
+    Optional<Refusal> refusal = limits.checkCeilingForLargeBatch(batch, nowMs);
+    if (isWindowFull) {
+      Refusal.Resource resource = window.getShortResource();
+      return refusal.or(() -> Optional.of(Refusal.ofCapacity(resource, CAPACITY_RETRY_AFTER_MS)));
+    }
+    return refusal.isPresent() && sharesLimits && limits.tryChargeAheadOfDebt(batch, nowMs)
+        ? Optional.empty()
+        : refusal;
   }
 
   private Optional<Refusal> settleBatch(RankedBatch batch, boolean isAdmitted, long nowMs) {

@@ -56,6 +56,16 @@ final class FairRanking {
     return new RankedBatch(messageCount, rankSum / Math.max(1, messageCount), parts);
   }
 
+  /** Returns whether a tenant other than {@code tenant} has recent traffic. */
+  boolean hasOtherTenant(String tenant) {
+    return tenantFlows.findMaxOtherOfferedCount(tenant) > 0;
+  }
+
+  /** Returns whether another tenant has recently offered more than {@code tenant}. */
+  boolean hasHeavierTenant(String tenant) {
+    return tenantFlows.findMaxOtherOfferedCount(tenant) > tenantFlows.getOfferedCount(tenant);
+  }
+
   /** Counts a batch as offered, as refused, or as both. */
   void countBatch(RankedBatch batch, boolean isOffered, boolean isRefused) {
     int offeredWeight = isOffered ? 1 : 0;

@@ -87,6 +87,20 @@ final class FlowGroup {
     return flows.size();
   }
 
+  double getOfferedCount(String name) {
+    Flow flow = flows.get(name);
+    return flow == null ? 0 : flow.recent.offered;
+  }
+
+  /** Returns the most that a flow other than {@code name} has recently offered. */
+  double findMaxOtherOfferedCount(String name) {
+    return flows.keySet().stream()
+        .filter(other -> !other.equals(name))
+        .mapToDouble(this::getOfferedCount)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the rank of {@code messageCount} more messages of the flow {@code name}. */
   double computeRank(String name, double messageCount) {
     Flow flow = flows.get(name);

@@ -1,5 +1,7 @@
 package dev.headstart.autoscaler.admission;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -16,4 +18,9 @@ record RankedBatch(long messageCount, double rank, List<Part> parts) {
       Map<String, ? extends Number> countsByMatch,
       long messageCount,
       double matchRank) {}
+
+  /** Returns the tenant with the most messages. */
+  String findMainTenant() {
+    return Collections.max(parts, Comparator.comparingLong(Part::messageCount)).tenant();
+  }
 }

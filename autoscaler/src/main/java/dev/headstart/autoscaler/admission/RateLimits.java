@@ -14,6 +14,9 @@ final class RateLimits {
   /** Half, so that a flood of 20 s stays within 105% of a quota. It still covers a failover. */
   private static final double QUOTA_SHARE_OF_ALLOWANCE = 0.5;
 
+  /** With the bucket itself, a flush may hold 5 s of a quota by default. */
+  private static final double QUOTA_CREDIT_SHARE = 4;
+
   private static final long MIN_RETRY_AFTER_MS = 100;
   private static final long MAX_RETRY_AFTER_MS = 5000;
 
@@ -49,7 +52,7 @@ final class RateLimits {
 
   RateLimits(AdmissionConfig config, long nowMs) {
     allowanceSeconds = config.burstAllowance().toMillis() / 1000.0;
-    ceiling = new Limit(new TokenBucket(config.ceiling().perSecond(), allowanceSeconds, nowMs));
+    ceiling = new Limit(new TokenBucket(config.ceiling().perSecond(), allowanceSeconds, 0, nowMs));
   }
 
   TokenBucket getCeiling() {
@@ -64,7 +67,8 @@ final class RateLimits {
         double seconds = QUOTA_SHARE_OF_ALLOWANCE * allowanceSeconds;
         quotas
             .computeIfAbsent(
-                tenant.name(), unused -> new Limit(new TokenBucket(rate, seconds, nowMs)))
+                tenant.name(),
+                unused -> new Limit(new TokenBucket(rate, seconds, QUOTA_CREDIT_SHARE, nowMs)))
             .bucket
             .setRate(rate);
       }
@@ -75,8 +79,10 @@ final class RateLimits {
     long delayMs = 0;
     for (RankedBatch.Part part : parts) {
       Limit quota = quotas.get(part.tenant());
-      if (quota != null) {
-        delayMs = Math.max(delayMs, quota.bucket.getDelayMs(part.matchRank(), nowMs));
+      long partDelayMs = quota == null ? 0 : quota.bucket.getDelayMs(part.matchRank(), nowMs);
+      if (quota != null && partDelayMs > 0) {
+        quota.bucket.recordRefusal();
+        delayMs = Math.max(delayMs, partDelayMs);
       }
     }
     return createRefusal(Refusal.Reason.QUOTA, delayMs);
@@ -86,10 +92,24 @@ final class RateLimits {
     return createRefusal(Refusal.Reason.CEILING, ceiling.bucket.getDelayMs(batch.rank(), nowMs));
   }
 
-  Optional<Refusal> checkLargeBatch(RankedBatch batch, long nowMs) {
-    long delayMs = ceiling.bucket.getLargeBatchDelayMs((double) batch.messageCount(), nowMs);
-    return checkQuotas(batch.parts(), nowMs)
-        .or(() -> createRefusal(Refusal.Reason.CEILING, delayMs));
+  Optional<Refusal> checkCeilingForLargeBatch(RankedBatch batch, long nowMs) {
+    return createRefusal(
+        Refusal.Reason.CEILING,
+        ceiling.bucket.getLargeBatchDelayMs((double) batch.messageCount(), nowMs));
+  }
+
+  /**
+   * Returns whether the ceiling's tokens cover a batch that is large only for the window, and then
+   * charges it ahead of the debt of earlier large batches. Its parts restore that debt.
+   */
+  boolean tryChargeAheadOfDebt(RankedBatch batch, long nowMs) {
+    int messageCount = Math.toIntExact(batch.messageCount());
+    if (ceiling.bucket.isLargeBatch(messageCount) || ceiling.bucket.getTokenCount(nowMs) <= 0) {
+      return false;
+    }
+    ceiling.chargeMessages(messageCount, nowMs);
+    chargePart(-messageCount, nowMs);
+    return true;
   }
 
   /** Charges an ordinary batch, or refunds it if {@code sign} is -1. */

@@ -10,6 +10,7 @@ import dev.headstart.autoscaler.signal.TrafficDigest;
  * producers spread or move, and a dead broker holds no share. What the gates overshoot together is
  * a debt, so the long-term rate is exact. A batch of rank 1 needs a token; a lower rank may borrow
  * up to one more bucket, which keeps light flows admitted while heavy ones hold the level at 0.
+ * {@link DebtLimit} has the exceptions.
  */
 final class TokenBucket {
   /** The time in which every gate learns of a new rate. */
@@ -21,6 +22,7 @@ final class TokenBucket {
   private static final double NEARLY_FULL_SHARE = 0.75;
 
   private final double allowanceSeconds;
+  private final DebtLimit debtLimit;
   private double rate;
   private double tokenCount;
 
@@ -33,7 +35,9 @@ final class TokenBucket {
   /** The last time at which a batch of rank 0 could have been admitted. */
   private long openMs;
 
-  TokenBucket(double rate, double allowanceSeconds, long nowMs) {
+  /** {@code creditShare} is the number of full buckets that one flush may borrow. */
+  TokenBucket(double rate, double allowanceSeconds, double creditShare, long nowMs) {
+    debtLimit = new DebtLimit(creditShare, nowMs);
     this.rate = rate;
     this.allowanceSeconds = allowanceSeconds;
     tokenCount = getSize();
@@ -63,13 +67,18 @@ final class TokenBucket {
 
   /** Returns 0 if a batch of {@code rank} may pass, otherwise the time until a retry may. */
   long getDelayMs(double rank, long nowMs) {
-    double missingCount = -getTokenCount(nowMs) - (1 - rank) * getSize();
+    double missingCount = -getTokenCount(nowMs) - debtLimit.getMaxDebtShare(rank) * getSize();
     return missingCount < 0 ? 0 : 1 + (long) (1000 * missingCount / rate);
+  }
+
+  void recordRefusal() {
+    debtLimit.recordRefusal();
   }
 
   /** A negative {@code messageCount} is a refund. */
   void debitMessages(double messageCount, long nowMs) {
     tokenCount = getTokenCount(nowMs) - messageCount;
+    recordLevel();
   }
 
   /**
@@ -82,6 +91,7 @@ final class TokenBucket {
     if (nowMs < rateSettledMs || nowMs - openMs >= TrafficDigest.INTERVAL_MS) {
       tokenCount = Math.max(tokenCount, Math.min(previousCount, -getSize()));
     }
+    recordLevel();
   }
 
   boolean isLargeBatch(int messageCount) {
@@ -104,6 +114,10 @@ final class TokenBucket {
     largeBatchDebt += messageCount;
   }
 
+  private void recordLevel() {
+    debtLimit.recordLevel(getSize() > 0 ? tokenCount / getSize() : 0, refilledMs);
+  }
+
   private double getSize() {
     return rate * allowanceSeconds;
   }
@@ -117,8 +131,10 @@ final class TokenBucket {
     refilledMs = Math.max(refilledMs, nowMs);
     double repaidCount = Math.min(largeBatchDebt, getSpareTokenCount());
     largeBatchDebt -= repaidCount;
-    tokenCount = Math.min(getSize(), tokenCount - repaidCount);
-    if (tokenCount > -getSize()) {
+    tokenCount -= repaidCount;
+    recordLevel();
+    tokenCount = Math.min(getSize(), tokenCount);
+    if (tokenCount > -debtLimit.getMaxDebtShare(0) * getSize()) {
       openMs = refilledMs;
     }
   }

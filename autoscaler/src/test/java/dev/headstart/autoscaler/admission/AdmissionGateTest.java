@@ -112,6 +112,30 @@ class AdmissionGateTest {
   }
 
   @Test
+  void shortensTheWindowWhenTrafficAboveTheCeilingOutlastsTheBurstAllowance() {
+    for (long nowMs = 250; nowMs <= 3000; nowMs += 250) {
+      AdmissionReport idle = peer.createReport(readBacklog(900_000), 630, nowMs);
+      gate.acceptPeerReport(
+          new AdmissionReport(
+              idle.totals(),
+              idle.durationMs(),
+              idle.tenants(),
+              idle.matches(),
+              /* offeredCount= */ CEILING / 2.0,
+              /* admittedCount= */ CEILING / 4.0,
+              Map.of(),
+              0,
+              idle.pipeline(),
+              idle.maxWaitMs(),
+              idle.connectedWorkerCount()),
+          nowMs);
+      gate.createReport(readBacklog(0), 630, nowMs);
+
+      assertThat(offerBatch(BATCH_SIZE, nowMs).isPresent()).isEqualTo(nowMs > 2000);
+    }
+  }
+
+  @Test
   void admitsOneBatchThatIsLargerThanTheDeadlineAllows() {
     gate.createReport(readBacklog(0), 2, 250);
     assertThat(offerBatch(10_000, 250)).isEmpty();

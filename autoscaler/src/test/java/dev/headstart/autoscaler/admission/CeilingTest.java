@@ -83,7 +83,7 @@ class CeilingTest {
 
   @Test
   void restoredCeilingAppliesAtOnce() {
-    TokenBucket bucket = new TokenBucket(10_000, 2, 0);
+    TokenBucket bucket = new TokenBucket(10_000, 2, 0, 0);
     bucket.setRate(1);
     bucket.debitPeerMessages(1000, 0);
 
@@ -94,7 +94,7 @@ class CeilingTest {
 
   @Test
   void peersThatLearnOfALowerCeilingLaterLeaveADebtOfSeconds() {
-    TokenBucket bucket = new TokenBucket(CEILING, 2, 0);
+    TokenBucket bucket = new TokenBucket(CEILING, 2, 0, 0);
     bucket.setRate(1000);
 
     bucket.debitPeerMessages(CEILING / 4, 250);
@@ -104,7 +104,7 @@ class CeilingTest {
 
   @Test
   void peersThatOvershootForMinutesLeaveADebtOfSeconds() {
-    TokenBucket bucket = new TokenBucket(CEILING, 2, 0);
+    TokenBucket bucket = new TokenBucket(CEILING, 2, 0, 0);
     for (long nowMs = 0; nowMs < 600_000; nowMs += 250) {
       bucket.debitPeerMessages(2 * CEILING / 4, nowMs);
       assertThat(bucket.getDelayMs(1, nowMs)).isBetween(nowMs > 3000 ? 1L : 0L, 3000L);

@@ -178,6 +178,20 @@ class FairRefusalTest {
     assertThat(rare.admittedCount).isEqualTo(10);
   }
 
+  /** Three gates each admit half of the bucket at once, which leaves a debt of 1.5 buckets. */
+  @Test
+  void sparesRareMatchesWhileTheBucketIsOverOneAllowanceInDebt() {
+    LoadSource burst =
+        new LoadSource("burst", 30 * CEILING).withBatchSize((int) CEILING).withFlushPeriod(100);
+    LoadSource rare = new LoadSource("rare", 100).withBatchSize(10).overMatches(120);
+    cluster.offerLoad(1);
+
+    cluster.offerLoad(60, burst, rare);
+
+    assertThat(rare.refusedCount).isZero();
+    assertThat((double) burst.admittedCount).isBetween(0.95 * 60 * CEILING, (60 + 6) * CEILING);
+  }
+
   /** The fleet scores 4,000 messages/s, and a flush has seven batches of 800. */
   @ParameterizedTest
   @CsvSource({"1, 6", "1, 50", "3, 6", "3, 50"})

@@ -310,6 +310,31 @@ class SlowdownTest {
     assertThat(source.refusedCount).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {800, RATE})
+  void refusesNothingWhileSavesAndScoringAreBothSlowForAFewSeconds(double rate) {
+    source.rate = rate;
+    offerLoad(30, 2);
+    cluster.pipeline.saveLatencyMs = 1500;
+    cluster.pipeline.scoringLatencyMs = 1500;
+
+    offerLoad(2.5, 2);
+
+    assertThat(source.refusedCount).isZero();
+  }
+
+  @Test
+  void admitsAgainWithinOneReportOfARecovery() {
+    offerLoad(30, 2);
+    offerLoad(5, 0.1);
+    assertThat(source.refusedCount).isPositive();
+    offerLoad(0.25, Double.POSITIVE_INFINITY);
+
+    offerLoad(5, Double.POSITIVE_INFINITY);
+
+    assertThat(source.refusedCount).isZero();
+  }
+
   @Test
   void refusesNothingOnceTheBatchesOfOneOutageAreSaved() {
     offerLoad(30, 2);

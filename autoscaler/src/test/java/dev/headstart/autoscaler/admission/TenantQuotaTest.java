@@ -135,6 +135,93 @@ class TenantQuotaTest {
     assertThat((double) flood.admittedCount).isCloseTo(300 * QUOTA, withinPercentage(5));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, 200", "2000, 200", "3000, 200", "5000, 200", "3000, 10000", "5000, 10000"})
+  void refusesNoFlushOfATenantWithinItsQuota(long flushPeriodMs, int batchSize) {
+    ModelCluster cluster = new ModelCluster(3, 400);
+    setQuotas(cluster, QUOTA);
+    LoadSource source =
+        new LoadSource("t0-m", 0.95 * QUOTA)
+            .withBatchSize(batchSize)
+            .withFlushPeriod(flushPeriodMs);
+
+    cluster.offerLoad(40, source);
+
+    assertThat(source.refusedCount).isZero();
+  }
+
+  /** The batches of one flush follow each other, so the gates know each other's counts. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5})
+  void refusesNoFlushThatLastsAFewTenthsOfASecond(int periodSeconds) {
+    ModelCluster cluster = new ModelCluster(3, 400);
+    setQuotas(cluster, QUOTA);
+    LoadSource source = new LoadSource("t0-m", 0.95 * QUOTA * periodSeconds / 0.3);
+
+    for (int flushIndex = 0; flushIndex < 8; flushIndex++) {
+      cluster.offerLoad(0.3, source);
+      assertThat(source.refusedCount).as("refused in flush %d", flushIndex).isZero();
+      cluster.offerLoad(periodSeconds - 0.3);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1", "4, 1000", "50, 1"})
+  void floodRepaysWhatItsStartBorrowedAndSparesTheSteadyMatch(int quotaRatio, long flushPeriodMs) {
+    ModelCluster cluster = new ModelCluster(3, 400);
+    setQuotas(cluster, QUOTA);
+    LoadSource steady = new LoadSource("t0-steady", QUOTA / 10);
+    LoadSource flood = new LoadSource("t0-m", quotaRatio * QUOTA).withFlushPeriod(flushPeriodMs);
+    cluster.offerLoad(15, steady);
+
+    cluster.offerLoad(30, steady, flood);
+
+    assertThat(steady.refusedCount).isZero();
+    assertThat((double) steady.admittedCount + flood.admittedCount)
+        .isCloseTo(30 * QUOTA, withinPercentage(5));
+  }
+
+  /** The fleet scores 10,000/s, so a batch of over 8,000 messages is large. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void largeBatchOfOneTenantGetsNoLargeBatchOfAnotherRefused(int gateIndex) {
+    ModelCluster cluster =
+        new ModelCluster(HeadstartConfig.DEFAULTS.with("admission.ceiling", "10k/s"), 3, 10);
+    setQuotas(cluster, 3000, 3000);
+    LoadSource bulk = new LoadSource("t0-m", 0).withLargeBatches();
+    LoadSource flushing =
+        new LoadSource("t1-m", 3000).withBatchSize(9000).withLargeBatches().toGate(gateIndex);
+    cluster.offerLoad(2);
+    cluster.offerBatch(0, "t0-m", 200_000, bulk);
+
+    cluster.offerLoad(40, flushing);
+
+    assertThat(flushing.refusedCount + flushing.lateCount + bulk.lateCount).isZero();
+    assertThat(flushing.scoredCount).isGreaterThan(100_000);
+    assertThat(bulk.scoredCount).isEqualTo(200_000);
+  }
+
+  @Test
+  void ceilingHoldsForTheLargeBatchesOfSeveralTenants() {
+    ModelCluster cluster =
+        new ModelCluster(HeadstartConfig.DEFAULTS.with("admission.ceiling", "5k/s"), 3, 10);
+    setQuotas(cluster, QUOTA, QUOTA, QUOTA);
+    cluster.pipeline.workerCount = 6;
+    List<LoadSource> sources =
+        IntStream.range(0, 3)
+            .mapToObj(
+                index ->
+                    new LoadSource("t" + index + "-m", 4000 + 300 * index)
+                        .withBatchSize(index == 0 ? 20_000 : 4900)
+                        .withLargeBatches())
+            .toList();
+
+    cluster.offerLoad(200, sources);
+
+    assertThat((double) sources.stream().mapToLong(source -> source.admittedCount).sum())
+        .isCloseTo(200 * 5000.0, withinPercentage(5));
+  }
+
   @Test
   void quotaHoldsWhenOnlyReportsReachThePeers() {
     ModelCluster cluster = new ModelCluster(3, 100);
@@ -169,9 +256,9 @@ class TenantQuotaTest {
     Optional<Rate> quota = Optional.of(new Rate(100));
     gate.setTenants(
         Tenants.of(Map.of("a", new TenantConfig("a", quota), "b", new TenantConfig("b", quota))));
-    assertThat(gate.admitBatch(Map.of("a1", 300), 0)).isCompletedWithValue(Optional.empty());
+    assertThat(gate.admitBatch(Map.of("a1", 700), 0)).isCompletedWithValue(Optional.empty());
 
-    assertThat(gate.admitBatch(Map.of("a1", 1, "b1", 300), 0).join().map(Refusal::reason))
+    assertThat(gate.admitBatch(Map.of("a1", 1, "b1", 700), 0).join().map(Refusal::reason))
         .contains(Refusal.Reason.QUOTA);
     assertThat(gate.admitBatch(Map.of("b1", 100), 0)).isCompletedWithValue(Optional.empty());
   }

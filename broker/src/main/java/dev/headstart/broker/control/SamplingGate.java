@@ -126,6 +126,11 @@ final class SamplingGate implements IngressGate {
   }
 
   @Override
+  public String findMainTenant(OfferedBatch batch) {
+    return admission.findMainTenant(batch.getMessageCountsByMatch());
+  }
+
+  @Override
   public Optional<Refusal> admitLargeBatch(OfferedBatch batch) {
     requireMembership();
     return admission.admitLargeBatch(batch.getMessageCountsByMatch(), IntervalTimer.getNowMs());

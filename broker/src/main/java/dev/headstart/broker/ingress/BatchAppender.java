@@ -35,8 +35,8 @@ final class BatchAppender {
     pacedAppender = new PacedAppender(shards, gate, System::nanoTime);
   }
 
-  boolean isSavingLargeBatch() {
-    return !pacedAppender.isIdle();
+  boolean isSavingLargeBatch(String tenant) {
+    return !pacedAppender.isIdle(tenant);
   }
 
   /**
@@ -57,6 +57,7 @@ final class BatchAppender {
         receipt ->
             appendBlocks(
                 attempt,
+                batch,
                 receipt,
                 blocks.stream().filter(block -> block.shard() != homeShard).toList(),
                 false),
@@ -120,7 +121,7 @@ final class BatchAppender {
                     blocks.stream()
                         .map(block -> shards.appendAgain(attempt.id(), receipt, block))
                         .toArray(CompletableFuture<?>[]::new))
-                : appendBlocks(attempt, receipt, blocks, isLarge),
+                : appendBlocks(attempt, batch, receipt, blocks, isLarge),
         isLarge);
   }
 
@@ -145,7 +146,9 @@ final class BatchAppender {
                   ? appender.apply(receipt)
                   : CompletableFuture.supplyAsync(() -> splitAgain(batch, receipt.keyRules()))
                       .thenCompose(
-                          split -> appendBlocks(attempt, receipt, split.compressBlocks(), isLarge));
+                          split ->
+                              appendBlocks(
+                                  attempt, batch, receipt, split.compressBlocks(), isLarge));
             });
     if (!isLarge) {
       gate.observeSave(save);
@@ -162,10 +165,14 @@ final class BatchAppender {
   }
 
   private CompletableFuture<Void> appendBlocks(
-      BatchAttempt attempt, Receipt receipt, List<ShardBlock> blocks, boolean isLarge) {
+      BatchAttempt attempt,
+      ParsedBatch batch,
+      Receipt receipt,
+      List<ShardBlock> blocks,
+      boolean isLarge) {
     BatchId id = attempt.id();
     return isLarge
-        ? pacedAppender.appendBlocks(id, receipt, blocks)
+        ? pacedAppender.appendBlocks(gate.findMainTenant(batch), id, receipt, blocks)
         : CompletableFuture.allOf(
             blocks.stream()
                 .map(block -> shards.append(id, receipt, block))

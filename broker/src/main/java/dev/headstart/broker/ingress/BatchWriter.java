@@ -10,9 +10,10 @@ import dev.headstart.broker.shard.SmallBlock;
 import dev.headstart.broker.shard.state.ProducerActivity;
 import dev.headstart.core.control.Refusal;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Takes a parsed batch through sampling and admission, to {@link BatchAppender} or {@link
@@ -33,8 +34,8 @@ final class BatchWriter {
   private final BatchRefuser refuser;
   private final RecentBatches recentBatches;
 
-  /** Set from a large batch's admission on, because even the check of its keys is costly. */
-  private final AtomicBoolean hasAdmittedLargeBatch = new AtomicBoolean();
+  /** Listed from a large batch's admission on, because even the check of its keys is costly. */
+  private final Set<String> tenantsWithLargeBatch = ConcurrentHashMap.newKeySet();
 
   BatchWriter(
       ShardService shards, IngressGate gate, BatchRefuser refuser, RecentBatches recentBatches) {
@@ -112,20 +113,25 @@ final class BatchWriter {
 
   /** The gate is asked last, because it charges the tenant for a batch that it admits. */
   private CompletableFuture<Receipt> admitLargeBatch(BatchAttempt attempt, ParsedBatch batch) {
-    if (appender.isSavingLargeBatch() || !hasAdmittedLargeBatch.compareAndSet(false, true)) {
+    String tenant = gate.findMainTenant(batch);
+    if (appender.isSavingLargeBatch(tenant) || !tenantsWithLargeBatch.add(tenant)) {
       return refuseBatch(attempt, batch, true, BatchRefuser.SECOND_LARGE_BATCH_REFUSAL);
     }
     return CompletableFuture.completedFuture(batch)
         .thenApply(gate::admitLargeBatch)
         .whenComplete(
-            (refusal, failure) -> hasAdmittedLargeBatch.set(failure == null && refusal.isEmpty()))
+            (refusal, failure) -> {
+              if (failure != null || refusal.isPresent()) {
+                tenantsWithLargeBatch.remove(tenant);
+              }
+            })
         .thenCompose(
             refusal ->
                 refusal.isPresent()
                     ? refuseBatch(attempt, batch, true, refusal.get())
                     : CompletableFuture.completedFuture(batch)
                         .thenCompose(admitted -> saveAdmittedBatch(attempt, admitted, true))
-                        .whenComplete((receipt, failure) -> hasAdmittedLargeBatch.set(false)));
+                        .whenComplete((receipt, failure) -> tenantsWithLargeBatch.remove(tenant)));
   }
 
   /** Fails with 429, or saves the batch if an earlier attempt may have registered it. */

@@ -29,6 +29,9 @@ public interface IngressGate {
   /** Returns whether {@code batch}, if saved at once, would get others refused or late. */
   boolean isLargeBatch(OfferedBatch batch);
 
+  /** Returns the tenant that owns most of the messages of {@code batch}. */
+  String findMainTenant(OfferedBatch batch);
+
   /** Replaces {@link #admitBatch} for a large batch, which {@link #admitPart} then paces. */
   Optional<Refusal> admitLargeBatch(OfferedBatch batch);
 

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -31,7 +30,7 @@ final class PacedAppender {
       CompletableFuture.delayedExecutor(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
 
   /** An attempt holds its body's share of {@code limits.max_in_flight_size} until it ends. */
-  private static final int MAX_ATTEMPTS = 4;
+  private static final int MAX_ATTEMPTS_PER_TENANT = 4;
 
   /** Key reservations last 30 s, and a batch can take minutes. */
   static final long KEY_RENEWAL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
@@ -62,7 +61,7 @@ final class PacedAppender {
   private final LongSupplier clockNs;
   private final ShardService shards;
   private final IngressGate gate;
-  private final Semaphore attemptPermits = new Semaphore(MAX_ATTEMPTS);
+  private final Map<String, Integer> attemptCountsByTenant = new HashMap<>();
 
   PacedAppender(ShardService shards, IngressGate gate, LongSupplier clockNs) {
     this.clockNs = clockNs;
@@ -70,19 +69,20 @@ final class PacedAppender {
     this.gate = gate;
   }
 
-  boolean isIdle() {
-    return attemptPermits.availablePermits() == MAX_ATTEMPTS;
+  synchronized boolean isIdle(String tenant) {
+    return !attemptCountsByTenant.containsKey(tenant);
   }
 
   /** Completes when {@code blocks} are saved, by any of its attempts. */
-  CompletableFuture<Void> appendBlocks(BatchId id, Receipt receipt, List<ShardBlock> blocks) {
-    if (!attemptPermits.tryAcquire()) {
+  CompletableFuture<Void> appendBlocks(
+      String tenant, BatchId id, Receipt receipt, List<ShardBlock> blocks) {
+    if (!tryStartAttempt(tenant)) {
       throw ApiException.ofUnavailable("this broker is saving too many large batches; retry");
     }
     // An empty part returns the progress of earlier attempts.
     return CompletableFuture.completedFuture(new Attempt(id, receipt, blocks, clockNs.getAsLong()))
         .thenComposeAsync(attempt -> appendRegisteredPart(attempt, 0))
-        .whenComplete((result, failure) -> attemptPermits.release());
+        .whenComplete((result, failure) -> endAttempt(tenant));
   }
 
   /**
@@ -91,23 +91,41 @@ final class PacedAppender {
    * waiting.
    */
   boolean observeParts(
-      Map<String, Integer> countsByMatch, ObjLongConsumer<Map<String, Integer>> listener) {
-    if (!attemptPermits.tryAcquire()) {
+      String tenant,
+      Map<String, Integer> countsByMatch,
+      ObjLongConsumer<Map<String, Integer>> listener) {
+    if (!tryStartAttempt(tenant)) {
       return false;
     }
     long startNs = clockNs.getAsLong();
     observeNextPart(
+        tenant,
         new HashMap<>(countsByMatch),
         part ->
             listener.accept(part, TimeUnit.NANOSECONDS.toMillis(clockNs.getAsLong() - startNs)));
     return true;
   }
 
+  private synchronized boolean tryStartAttempt(String tenant) {
+    int attemptCount = attemptCountsByTenant.getOrDefault(tenant, 0);
+    if (attemptCount == MAX_ATTEMPTS_PER_TENANT) {
+      return false;
+    }
+    attemptCountsByTenant.put(tenant, attemptCount + 1);
+    return true;
+  }
+
+  private synchronized void endAttempt(String tenant) {
+    attemptCountsByTenant.computeIfPresent(tenant, (name, count) -> count == 1 ? null : count - 1);
+  }
+
   private void observeNextPart(
-      Map<String, Integer> remainingCounts, Consumer<Map<String, Integer>> listener) {
+      String tenant,
+      Map<String, Integer> remainingCounts,
+      Consumer<Map<String, Integer>> listener) {
     long remainingCount = remainingCounts.values().stream().mapToLong(count -> count).sum();
     if (remainingCount == 0) {
-      attemptPermits.release();
+      endAttempt(tenant);
       return;
     }
     long admittedCount = gate.admitPart((int) remainingCount);
@@ -126,7 +144,7 @@ final class PacedAppender {
       gate.recordObservation(part);
       listener.accept(part);
     }
-    POLL_EXECUTOR.execute(() -> observeNextPart(remainingCounts, listener));
+    POLL_EXECUTOR.execute(() -> observeNextPart(tenant, remainingCounts, listener));
   }
 
   /** Each part registers the batch again, so that a later batch of its producer ends it. */

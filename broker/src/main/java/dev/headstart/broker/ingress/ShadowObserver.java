@@ -35,7 +35,8 @@ final class ShadowObserver {
 
   private void observeLargeBatch(ParsedBatch batch, Map<String, Integer> counts) {
     Optional<Refusal> refusal = gate.admitLargeBatch(batch);
-    if (refusal.isEmpty() && !pacedAppender.observeParts(counts, gate::recordPart)) {
+    if (refusal.isEmpty()
+        && !pacedAppender.observeParts(gate.findMainTenant(batch), counts, gate::recordPart)) {
       refusal = Optional.of(BatchRefuser.SECOND_LARGE_BATCH_REFUSAL);
     }
     if (refusal.isPresent()) {

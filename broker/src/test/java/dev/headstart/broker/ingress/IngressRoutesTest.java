@@ -19,6 +19,7 @@ import dev.headstart.core.message.ChunkBodies;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.Utf8Slice;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -93,6 +94,11 @@ class IngressRoutesTest implements IngressGate {
   @Override
   public boolean isLargeBatch(OfferedBatch batch) {
     return batch.getMessageCount() >= 1000;
+  }
+
+  @Override
+  public String findMainTenant(OfferedBatch batch) {
+    return batch.getMessageCountsByMatch().containsKey("sky-1") ? "sky" : "default";
   }
 
   @Override
@@ -442,6 +448,32 @@ class IngressRoutesTest implements IngressGate {
   }
 
   @Test
+  void savesTheLargeBatchesOfTwoTenantsAtOnce() throws Exception {
+    List<FutureTask<HttpResponse<String>>> responses = new ArrayList<>();
+    for (String body :
+        List.of(BODY.repeat(50), "{\"match\":\"sky-1\",\"text\":\"a\"}\n".repeat(1000))) {
+      String path = "/v1/producers/bulk" + responses.size() + "/batches/1";
+      FutureTask<HttpResponse<String>> response =
+          new FutureTask<>(() -> server.sendPut(path, body.getBytes(UTF_8)));
+      responses.add(response);
+      new Thread(response).start();
+      TestServer.waitUntil(
+          () -> shards.limitCheckCount.get() >= responses.size() || response.isDone());
+    }
+
+    TestServer.waitUntil(
+        () -> {
+          partRoom.set(1000);
+          return responses.stream().allMatch(FutureTask::isDone);
+        });
+
+    for (FutureTask<HttpResponse<String>> response : responses) {
+      assertThat(response.get().statusCode()).isEqualTo(200);
+    }
+    assertThat(shards.countSavedMessages()).isEqualTo(2000);
+  }
+
+  @Test
   void refusesASecondLargeBatchWhileTheKeysOfTheFirstAreChecked() throws Exception {
     byte[] large = BODY.repeat(50).getBytes(UTF_8);
     shards.exceededLimit = Optional.of(new StateLimit("storage.max_keys_per_shard", 1, Set.of()));
@@ -466,7 +498,8 @@ class IngressRoutesTest implements IngressGate {
             .compressBlocks();
     AtomicLong clockNs = new AtomicLong();
     CompletableFuture<Void> save =
-        new PacedAppender(shards, this, clockNs::get).appendBlocks(id, Receipt.NONE, blocks);
+        new PacedAppender(shards, this, clockNs::get)
+            .appendBlocks("default", id, Receipt.NONE, blocks);
     clockNs.set(PacedAppender.KEY_RENEWAL_INTERVAL_NS);
     TestServer.waitUntil(() -> shards.limitCheckCount.get() == 1);
     blocks.forEach(block -> shards.append(id, Receipt.NONE, block).join());

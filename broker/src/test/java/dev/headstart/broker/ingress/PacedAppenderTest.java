@@ -31,7 +31,7 @@ class PacedAppenderTest {
 
     assertThatThrownBy(
             new PacedAppender(shards, gate, System::nanoTime)
-                    .appendBlocks(new BatchId("p", 1, 1), Receipt.NONE, List.of(block))
+                    .appendBlocks("default", new BatchId("p", 1, 1), Receipt.NONE, List.of(block))
                 ::join)
         .hasMessageContaining("below the producer's latest");
     assertThat(shards.countSavedMessages()).isBetween(1, 99);
