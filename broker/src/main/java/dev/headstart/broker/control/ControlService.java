@@ -67,6 +67,7 @@ public final class ControlService implements AutoCloseable {
   private final EpochFence fence;
   private final CeilingOverride ceilingOverride;
   private final TenantTracker tenants;
+  private final UpdateFreshness freshness = new UpdateFreshness(IntervalTimer.getNowMs());
   private final AdmissionGate admission;
   private final AdmissionDriver admissionDriver;
   private final ReportRelay relay = new ReportRelay();
@@ -154,7 +155,7 @@ public final class ControlService implements AutoCloseable {
     ReadinessLogger.checkConfiguredCeiling(context.config());
     service.registerHandlers(context.rpc());
     ControlClient client = service.client;
-    router.setTenantSource(service::getTenants);
+    router.setTenantSource(service::getTenants, service::hasCurrentTenants);
     StatusRoutes.registerRoutes(router, service.status, client);
     HistoryRoutes.registerRoutes(router, shards.getHistory(), service::getStatus);
     EventRoute.registerRoute(router, client, context.config(), shards.getHistory()::getTimeMs);
@@ -184,6 +185,12 @@ public final class ControlService implements AutoCloseable {
   /** Returns the tenants in force: the same instance until they change. Thread-safe. */
   public TenantSettings getTenants() {
     return tenants.getSettings();
+  }
+
+  /** Returns false while a change of the tenants may be about to arrive. Thread-safe. */
+  public boolean hasCurrentTenants() {
+    return !context.config().security().isEnabled()
+        || freshness.isCurrent(IntervalTimer.getNowMs());
   }
 
   /** Has {@code calls} follow the controller, and report to it. */
@@ -332,6 +339,7 @@ public final class ControlService implements AutoCloseable {
       admission.setCeiling(update.ceiling());
       ceilingOverride.recordCeiling(update.ceiling());
       tenants.acceptUpdate(update.tenants());
+      freshness.recordUpdate();
       admission.acceptOutlook(update.outlook(), nowMs);
       status.acceptUpdate(update, nowMs);
       FunctionCalls calls = functionCalls;
@@ -350,6 +358,7 @@ public final class ControlService implements AutoCloseable {
 
   private void finishInterval() {
     long nowMs = IntervalTimer.getNowMs();
+    freshness.recordTick(nowMs);
 
     DispatchStatistics dispatch = dispatcher.getStatistics();
     AcknowledgementMonitor.Delays delays = gate.pollDelays(nowMs);

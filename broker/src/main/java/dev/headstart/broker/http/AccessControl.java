@@ -29,6 +29,7 @@ final class AccessControl {
   private volatile AccessTokens tokens = AccessTokens.EMPTY;
 
   private final Supplier<TenantSettings> tenants;
+  private final BooleanSupplier hasCurrentTenants;
   private volatile ScopeCache scopes =
       new ScopeCache(TenantSettings.NONE, new ConcurrentHashMap<>());
 
@@ -47,8 +48,12 @@ final class AccessControl {
     }
   }
 
-  AccessControl(SecurityConfig security, Supplier<TenantSettings> tenants) {
+  AccessControl(
+      SecurityConfig security,
+      Supplier<TenantSettings> tenants,
+      BooleanSupplier hasCurrentTenants) {
     this.tenants = tenants;
+    this.hasCurrentTenants = hasCurrentTenants;
     security.getCredentials().ifPresent(AccessTokens::validateFiles);
     watcher =
         security
@@ -129,6 +134,10 @@ final class AccessControl {
   private TenantScope requireScope(String tenant, Route route) {
     if (!route.acceptsTenants()) {
       throw createError(403, "this route concerns the whole cluster, and takes no tenant's token");
+    }
+    if (!hasCurrentTenants.getAsBoolean()) {
+      throw ApiException.ofUnavailable(
+          "this broker has just started or resumed, and its tenants section may be outdated; retry");
     }
     return findScope(tenant)
         .orElseThrow(

@@ -41,6 +41,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   /** Responses up to this size bypass the budget, so it refuses no acknowledgement or status. */
   private static final int UNMETERED_RESPONSE_BYTES = 64 << 10;
 
+  /** A connection beyond its tenant's share holds a permit while the refused body arrives. */
+  private static final Duration REFUSED_CONNECTION_TIMEOUT = Duration.ofMillis(500);
+
   /**
    * What is common to connections.
    *
@@ -195,6 +198,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     }
     if (!settings.connectionPermits().tryTransfer(connectionTenant, tenant)) {
       keepAlive = false;
+      scheduleTimeout(REFUSED_CONNECTION_TIMEOUT);
       throw ApiException.ofUnavailable(
           SharedLimit.describeExhaustion(tenant, "limits.max_connections"));
     }

@@ -77,7 +77,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
         new ExchangeFactory(
             router,
             new HostCheck(config),
-            new AccessControl(config.security(), router::getTenants),
+            new AccessControl(config.security(), router::getTenants, router::hasCurrentTenants),
             budget,
             (int) limits.maxBodySize().bytes());
     Map<Integer, Counter> countersByStatus = new ConcurrentHashMap<>();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -23,6 +24,7 @@ public final class HttpRouter {
   private final List<CompiledRoute> routes = new CopyOnWriteArrayList<>();
   private volatile Consumer<Route> gate = route -> {};
   private volatile Supplier<TenantSettings> tenants = () -> TenantSettings.NONE;
+  private volatile BooleanSupplier tenantFreshness = () -> true;
 
   /**
    * Registers an asynchronous handler. A tenant's token gets 403.
@@ -79,9 +81,17 @@ public final class HttpRouter {
     this.gate = gate;
   }
 
-  /** Sets the source of the tenants in force. It must not block. */
-  public void setTenantSource(Supplier<TenantSettings> source) {
+  /**
+   * Sets the source of the tenants in force. Tenants' tokens get 503 while {@code isCurrent} is
+   * false. Neither may block.
+   */
+  public void setTenantSource(Supplier<TenantSettings> source, BooleanSupplier isCurrent) {
     tenants = source;
+    tenantFreshness = isCurrent;
+  }
+
+  boolean hasCurrentTenants() {
+    return tenantFreshness.getAsBoolean();
   }
 
   public TenantSettings getTenants() {

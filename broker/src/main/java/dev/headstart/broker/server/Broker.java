@@ -145,6 +145,7 @@ public final class Broker implements AutoCloseable {
     resources.add(MetricsRoute.start(router, meters, control::getStatus));
     readinessChecks.put("replicas", replication::isReady);
     readinessChecks.put("workers", control::canScore);
+    readinessChecks.put("tenants", control::hasCurrentTenants);
     readinessChecks.put("warm-up", resources.add(WarmUp.start(config.node().warmUp()))::isFinished);
 
     BrokerSampler sampler = replication.getSampler();

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessControlTest {
   @TempDir Path directory;
+  private boolean hasCurrentTenants = true;
   private volatile TenantSettings tenants =
       TenantSettings.ofConfigured(ConfigLoader.parseTenants("sky: {match_prefix: sky-}"));
 
@@ -205,6 +206,24 @@ class AccessControlTest {
         .isEqualTo("sky");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sky", "absent"})
+  void answersOnlyATenantWith503WhileTheTenantsMayBeOutdated(String tenant) throws IOException {
+    Files.writeString(directory.resolve("produce-t.token"), "tenant-0123456789\ntenant=" + tenant);
+    AccessControl control = createControl();
+    hasCurrentTenants = false;
+
+    assertThatThrownBy(
+            () -> checkAccess(control, AccessRole.PRODUCE, "m1", "Bearer tenant-0123456789", null))
+        .isInstanceOfSatisfying(
+            ApiException.class,
+            error -> assertThat(error.getResponse().getStatus()).isEqualTo(503));
+    assertThat(
+            checkAccess(control, AccessRole.PRODUCE, "m1", "Bearer produce-0123456789", null)
+                .getAsBoolean())
+        .isTrue();
+  }
+
   private static BooleanSupplier checkAccess(
       AccessControl control,
       AccessRole role,
@@ -226,6 +245,7 @@ class AccessControlTest {
         directory.resolve("series-a.token"),
         "\uFEFFseries-a-0123456789\r\n\r\nm1 \r\nMu\u0308nchen\r\n");
     Files.writeString(directory.resolve("series-b.token"), "series-b-0123456789\nm2");
-    return new AccessControl(new SecurityConfig(Optional.of(directory), false), () -> tenants);
+    return new AccessControl(
+        new SecurityConfig(Optional.of(directory), false), () -> tenants, () -> hasCurrentTenants);
   }
 }

@@ -110,7 +110,7 @@ class ResponseBudgetTest {
         new ExchangeFactory(
             router,
             new HostCheck(config),
-            new AccessControl(config.security(), () -> TenantSettings.NONE),
+            new AccessControl(config.security(), () -> TenantSettings.NONE, () -> true),
             new InFlightBudget(BODY_BYTES),
             BODY_BYTES);
     Client client = new Client();
