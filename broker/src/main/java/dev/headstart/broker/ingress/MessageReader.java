@@ -24,6 +24,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetEncoder;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * Parses and validates any JSON Lines, a message at a time. Not thread-safe.
@@ -36,6 +37,9 @@ final class MessageReader implements Closeable {
       List.of("match", "player", "text", "id", "time_ms", "lang");
   private static final double MAX_EXACT_DOUBLE = 0x1p53;
   private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+
+  /** Its line number counts from the start of the parser's input, not from that of the request. */
+  private static final Pattern PARSER_LOCATION = Pattern.compile(" \\([\\w ]+ at \\[Source: .*");
 
   private static final StreamReadConstraints CONSTRAINTS =
       StreamReadConstraints.builder().maxNameLength(256).build();
@@ -105,7 +109,8 @@ final class MessageReader implements Closeable {
       if (!parser.getParsingContext().inRoot()) {
         requireSameLine();
       }
-      throw createError("invalid JSON: " + e.getOriginalMessage());
+      throw createError(
+          "invalid JSON: " + PARSER_LOCATION.matcher(e.getOriginalMessage()).replaceFirst(""));
     } catch (InvalidInputException e) {
       throw createError(String.valueOf(e.getMessage()));
     }

@@ -136,7 +136,8 @@ class ParsedBatchTest {
     for (String suffix : List.of("", "\n", "\n\n" + LINE)) {
       assertThatThrownBy(() -> parseMessages(LINE + "\n\n" + line + suffix))
           .isInstanceOf(ApiException.class)
-          .hasMessageStartingWith("line 3: " + expected);
+          .hasMessageStartingWith("line 3: " + expected)
+          .hasMessageNotContaining("line: ");
     }
   }
 
