@@ -12,6 +12,7 @@ import dev.headstart.core.control.TierStatus;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -201,7 +202,7 @@ final class ClusterMeters {
         "ready",
         "1 if the readiness verdict is ready",
         status -> status.readiness().verdict() == Readiness.Verdict.READY ? 1 : 0);
-    for (Readiness.Code code : Readiness.Code.values()) {
+    for (Readiness.Code code : EnumSet.complementOf(EnumSet.of(Readiness.Code.UNKNOWN))) {
       addLocalGauge(
           "readiness.reasons",
           "Current reasons why the verdict is not ready",

@@ -1,5 +1,10 @@
 package dev.headstart.core.control;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.util.StdConverter;
+import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +28,10 @@ public record LoadStatus(
     double offeredRate,
     double admittedRate,
     double refusedRate,
-    Map<Refusal.Reason, Double> refusedRateByReason,
-    Refusal.@Nullable Resource shortResource,
+    @JsonDeserialize(converter = KnownReasonFilter.class)
+        Map<Refusal.Reason, Double> refusedRateByReason,
+    @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_AS_NULL)
+        Refusal.@Nullable Resource shortResource,
     double scoredRate,
     double capacity,
     double forecast,
@@ -36,4 +43,20 @@ public record LoadStatus(
     Map<String, Integer> models) {
   public static final LoadStatus EMPTY =
       new LoadStatus(0, 0, 0, Map.of(), null, 0, 0, 0, null, 0, null, 0, 0, Map.of());
+
+  /** Drops the refusal reasons of later releases. */
+  static final class KnownReasonFilter
+      extends StdConverter<Map<String, Double>, Map<Refusal.Reason, Double>> {
+    @Override
+    public Map<Refusal.Reason, Double> convert(Map<String, Double> ratesByName) {
+      Map<Refusal.Reason, Double> rates = new EnumMap<>(Refusal.Reason.class);
+      for (Refusal.Reason reason : Refusal.Reason.values()) {
+        Double rate = ratesByName.get(reason.name().toLowerCase(Locale.ROOT));
+        if (rate != null) {
+          rates.put(reason, rate);
+        }
+      }
+      return rates;
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package dev.headstart.core.control;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Comparator;
 import java.util.List;
@@ -59,7 +60,10 @@ public record Readiness(Verdict verdict, List<Reason> reasons) {
     RESERVE_CAPPED(Verdict.READY),
     REPLICA_ABANDONED(Verdict.READY),
     RESERVE_RELEASED(Verdict.IDLE),
-    SHADOW(Verdict.READY);
+    SHADOW(Verdict.READY),
+    /** Replaces a code of a later release in a status that has been read. */
+    @JsonEnumDefaultValue
+    UNKNOWN(Verdict.DEGRADED);
 
     private final Verdict verdict;
 
