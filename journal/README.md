@@ -67,7 +67,8 @@ The [known issues](../README.md#known-issues) list the open ones.
 
 - [scoring-and-ordering](scoring-and-ordering.md): The log fixes the order, any worker scores, and the scores are committed in log order.
 - [dispatch](dispatch.md): Each result carries the worker's task limit, and slow tasks are reissued. **Partly superseded** by [admission](admission.md).
-- [shared-dispatch](shared-dispatch.md): Each replica dispatches a stripe of the offsets, and tasks grow behind a backlog.
+- [shared-dispatch](shared-dispatch.md): Each replica dispatches a stripe of the offsets, and tasks grow behind a backlog. **Partly superseded** by [scoring-by-holders](scoring-by-holders.md).
+- [scoring-by-holders](scoring-by-holders.md): A shard's leader assigns whole chunks to the brokers that have them scored, and polls for the scores.
 - [poison-messages](poison-messages.md): A message that hangs or ends a scorer is isolated by reissuing it with an announcement before each message. **Partly superseded** by [failing-texts](failing-texts.md).
 - [failing-texts](failing-texts.md): A failing text is parked and corrected later. Only the scorer's own rejection is final.
 - [many-hanging-texts](many-hanging-texts.md): Many hanging texts can still stall a small fleet, because every option that helps harms slow scorers, large scorers or fleets with frozen workers.
@@ -83,7 +84,8 @@ The [known issues](../README.md#known-issues) list the open ones.
 ## Output, series and reports
 
 - [output-encoding](output-encoding.md): The output encoder has constant field names, and copies strings in runs. **Partly superseded** by [shared-reads](shared-reads.md).
-- [shared-reads](shared-reads.md): The Java client reads stored blocks, and JSON readers share encoded lines.
+- [shared-reads](shared-reads.md): The Java client reads stored blocks, and JSON readers share encoded lines. **Partly superseded** by [striped-and-filtered-reads](striped-and-filtered-reads.md).
+- [striped-and-filtered-reads](striped-and-filtered-reads.md): One consumer reads stripes from several brokers, and streams share one scan and one compression.
 - [reader-recovery](reader-recovery.md): One scheduler serves current streams first, and gives the remaining time to streams that catch up.
 - [series](series.md): The apply thread aggregates series as part of the shard's replicated state.
 - [observed-latency](observed-latency.md): Latency metrics use stored Unix times, so they include outages that the log clock misses.
@@ -162,6 +164,7 @@ The [known issues](../README.md#known-issues) list the open ones.
 - [final-runs](final-runs.md): Release 0.3 on separate machines, and through a whole night on one.
 - [cost-of-the-fixes](cost-of-the-fixes.md): The correctness fixes of 0.4 left the latency unchanged, and cost up to 10% more CPU.
 - [where-the-time-goes](where-the-time-goes.md): Latency by stage and CPU by thread, on separate machines with the real scorer.
+- [lanes-at-scale](lanes-at-scale.md): The product at up to 6,000,000 messages/s on separate machines, and one shard through failovers.
 
 ## Fault tests and reviews
 

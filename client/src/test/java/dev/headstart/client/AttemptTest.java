@@ -42,7 +42,8 @@ class AttemptTest {
             transport.createAttempt(transport.endpoints.listEndpoints().get(0), WRITE, TIMEOUT)) {
       InvocationHandler cancelWhileConnecting =
           (proxy, method, arguments) -> {
-            attempt.checkTimeout(System.nanoTime() + TIMEOUT.toNanos(), transport.endpoints);
+            // The transport's timer may discount a pause of this process at any moment.
+            attempt.checkTimeout(System.nanoTime() + 2 * TIMEOUT.toNanos(), transport.endpoints);
             throw new NullPointerException("Connection");
           };
       HttpClient http =

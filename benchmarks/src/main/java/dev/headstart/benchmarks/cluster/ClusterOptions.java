@@ -25,7 +25,7 @@ public final class ClusterOptions {
   @Option(
       names = "--stripes",
       hidden = true,
-      description = "Has no effect: one connection carries a shard.")
+      description = "Has no effect: the trace's peak decides.")
   int stripeCount = 1;
 
   @Option(

@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * Writes one Zstandard frame whose blocks other streams can share. Concatenated frames would be
- * simpler, but several HTTP clients stop after the first (journal/shared-reads.md).
+ * simpler, but several HTTP clients stop after the first (journal/striped-and-filtered-reads.md).
  *
  * <p>With worker threads and without overlap, the library compresses what precedes each flush
  * without reference to earlier blocks, so those blocks are valid at any point of any frame.

@@ -42,7 +42,7 @@ public final class ReplayCommand implements Callable<Integer> {
         names = "--part",
         required = true,
         paramLabel = "I/N",
-        description = "Replays only the shards whose id modulo N is I.")
+        description = "Replays part I of N. Parts divide the shards, or share one shard's sending.")
     String fraction = "";
 
     @Option(
@@ -107,7 +107,7 @@ public final class ReplayCommand implements Callable<Integer> {
   @Option(
       names = "--stripes",
       hidden = true,
-      description = "Has no effect: one connection carries a shard.")
+      description = "Has no effect: the trace's peak decides.")
   int stripeCount = 1;
 
   @Option(
