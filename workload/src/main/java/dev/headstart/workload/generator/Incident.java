@@ -1,7 +1,9 @@
 package dev.headstart.workload.generator;
 
+import dev.headstart.core.message.MatchEventType;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A goal, red card or penalty: its warning and its burst. Every property starts as a random draw
@@ -20,6 +22,10 @@ final class Incident {
   final boolean warningSustained;
 
   Topic topic;
+
+  /** If null, the event has the name of the topic. */
+  @Nullable MatchEventType eventType;
+
   WarningKind warning;
   double leadS;
   double peakRate;
@@ -103,9 +109,9 @@ final class Incident {
         hotKeyShare);
   }
 
-  Episode createBurstEpisode() {
+  Episode createBurstEpisode(double baselineRate) {
     Envelope envelope = new Envelope(getOnsetS(), rampS, shape, plateauS, halfLifeS);
     return new Episode(
-        matchIndex, topic, envelope, 0, peakRate - PlanBuilder.BASELINE, playerIndex, hotKeyShare);
+        matchIndex, topic, envelope, 0, peakRate - baselineRate, playerIndex, hotKeyShare);
   }
 }

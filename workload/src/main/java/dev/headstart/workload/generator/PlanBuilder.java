@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 final class PlanBuilder {
   static final double BASELINE = 40_000;
   static final double CEILING = 600_000;
+  private static final int MAX_DENSE_MATCH_COUNT = 8;
 
   final SplittableRandom random;
   private final long seed;
@@ -26,16 +27,33 @@ final class PlanBuilder {
   private final List<EventLine> events = new ArrayList<>();
   private final List<GroundTruth.Burst> bursts = new ArrayList<>();
   private final List<GroundTruth.Decoy> decoys = new ArrayList<>();
+  private final double baselineRate;
   private double maxRate = CEILING;
 
   PlanBuilder(long seed, int matchCount, int durationS) {
     this.seed = seed;
     this.durationS = durationS;
     random = new SplittableRandom(seed);
+    baselineRate = BASELINE;
     double[] audiences = random.doubles(matchCount, 1, 2).toArray();
     double totalAudience = Arrays.stream(audiences).sum();
     baselineRates =
         Arrays.stream(audiences).map(audience -> BASELINE * audience / totalAudience).toArray();
+  }
+
+  /** Overlapping bursts are clipped to {@code maxRate} messages per second in all. */
+  PlanBuilder(long seed, double[] baselineRates, double maxRate, int durationS) {
+    this.seed = seed;
+    this.durationS = durationS;
+    this.baselineRates = baselineRates;
+    this.maxRate = maxRate;
+    random = new SplittableRandom(seed);
+    baselineRate = Arrays.stream(baselineRates).sum();
+  }
+
+  /** Returns the messages per second of all matches outside bursts. */
+  double getBaselineRate() {
+    return baselineRate;
   }
 
   Incident drawIncident(int matchIndex, double peakS) {
@@ -51,7 +69,7 @@ final class PlanBuilder {
 
   void addBurst(Incident incident) {
     addWarning(incident);
-    episodes.add(incident.createBurstEpisode());
+    episodes.add(incident.createBurstEpisode(baselineRate));
     maxRate = Math.max(maxRate, incident.peakRate);
     bursts.add(
         new GroundTruth.Burst(
@@ -72,7 +90,9 @@ final class PlanBuilder {
       addEvent(
           incident.matchIndex,
           incident.getWarningS(),
-          MatchEventType.valueOf(incident.topic.name()),
+          incident.eventType != null
+              ? incident.eventType
+              : MatchEventType.valueOf(incident.topic.name()),
           TracePlan.formatPlayerId(incident.playerIndex));
     }
   }
@@ -185,7 +205,14 @@ final class PlanBuilder {
             maxRate,
             List.copyOf(episodes),
             vocabulary);
-    return new TracePlan(durationS, events, truth, () -> new TraceGenerator(model, events, seed));
+    return new TracePlan(
+        durationS,
+        events,
+        truth,
+        () ->
+            baselineRates.length > MAX_DENSE_MATCH_COUNT
+                ? new ManyMatchLines(model, events, seed)
+                : new TraceGenerator(model, events, seed));
   }
 
   private static long toMillis(double seconds) {

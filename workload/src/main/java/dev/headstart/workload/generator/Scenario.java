@@ -6,7 +6,7 @@ import dev.headstart.workload.heldout.BackgroundTexts;
 import dev.headstart.workload.heldout.HeldOutNight;
 import dev.headstart.workload.independent.IndependentNight;
 
-/** The synthetic workloads. All have a baseline of 40,000 messages/s over their matches. */
+/** The synthetic workloads. The baseline is 40,000 messages/s over all matches, unless stated. */
 public enum Scenario {
   DEMO(170, "one match: a decoy, then a warned goal with a 15x burst"),
   REFERENCE_NIGHT(ReferenceNight.DURATION_S, "10 to 14 bursts and three decoys per burst"),
@@ -36,7 +36,10 @@ public enum Scenario {
   OVERLOAD(220, "a warned burst to twice the ceiling"),
   REPEATED_BURSTS(1140, "four equal bursts, five minutes apart"),
   REAL_SHAPES(3600, "leads, rises and decays of public traces"),
-  BOT_SPIKE(240, "an unwarned 15x spike of one text for 5 s");
+  BOT_SPIKE(240, "an unwarned 15x spike of one text for 5 s"),
+  MANY_MATCHES(2400, "200 matches, with bursts of up to 43 times their own rate"),
+  LARGE_NIGHT(900, "1,000 matches at 200,000/s, with bursts to 3,000,000/s"),
+  CRICKET_NIGHT(1200, "the same, but the largest match has a burst in every over");
 
   private final int durationS;
   private final String description;
@@ -94,6 +97,12 @@ public enum Scenario {
       case HELD_OUT_NIGHT ->
           throw new InvalidInputException(
               "held-out-night needs --background TRACE, an option of generate, evaluate and backtest");
+      case MANY_MATCHES ->
+          plan =
+              new LargeNight(seed, 200, PlanBuilder.BASELINE, PlanBuilder.CEILING, durationS)
+                  .planFootball();
+      case LARGE_NIGHT -> plan = createLargeNight(seed).planFootball();
+      case CRICKET_NIGHT -> plan = createLargeNight(seed).planCricket();
       case STEADY -> {}
       case HOT_KEY -> ScenarioScripts.addSingleBurst(plan, 0.8);
       case EVEN_KEYS -> ScenarioScripts.addSingleBurst(plan, 1.0 / MatchTexts.PLAYER_COUNT);
@@ -115,5 +124,9 @@ public enum Scenario {
       case BOT_SPIKE -> ScenarioScripts.addBotSpike(plan);
     }
     return plan.build(Names.formatName(this), vocabulary);
+  }
+
+  private LargeNight createLargeNight(long seed) {
+    return new LargeNight(seed, 1000, 200_000, 3_000_000, durationS);
   }
 }

@@ -152,7 +152,7 @@ public final class SearchNight {
     if (paused) {
       pausesS.add(random.nextDouble(warningS + 10, incident.peakS + 20));
     }
-    Episode burst = incident.createBurstEpisode();
+    Episode burst = incident.createBurstEpisode(PlanBuilder.BASELINE);
     loads.add(new Load(matchIndex, burst.envelope(), burst.addedRate()));
     bursts.add(
         new GroundTruth.Burst(
