@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three brokers' samplers feed one forecaster. The match m0 has 50,000 messages a second. */
@@ -122,6 +123,24 @@ class ThousandMatchesTest {
 
     ratesByMatch.put("m7", 6000.0);
     assertThat(runSeconds(10).room().alert().admittedRate()).isGreaterThan(100_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 3000, 4000", "3000, 100000, 300000"})
+  void aRiseDuringAnAlertIsAnAudienceOnlyIfItLasts(
+      double laterRate, double minRoom, double maxRoom) {
+    addMatches(10, 100);
+    runSeconds(60);
+    sendEvent("m7", "goal");
+    runSeconds(10);
+    ratesByMatch.put("m7", 3000.0);
+    runSeconds(20);
+    ratesByMatch.put("m7", laterRate);
+    runSeconds(40);
+
+    sendEvent("m7", "penalty");
+
+    assertThat(runSeconds(1).room().alert().admittedRate()).isBetween(minRoom, maxRoom);
   }
 
   @Tag("long")

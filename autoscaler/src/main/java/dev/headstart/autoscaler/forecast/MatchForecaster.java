@@ -144,7 +144,7 @@ final class MatchForecaster {
     }
     // A weak signal may end at the onset of its burst.
     alert.updateActiveWarnings(burst.isBeforePeak() ? burst.getOnsetMs() : nowMs);
-    audience.updateRate(burst.getRates(), alert.getActiveWarnings(), getMaxBurstRatio());
+    audience.updateRate(burst.getRates(), alert.getActiveWarnings(), getMaxBurstRatio(), nowMs);
     List<SignalKind> signals =
         alert.getActiveWarnings().stream().map(Warning::signal).distinct().toList();
     Phase burstPhase = isPooled ? Phase.QUIET : burst.getPhase();
