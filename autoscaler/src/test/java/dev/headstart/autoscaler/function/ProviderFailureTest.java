@@ -23,7 +23,7 @@ class ProviderFailureTest {
           .with("autoscaler.max_warm_workers", "0")
           .with("functions.kind", "http");
 
-  private final FunctionTier tier = new FunctionTier(CONFIG);
+  private FunctionTier tier = new FunctionTier(CONFIG);
   private long nowMs = 1_000_000;
 
   @Test
@@ -67,6 +67,35 @@ class ProviderFailureTest {
     FunctionDecision refused = repeatReading(0, CallTotals.ofFailures(0, 1, "status 429"), 30_000);
 
     assertThat(refused.status().problem()).isEqualTo(Problem.UNAVAILABLE);
+  }
+
+  @Test
+  void nextControllerKeepsTheDeficit() {
+    repeatReading(0, CallTotals.ofFailures(0, 1, "status 429"), 30_000);
+
+    replaceController();
+
+    assertThat(repeatReading(0, CallTotals.ZERO, STEP_MS).status().reliedCapacity()).isZero();
+  }
+
+  @Test
+  void nextControllerKeepsTheSpentBudget() {
+    double hourlyBudget = 3600 * RESERVE / 1000;
+    tier.addReading(new FunctionReading(0, 0, 0, CallTotals.ZERO, hourlyBudget), 1000, 1, nowMs);
+    tier.decide(createInputs(), nowMs);
+
+    replaceController();
+
+    FunctionDecision decision = repeatReading(ALL_INSTANCES, CallTotals.ZERO, STEP_MS);
+    assertThat(decision.status().problem()).isEqualTo(Problem.BUDGET);
+    assertThat(decision.directive().concurrency()).isZero();
+    assertThat(decision.directive().startCount()).isZero();
+  }
+
+  private void replaceController() {
+    FunctionTierState saved = tier.getState();
+    tier = new FunctionTier(CONFIG);
+    tier.adoptState(saved, nowMs);
   }
 
   /** Returns the last decision. */
