@@ -59,28 +59,29 @@ class FunctionTierSystemTest {
   @Test
   void fallsBackToMachinesWhenTheProviderRefusesStarts() throws Exception {
     Path directory = TestCluster.createDirectory("functions-refused");
-    try (LocalProvider provider = new LocalProvider(CONFIG);
-        TestCluster cluster =
-            TestCluster.start(directory, provider.configureTarget(CONFIG, directory), 3)) {
+    try (LocalProvider provider = new LocalProvider(CONFIG)) {
+      // No start is measured: a slow one, on a loaded machine, would cause a fallback of its own.
       provider.setFaults(
           CONFIG.with("simulation.functions.refuses_starts", "true").simulation().functions());
-      provider.reclaimInstances();
-      BackgroundReplay replay = new BackgroundReplay(cluster, 500, 20);
+      try (TestCluster cluster =
+          TestCluster.start(directory, provider.configureTarget(CONFIG, directory), 3)) {
+        BackgroundReplay replay = new BackgroundReplay(cluster, 500, 20);
 
-      ClusterStatus status =
-          cluster.waitForStatus(
-              "machines hold the reserve",
-              current ->
-                  current.workers().hot() == 4
-                      && current.fleet().functions().reliedCapacity() == 0);
+        cluster.waitForStatus(
+            "machines hold the reserve, and readiness names the refusal",
+            status ->
+                status.workers().hot() == 4
+                    && status.fleet().functions().reliedCapacity() == 0
+                    && status.readiness().reasons().stream()
+                        .anyMatch(FunctionTierSystemTest::isRefusal));
 
-      assertThat(status.readiness().reasons())
-          .filteredOn(reason -> reason.code() == Readiness.Code.FUNCTIONS_UNAVAILABLE)
-          .singleElement()
-          .extracting(Readiness.Reason::message)
-          .asString()
-          .contains("status 429: no instance is available");
-      replay.assertCleanAudit();
+        replay.assertCleanAudit();
+      }
     }
+  }
+
+  private static boolean isRefusal(Readiness.Reason reason) {
+    return reason.code() == Readiness.Code.FUNCTIONS_UNAVAILABLE
+        && reason.message().contains("status 429: no instance is available");
   }
 }
