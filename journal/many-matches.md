@@ -38,8 +38,11 @@ With texts, the reactions to a burst open new warnings, each of which took the b
 
 Seed 501 showed the fault of the first version, so it is not an unseen seed for the second.
 
+`cricket-night --seed 502`, with a ceiling of 3,000,000/s, workers of 7,800/s and a ratio of 45, **misses the contract**: 1.3 million of 511 million messages are late, and the worst burst's p99 is 2.9 s.
+The first failed window is from 6:40 to 7:30, with 98.1% on time. The cause has not been found.
+
 ## One match's report
 
 The report read a row for every match and second, and charged each match for the default three hours, which exceeded its budget. The shards now sum the other matches by tenant, and the default range starts with the history.
 The shards still decode every row, so the time grows with the range times the number of matches. A report that ends now also waits 2 to 3 s for its last seconds to become final:
-in the run above it took 2.2 to 3.0 s. The report of all 5,000 matches took 10 s and 20 MB.
+in the run above it took 2.2 to 3.0 s, and with an earlier `to_ms` 0.6 to 0.8 s. The report of all 5,000 matches took 10 s and 20 MB.
