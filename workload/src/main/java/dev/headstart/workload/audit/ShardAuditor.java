@@ -17,6 +17,11 @@ public final class ShardAuditor {
   private final Findings findings;
   private long nextOffset;
   private long lastArrivalUs;
+
+  /** The longest time without output since this run's last record. Another's record may end it. */
+  private long pauseStartUs;
+
+  private long pauseEndUs;
   private long longestStallUs;
   private long longestStallOffset;
 
@@ -51,10 +56,17 @@ public final class ShardAuditor {
     records.keys[index].checkRecord(records, index, findings);
     SentBatch batch = records.batches[index];
     long scheduledUs = batch == null ? NOT_COUNTED : checkOwnRecord(records, index, batch);
-    long stallUs = arrivalUs - Math.max(lastArrivalUs, scheduledUs);
-    if (scheduledUs != NOT_COUNTED && stallUs > longestStallUs) {
-      longestStallUs = stallUs;
-      longestStallOffset = records.offsets[index];
+    if (arrivalUs - lastArrivalUs >= pauseEndUs - pauseStartUs) {
+      pauseStartUs = lastArrivalUs;
+      pauseEndUs = arrivalUs;
+    }
+    if (scheduledUs != NOT_COUNTED) {
+      long stallUs = pauseEndUs - Math.max(pauseStartUs, scheduledUs);
+      if (stallUs > longestStallUs) {
+        longestStallUs = stallUs;
+        longestStallOffset = records.offsets[index];
+      }
+      pauseStartUs = pauseEndUs;
     }
     lastArrivalUs = arrivalUs;
     return Float.isNaN(records.scores[index]) ? NOT_COUNTED : scheduledUs;

@@ -169,6 +169,19 @@ class AuditorTest {
   }
 
   @Test
+  void aStallCountsIfAnotherProducersRecordEndsIt() {
+    SentBatch batch = saveBatch(0, 2);
+    emitRecords(batch, 0);
+    ScoredMessage foreign = createRecord("foreign", "text", 0.5f);
+    output.add(foreign);
+    auditor.getShardAuditor(0).checkRecord(foreign, 1_300_000);
+    auditor
+        .getShardAuditor(0)
+        .checkRecord(createRecord(batch.getIdPrefix() + 1, "text", 0.5f), 1_301_000);
+    assertThat(auditor.finishAudit(List.of()).longestStallsMs()).isEqualTo(Map.of(0, 300L));
+  }
+
+  @Test
   void keepsAnEmptyPlayerApartFromAnAbsentOne() {
     emitRecord(new ScoredMessage(0, 0, "m", "", null, null, "", 0.5f, null, 1, 0.5));
     emitRecord(new ScoredMessage(0, 1, "m", null, null, null, "", -0.5f, null, 1, -0.5));
