@@ -34,8 +34,7 @@ public final class LocalCommand implements Callable<Integer> {
   @Option(
       names = "--brokers",
       paramLabel = "COUNT",
-      description =
-          "3 to 20 brokers (default: ${DEFAULT-VALUE}). Add --set cluster.lanes=COUNT to give each a lane.")
+      description = "3 to 20 brokers (default: ${DEFAULT-VALUE}). From six, each has a lane.")
   int brokerCount = ClusterConfig.REPLICA_COUNT;
 
   @Option(

@@ -36,10 +36,9 @@ public record ClusterConfig(
 
   /**
    * From this many brokers, a cluster has one lane for each by default. Lanes let one key use all
-   * brokers, and on three they only cost CPU. Set it to 6 once an independent record check has
-   * passed with lanes. See journal/lanes.md.
+   * brokers, and on three they only cost CPU. See journal/lanes.md.
    */
-  private static final int MIN_BROKERS_FOR_LANES = Integer.MAX_VALUE;
+  private static final int MIN_BROKERS_FOR_LANES = 6;
 
   public static final ClusterConfig DEFAULTS =
       new ClusterConfig(
@@ -82,7 +81,9 @@ public record ClusterConfig(
 
   /** Returns how many lanes must be active while the cluster has {@code brokerCount} brokers. */
   public int getLaneCount(int brokerCount) {
-    return shadow ? 0 : lanes.orElse(brokerCount >= MIN_BROKERS_FOR_LANES ? brokerCount : 0);
+    return shadow
+        ? 0
+        : lanes.orElse(brokerCount >= MIN_BROKERS_FOR_LANES ? Math.min(brokerCount, MAX_LANES) : 0);
   }
 
   private static boolean hasDistinctAddresses(List<BrokerAddress> brokers) {
