@@ -94,3 +94,19 @@ An independent test of the model found three refusals of traffic that was within
 A bucket of 5 s would admit the flush, but would give a flood of 30 s 117% of its quota. So a flush borrows, and a flood repays the debt in its first seconds.
 A flood that pauses between its flushes could borrow again and end in debt, so a refusal suspends the credit until tokens have overflowed.
 Light ranks are exempt from a sudden debt. The first version recorded the level only at a refill, and so missed the debt on a gate with few batches.
+
+## Syncs that are slow whatever their size
+
+A message waits for up to two syncs, and so does its score. With syncs of 300 to 500 ms that exceeds the window's target, so the drain rate times the target shrinks with every round trip.
+On one machine (load 64, election timeout 2 s), acknowledgements fell from 2,400/s to 300/s, with idle workers.
+
+| Share of the traffic that the model scores | 300 ms | 400 ms | 500 ms |
+|---|---|---|---|
+| Without detection | 100% | 51% | 25% |
+| The peak latency stays above the target for 4 s | 100% | 51% | 100% |
+| The mean latency, by Little's law, is 15% above the target while commits are rare | 100% | 72% | 100% |
+
+The peak latency also exceeds the target behind a real queue, so the second design made 3% to 27% of the messages late in three tests of slow brokers. The third passes them, and is in use.
+In one live run (load 222) it was back at about 1,300/s after 20 s. At 400 ms the mean is just below the target, and the window stops growing too early; that test is expected to fail.
+
+Leaders also resigned in turn, because equally slow disks finish their syncs more than an election timeout apart. A leader's disk may now trail by the followers' own latency, up to 1 s, in addition.

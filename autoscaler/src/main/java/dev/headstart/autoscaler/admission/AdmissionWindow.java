@@ -90,6 +90,9 @@ final class AdmissionWindow {
             isOverloaded() ? drain.getOverloadLatencyMs(nowMs) : LATENCY_OF_DEADLINE * deadlineMs,
             (double) drain.getSaturationLatencyMs());
     double latencyMs = interpolate(maxLatencyMs, Math.min(lowestLatencyMs, maxLatencyMs), rank);
+    // Raising all ranks by the same time keeps their order.
+    latencyMs +=
+        Math.max(0, drain.getLongPathLatencyMs() - Math.min(lowestLatencyMs, maxLatencyMs));
     return computeRoom(
         predictDrainedCount(Math.round(latencyMs) - waitedMs, nowMs), undrainedCount, messageCount);
   }

@@ -30,6 +30,7 @@ final class DrainMeter {
   private final long maxLatencyMs;
   private final QueueDetector queue;
   private final OverloadLatency overloadLatency;
+  private final LongPathDetector longPath;
   private final Deque<Progress> history = new ArrayDeque<>();
   private long peakLatencyMs;
   private double drainedCount;
@@ -47,6 +48,7 @@ final class DrainMeter {
     this.maxLatencyMs = maxLatencyMs;
     queue = new QueueDetector(deadlineMs, maxLatencyMs);
     overloadLatency = new OverloadLatency(deadlineMs);
+    longPath = new LongPathDetector(deadlineMs);
   }
 
   /**
@@ -82,6 +84,12 @@ final class DrainMeter {
         shortageEndMs = nowMs + SHORTAGE_MEMORY_MS;
       }
     }
+    longPath.addReading(
+        newCount,
+        undrainedCount,
+        overloadLatency.getTargetMs(nowMs),
+        isLimiting && hasShortage(nowMs),
+        nowMs);
     if (undrainedCount <= 0) {
       history.clear();
     }
@@ -121,6 +129,10 @@ final class DrainMeter {
 
   double getOverloadLatencyMs(long nowMs) {
     return overloadLatency.getTargetMs(nowMs);
+  }
+
+  double getLongPathLatencyMs() {
+    return longPath.getRequiredLatencyMs();
   }
 
   long getSaturationLatencyMs() {

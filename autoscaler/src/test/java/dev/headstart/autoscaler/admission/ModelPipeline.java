@@ -37,6 +37,9 @@ final class ModelPipeline {
   /** A commit includes what was written since the previous one, as with a slow fsync. */
   long commitIntervalMs = 1;
 
+  /** The same for the commits of scores. */
+  long scoreCommitIntervalMs = 1;
+
   /** The workers' true rate, as a share of the configured one. */
   double workerSpeed = 1;
 
@@ -135,7 +138,9 @@ final class ModelPipeline {
         queued.remove();
       }
     }
-    while (!scoring.isEmpty() && scoring.element().endMs() <= nowMs) {
+    while (nowMs % scoreCommitIntervalMs == 0
+        && !scoring.isEmpty()
+        && scoring.element().endMs() <= nowMs) {
       Step step = scoring.remove();
       scoredCount += step.messageCount();
       maxScoringMs[1] = Math.max(maxScoringMs[1], nowMs - step.batch().savedMs);

@@ -124,6 +124,33 @@ class SlowdownTest {
     assertThat((double) source.scoredCount).isGreaterThan(0.9 * 60 * RATE * 0.4);
   }
 
+  /** A message waits for the running sync and for its own, and then its score does the same. */
+  @ParameterizedTest
+  @ValueSource(longs = {300, 500})
+  void keepsTheThroughputWhileEverySyncIsSlowWhateverItsSize(long syncMs) {
+    assertThroughputWithSlowSyncs(syncMs);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/admission-window.md", withExceptions = AssertionError.class)
+  void keepsTheThroughputWhileSlowSyncsTakeNearlyTheTargetLatency() {
+    assertThroughputWithSlowSyncs(400);
+  }
+
+  private void assertThroughputWithSlowSyncs(long syncMs) {
+    cluster = new ModelCluster(3, 1000);
+    offerLoad(30, 2);
+    cluster.pipeline.commitIntervalMs = syncMs;
+    cluster.pipeline.scoreCommitIntervalMs = syncMs;
+    cluster.pipeline.saveLatencyMs = syncMs;
+    cluster.pipeline.scoringLatencyMs = syncMs + 50;
+    offerLoad(20, Double.POSITIVE_INFINITY);
+
+    offerLoad(60, Double.POSITIVE_INFINITY);
+
+    assertThat((double) source.scoredCount).isGreaterThan(0.9 * 60 * RATE);
+  }
+
   @Test
   void admitsOnlyWhatIsOnTimeWhileANewBrokerIsCold() {
     offerLoad(6, 0.3);

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HealthMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
+  private static final long MAX_SYNC_TOLERANCE_NS = Duration.ofSeconds(1).toNanos();
 
   private final RaftNodeContext context;
   private final RaftServer.Division division;
@@ -28,6 +29,7 @@ final class HealthMonitor {
   private final QuorumTracker quorum;
   private final LeaderOperations operations;
   private final IndexLag syncLag;
+  private final IndexLag followerLag;
   private final IndexLag applyLag;
   private final IndexLag readLag;
   private CompletableFuture<?> resignation = CompletableFuture.allOf();
@@ -47,6 +49,7 @@ final class HealthMonitor {
     this.quorum = quorum;
     this.operations = operations;
     syncLag = new IndexLag(context.getElectionTimeoutNs());
+    followerLag = new IndexLag(context.getElectionTimeoutNs());
     applyLag = new IndexLag(4 * context.getElectionTimeoutNs());
     readLag = new IndexLag(6 * context.getElectionTimeoutNs());
   }
@@ -88,6 +91,9 @@ final class HealthMonitor {
     Collection<Long> matchIndexes = quorum.getMatchIndexes(division.getRaftConf()).values();
     long slowestIndex = matchIndexes.stream().min(Long::compare).orElse(-1L);
     syncLag.recordIndexes(slowestIndex, log.getFlushIndex(), nowNs);
+    followerLag.recordIndexes(log.getNextIndex() - 1, slowestIndex, nowNs);
+    // Equally slow disks finish their syncs up to one sync apart, and a new leader gains nothing.
+    long toleranceNs = Math.min(followerLag.getLastLagNs(), MAX_SYNC_TOLERANCE_NS);
     applyLag.recordIndexes(
         Math.min(slowestIndex, commitIndex), adapter.getAppliedPosition().index(), nowNs);
     if (quorum.hasMajoritySince(term, nowNs - 2 * timeoutNs, division.getRaftConf())) {
@@ -96,7 +102,7 @@ final class HealthMonitor {
     }
     if (!quorum.hasMajoritySince(term, nowNs - 6 * timeoutNs, division.getRaftConf())) {
       startResignation("no majority answers", operations::stepDown);
-    } else if (syncLag.exceedsLimit(leaderSinceNs, nowNs)) {
+    } else if (syncLag.exceedsLimit(leaderSinceNs, nowNs - toleranceNs)) {
       slowAtNs = OptionalLong.of(nowNs);
       startResignation("its disk is slower than every follower's", operations::resign);
     } else if (applyLag.exceedsLimit(leaderSinceNs, nowNs)) {

@@ -13,6 +13,7 @@ final class IndexLag {
   private @Nullable Sample pending;
   private @Nullable Sample reached;
   private long withinLimitSinceNs;
+  private long lastLagNs;
 
   IndexLag(long limitNs) {
     this.limitNs = limitNs;
@@ -20,6 +21,14 @@ final class IndexLag {
 
   synchronized void recordIndexes(long leadingIndex, long trailingIndex, long nowNs) {
     Sample current = new Sample(leadingIndex, nowNs);
+    if (pending != null && trailingIndex >= pending.index()) {
+      lastLagNs = nowNs - pending.takenAtNs();
+    } else if (pending == null
+        && reached != null
+        && leadingIndex > reached.index()
+        && trailingIndex >= leadingIndex) {
+      lastLagNs = 0;
+    }
     if (trailingIndex >= leadingIndex) {
       markReached(current);
       pending = null;
@@ -29,6 +38,11 @@ final class IndexLag {
       markReached(pending);
       pending = current;
     }
+  }
+
+  /** Returns how long the trailing index took to reach the last sample that it has reached. */
+  synchronized long getLastLagNs() {
+    return lastLagNs;
   }
 
   /** True if a sample has been pending for longer than the limit since {@code sinceNs}. */

@@ -21,6 +21,18 @@ class IndexLagTest {
   }
 
   @Test
+  void keepsTheLastLagUntilALaterIndexIsReached() {
+    IndexLag lag = new IndexLag(100);
+    lag.recordIndexes(1, 0, 0);
+    lag.recordIndexes(1, 1, 400);
+    lag.recordIndexes(1, 1, 900);
+    assertThat(lag.getLastLagNs()).isEqualTo(400);
+
+    lag.recordIndexes(2, 2, 1000);
+    assertThat(lag.getLastLagNs()).isZero();
+  }
+
+  @Test
   void replicaIsStaleWhenItLagsOrReceivesNothing() {
     IndexLag lag = new IndexLag(100);
     lag.recordIndexes(10, 0, 0);
