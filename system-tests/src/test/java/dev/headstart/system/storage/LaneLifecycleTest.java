@@ -23,6 +23,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -110,10 +111,15 @@ class LaneLifecycleTest {
       sendMessage(cluster, 1, "last");
 
       List<ScoredMessage> records = waitForRecords(cluster, expected.size() + 1);
-      assertThat(records)
-          .hasSize(expected.size() + 1)
-          .startsWith(expected.toArray(ScoredMessage[]::new));
-      assertThat(records.get(expected.size()).match()).isEqualTo("last");
+      // Only each shard's records have an order.
+      Comparator<ScoredMessage> byShard = Comparator.comparingInt(ScoredMessage::shard);
+      assertThat(records).hasSize(expected.size() + 1);
+      assertThat(records.stream().filter(record -> !record.match().equals("last")).sorted(byShard))
+          .containsExactlyElementsOf(expected.stream().sorted(byShard).toList());
+      ScoredMessage last =
+          records.stream().filter(record -> record.match().equals("last")).findAny().orElseThrow();
+      assertThat(last.offset())
+          .isEqualTo(expected.stream().filter(record -> record.shard() == last.shard()).count());
     }
   }
 
