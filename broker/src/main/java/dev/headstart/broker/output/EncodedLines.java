@@ -3,10 +3,11 @@ package dev.headstart.broker.output;
 import dev.headstart.core.record.ScoredCursor;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON lines of consecutive offsets. Thread-safe. */
+/** The JSON lines of consecutive offsets. Immutable. */
 final class EncodedLines implements RangeCache.Content {
   private static final int MAX_BYTES = 256 << 10;
   private static final ThreadLocal<JsonBuffer> BUFFERS = ThreadLocal.withInitial(JsonBuffer::new);
@@ -17,10 +18,10 @@ final class EncodedLines implements RangeCache.Content {
   /** The index in {@link #bytes} of each line's start, and then of the last line's end. */
   private final int[] boundaries;
 
-  private byte @Nullable [] compressedBlocks;
+  private final byte @Nullable [] compressedBlocks;
 
   /** Encodes the cursor's next {@code maxCount} records, or fewer if their lines are long. */
-  EncodedLines(int shard, ScoredCursor cursor, int maxCount) {
+  EncodedLines(int shard, ScoredCursor cursor, int maxCount, boolean compresses) {
     firstOffset = cursor.getOffset() + 1;
     JsonBuffer json = BUFFERS.get();
     json.clear();
@@ -32,6 +33,12 @@ final class EncodedLines implements RangeCache.Content {
     }
     bytes = json.toByteArray();
     boundaries = Arrays.copyOf(indexes, count + 1);
+    try {
+      compressedBlocks =
+          compresses ? SplicedZstdStream.compressBlocks(bytes, 0, bytes.length) : null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
@@ -41,7 +48,9 @@ final class EncodedLines implements RangeCache.Content {
 
   @Override
   public int getMemoryBytes() {
-    return bytes.length + Integer.BYTES * boundaries.length;
+    return bytes.length
+        + (compressedBlocks == null ? 0 : compressedBlocks.length)
+        + Integer.BYTES * boundaries.length;
   }
 
   void appendRange(long startOffset, long endOffset, JsonBuffer json) {
@@ -52,17 +61,12 @@ final class EncodedLines implements RangeCache.Content {
   void writeRange(long startOffset, long endOffset, OutputStream output) throws IOException {
     int start = boundaries[(int) (startOffset - firstOffset)];
     int length = boundaries[(int) (endOffset - firstOffset)] - start;
-    if (length == bytes.length && output instanceof SplicedZstdStream spliced) {
-      spliced.writeBlocks(getCompressedBlocks());
+    if (length == bytes.length
+        && compressedBlocks != null
+        && output instanceof SplicedZstdStream spliced) {
+      spliced.writeBlocks(compressedBlocks);
     } else {
       output.write(bytes, start, length);
     }
-  }
-
-  private synchronized byte[] getCompressedBlocks() throws IOException {
-    if (compressedBlocks == null) {
-      compressedBlocks = SplicedZstdStream.compressBlocks(bytes, 0, bytes.length);
-    }
-    return compressedBlocks;
   }
 }

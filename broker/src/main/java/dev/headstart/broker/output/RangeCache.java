@@ -111,7 +111,14 @@ final class RangeCache<T extends RangeCache.Content> {
 
   /** Creates the cache of the unfiltered streams. */
   static RangeCache<EncodedLines> createLineCache() {
-    return new RangeCache<>(EncodedLines::new, new Limits(256, 1 << 15, 16 << 20));
+    return createLineCache(/* compresses= */ false);
+  }
+
+  /** With {@code compresses}, lines also have their {@link SplicedZstdStream} blocks. */
+  static RangeCache<EncodedLines> createLineCache(boolean compresses) {
+    return new RangeCache<>(
+        (shard, cursor, maxCount) -> new EncodedLines(shard, cursor, maxCount, compresses),
+        new Limits(256, 1 << 15, 16 << 20));
   }
 
   /** Creates the cache of the filtered streams, whose cost is per range more than per record. */

@@ -107,13 +107,7 @@ final class ScoreStream implements BodyStream {
   @Override
   public void onOpen(BodySink sink) {
     try {
-      output =
-          new Output(
-              sink,
-              new ScoreWriter(
-                  sink.getOutputStream(),
-                  format,
-                  !filter.selectsKeys() && !format.isEventStream()));
+      output = new Output(sink, new ScoreWriter(sink.getOutputStream(), format, splicesLines()));
       output.writer().writePreamble(nextOffsets, missingRanges);
       flushWriter(output.writer());
       startSmallReads(sink);
@@ -191,6 +185,12 @@ final class ScoreStream implements BodyStream {
                     !ReadResult.isHistory(records) || !ChunkSkipper.lacksMatches(record, filter),
                 executor)
         : resources.shards().read(shard, request);
+  }
+
+  private boolean splicesLines() {
+    return format.coding() == ContentCoding.ZSTD
+        && !filter.selectsKeys()
+        && !format.isEventStream();
   }
 
   private boolean seeksStripe() {
@@ -350,8 +350,7 @@ final class ScoreStream implements BodyStream {
             shard, current.writer().writeBlocks(shard, result.records, offset, limitOffset));
       } else {
         EncodedLines lines =
-            resources
-                .lineCache()
+            (splicesLines() ? resources.compressedLineCache() : resources.lineCache())
                 .getRange(
                     shard,
                     result.records,

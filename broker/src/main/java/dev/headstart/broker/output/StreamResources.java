@@ -9,6 +9,7 @@ record StreamResources(
     Semaphore largeReadPermits,
     RangeCache<IndexedRecords> indexCache,
     RangeCache<EncodedLines> lineCache,
+    RangeCache<EncodedLines> compressedLineCache,
     StreamPool pool) {
   static StreamResources create(ShardService shards) {
     return new StreamResources(
@@ -16,6 +17,7 @@ record StreamResources(
         new Semaphore(ReadBudget.LARGE_READS_PER_BROKER),
         RangeCache.createIndexCache(),
         RangeCache.createLineCache(),
+        RangeCache.createLineCache(/* compresses= */ true),
         StreamPool.create());
   }
 }
