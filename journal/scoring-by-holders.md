@@ -26,5 +26,5 @@ At the end of a fleet's outage, holders report their workers at different moment
 
 ## Limits
 
-A holder loses its chunks when later scores have waited 600 ms for it, and 600 ms more for each holder that is already excluded. When the workers, and not a broker, are the bottleneck, this rule still excludes
+A holder loses its chunks when later scores have waited 600 ms for it, and 600 ms more for each holder that is already excluded. One that returns nothing loses them after 1.2 s. I first allowed 10 s, because an outage of the scorer looks the same; the limit now grows with the square of the excluded holders instead. When the workers, and not a broker, are the bottleneck, this rule still excludes
 up to four of twelve holders, for nothing. [The runs on separate machines](lanes-at-scale.md) show that. The gain of this design by itself, against the stripes, was not measured.

@@ -11,11 +11,16 @@ import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.message.MatchEvent;
 import dev.headstart.core.message.MatchEventType;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertTest {
+  /** More matches than the controller tracks. */
+  private static final int UNTRACKED_MATCH_COUNT = 8200;
+
   private final AutoscalerDriver driver = new AutoscalerDriver(HeadstartConfig.DEFAULTS);
 
   @Test
@@ -115,7 +120,7 @@ class AlertTest {
 
   @Test
   void successorKeepsAnAlertAfterEventsOfMoreMatchesThanItTracks() {
-    sendEventsOfOtherMatches();
+    sendEventsOfOtherMatches(UNTRACKED_MATCH_COUNT);
     driver.sendEvent(MatchEventType.GOAL);
     assertThat(driver.runSeconds(5)).isEqualTo(Phase.ALERT);
 
@@ -126,7 +131,7 @@ class AlertTest {
 
   @Test
   void successorCancelsAGoalAfterEventsOfMoreMatchesThanItTracks() {
-    sendEventsOfOtherMatches();
+    sendEventsOfOtherMatches(UNTRACKED_MATCH_COUNT);
     driver.sendEvent(MatchEventType.GOAL);
     driver.runSeconds(5);
     driver.failOver();
@@ -139,8 +144,19 @@ class AlertTest {
 
   @Test
   void successorKeepsAGoalThatPrecedesTrafficAfterEventsOfManyMatches() {
+    assertThatSuccessorKeepsAGoalThatPrecedesTraffic(1000);
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void successorKeepsAGoalThatPrecedesTrafficAfterEventsOfMoreMatchesThanItTracks() {
+    assertThatSuccessorKeepsAGoalThatPrecedesTraffic(UNTRACKED_MATCH_COUNT);
+  }
+
+  private void assertThatSuccessorKeepsAGoalThatPrecedesTraffic(int otherMatchCount) {
     driver.sendEvent("m1", "kickoff");
-    sendEventsOfOtherMatches();
+    sendEventsOfOtherMatches(otherMatchCount);
     driver.runSeconds(130);
     driver.sendEvent("m2", "goal");
     driver.runSeconds(5);
@@ -152,8 +168,8 @@ class AlertTest {
     assertThat(driver.runSeconds(2)).isEqualTo(Phase.ALERT);
   }
 
-  private void sendEventsOfOtherMatches() {
-    for (int index = 0; index < 140; index++) {
+  private void sendEventsOfOtherMatches(int matchCount) {
+    for (int index = 0; index < matchCount; index++) {
       driver.sendEvent("other" + index, "half_time");
     }
   }

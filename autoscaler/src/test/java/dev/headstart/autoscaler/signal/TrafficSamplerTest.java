@@ -38,7 +38,8 @@ class TrafficSamplerTest {
         .isEqualTo(3.0 * offerCount);
     assertThat(matches)
         .filteredOn(match -> !match.samples().isEmpty())
-        .isNotEmpty()
+        .hasSizeGreaterThanOrEqualTo(
+            Math.min(TrafficSampler.MAX_LARGE_MATCH_COUNT, Math.min(matchCount, offerCount)))
         .allSatisfy(
             match ->
                 assertThat(match.samples().stream().mapToDouble(TextSample::weight).sum())
@@ -51,7 +52,7 @@ class TrafficSamplerTest {
     TrafficSampler sampler = new TrafficSampler("b1");
     for (int interval = 0; interval < 40; interval++) {
       sampler.drain(250);
-      for (int index = 0; index < 300; index++) {
+      for (int index = 0; index < 2 * TrafficSampler.MAX_MATCH_COUNT; index++) {
         offerText(sampler, "small" + index, "watching", 1);
       }
     }

@@ -46,8 +46,11 @@ final class ChunkAssigner {
   /** A chunk that has moved lags through no fault of its new holder. */
   private static final long LAG_GRACE_NS = SECONDS.toNanos(2);
 
-  /** Without later scores to compare with, an outage of the scorer looks like a stuck holder. */
-  private static final long MAX_STALL_NS = SECONDS.toNanos(10);
+  /**
+   * How long a holder may return nothing. An outage of the scorer looks the same, so the limit
+   * grows with the square of the number of excluded holders.
+   */
+  private static final long MAX_STALL_NS = MILLISECONDS.toNanos(1200);
 
   /** Brokers notice the start or the end of a whole fleet's outage up to this far apart. */
   private static final long WORKER_REPORT_DELAY_NS = MILLISECONDS.toNanos(300);
@@ -174,7 +177,7 @@ final class ChunkAssigner {
         holderById.values().stream().filter(holder -> holder.isExcluded(nowNs)).count();
     boolean isLate =
         merger.getLongestWaitNs(nowNs) > (1 + excludedCount) * MAX_LAG_NS
-            || nowNs - advancedAtNs > MAX_STALL_NS;
+            || nowNs - advancedAtNs > (1 + excludedCount) * (1 + excludedCount) * MAX_STALL_NS;
     if (!isLate || nowNs - movedAtNs < LAG_GRACE_NS) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.headstart.broker.shard.scoring;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.headstart.broker.shard.scoring.ScoringSimulation.Condition;
@@ -55,6 +56,24 @@ class ChunkAssignerTest {
 
     cluster.assertAllScored();
     assertThat(cluster.getScoredCounts()).containsExactly(BLOCK, 2 * BLOCK, 2 * BLOCK);
+  }
+
+  @Test
+  void sharingStartsWithABacklogAtItsRateAndOutlastsAStall() {
+    long windowNs = MILLISECONDS.toNanos(500);
+    SharingRule rule = new SharingRule(1000, 0, 0);
+
+    rule.measureRate(499, 0, windowNs);
+    assertThat(rule.isSharing(windowNs)).as("below the rate").isFalse();
+    rule.measureRate(999, 750, 2 * windowNs);
+    assertThat(rule.isSharing(2 * windowNs)).as("without a backlog").isFalse();
+    rule.measureRate(1499, 1249, 3 * windowNs);
+    assertThat(rule.isSharing(3 * windowNs)).isTrue();
+    rule.measureRate(1999, 1999, 4 * windowNs);
+    rule.measureRate(1999, 1999, 5 * windowNs);
+
+    assertThat(rule.isSharing(14 * windowNs - 1)).isTrue();
+    assertThat(rule.isSharing(14 * windowNs)).isFalse();
   }
 
   @Test
@@ -171,9 +190,12 @@ class ChunkAssignerTest {
   void stuckHolderLosesItsChunksAfterTheTrafficHasStopped() {
     ScoringSimulation cluster = new ScoringSimulation(6, Double.POSITIVE_INFINITY);
     cluster.brokers.get(4).dispatcher.isFull = true;
+    cluster.runFor(2500);
 
     cluster.appendLaneChunk(100, 4);
-    cluster.runFor(10_100);
+    cluster.runFor(1100);
+    assertThat(cluster.scores).isEmpty();
+    cluster.runFor(200);
 
     cluster.assertAllScored();
   }
