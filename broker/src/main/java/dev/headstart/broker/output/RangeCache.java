@@ -47,8 +47,10 @@ final class RangeCache<T extends RangeCache.Content> {
    * @param minRangeLength from this length up to three times it, a range ends with a chunk, which
    *     is then decompressed only once
    * @param maxTailDistance ranges further behind the shard's newest one belong to the backlog
+   * @param chainsHelpers whether a helper asks for another, because two threads are too few
    */
-  private record Limits(int minRangeLength, int maxTailDistance, int maxRegionBytes) {}
+  private record Limits(
+      int minRangeLength, int maxTailDistance, int maxRegionBytes, boolean chainsHelpers) {}
 
   /** Offsets that one thread has claimed. Guarded by the cache's lock. */
   private final class Range {
@@ -118,14 +120,14 @@ final class RangeCache<T extends RangeCache.Content> {
   static RangeCache<EncodedLines> createLineCache(boolean compresses) {
     return new RangeCache<>(
         (shard, cursor, maxCount) -> new EncodedLines(shard, cursor, maxCount, compresses),
-        new Limits(256, 1 << 15, 16 << 20));
+        new Limits(256, 1 << 15, 16 << 20, /* chainsHelpers= */ compresses));
   }
 
   /** Creates the cache of the filtered streams, whose cost is per range more than per record. */
   static RangeCache<IndexedRecords> createIndexCache() {
     return new RangeCache<>(
         (shard, cursor, maxCount) -> new IndexedRecords(cursor, maxCount),
-        new Limits(2048, 1 << 18, 48 << 20));
+        new Limits(2048, 1 << 18, 48 << 20, /* chainsHelpers= */ false));
   }
 
   /**
@@ -150,9 +152,7 @@ final class RangeCache<T extends RangeCache.Content> {
           return null;
         }
       }
-      if (claimed.endOffset < records.getNextOffset()) {
-        helpers.execute(() -> encodeAhead(shard, records, offset));
-      }
+      requestHelper(claimed, records, offset, helpers);
       T content = encodeRange(claimed, records);
       if (claimed.firstOffset == offset) {
         return content;
@@ -160,10 +160,19 @@ final class RangeCache<T extends RangeCache.Content> {
     }
   }
 
-  private void encodeAhead(int shard, ScoredRecords records, long offset) {
+  private void requestHelper(Range claimed, ScoredRecords records, long offset, Executor helpers) {
+    if (claimed.endOffset < records.getNextOffset()) {
+      helpers.execute(() -> encodeAhead(claimed.shard, records, offset, helpers));
+    }
+  }
+
+  private void encodeAhead(int shard, ScoredRecords records, long offset, Executor helpers) {
     try {
       Range claimed = claimRange(shard, records, offset);
       if (claimed != null) {
+        if (limits.chainsHelpers()) {
+          requestHelper(claimed, records, offset, helpers);
+        }
         encodeRange(claimed, records);
       }
     } catch (RuntimeException e) {
