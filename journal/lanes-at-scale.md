@@ -8,3 +8,55 @@ at 3,000,000 messages/s. Only separate machines can show:
 1. Do twelve 4-core brokers with lanes hold the contract at 3,000,000/s with 80% on one key, also while the shard's leader, a lane's leader or a worker machine fails?
 2. What is the highest rate on 3, 6 and 12 brokers, and what stops it?
 3. Does the new default of one shard hold `steepest-burst` through its leader's failure on three 4-core brokers? One shard once failed that.
+
+## Method
+
+Commit 68babb04, without the later fixes of admission, ran without TLS on twelve brokers of 4 cores, four worker machines and three load machines of 8 cores. They were virtual machines on shared hosts,
+whose tunnelled network uses the same cores. **In most runs, the hosts withheld 35% to 60% of some machine's CPU.** Texts were real tweets (collected by the Clouded Minds team).
+Each run rose to its rate in 8 s and held it for 24 s. A fault came at 16 s and lasted 5 s; the slow broker ran a quarter of the time for 15 s. **Each row is one run.**
+
+**The audit is partial.** Two parts of `replay` that each read everything saturated their machines at 3,000,000/s, and saw a p99 of 24 s. So one of seven parts read every record,
+and the other six only sent, through a local patch. Offsets and key state were checked for all records; loss, duplication and latency only for the reading part's seventh.
+Every audit that finished was clean. Unless stated, 24 workers scored for free, and admission did not refuse for capacity.
+
+## Twelve brokers with lanes
+
+| Traffic | Fault | Contract | p99, ms |
+|---|---|---|---|
+| 2,000,000/s, 80% on one key | | Held | 735 |
+| 3,000,000/s | | Held | 859 |
+| | The shard's leader is killed; frozen | Held; held | 1,183; 1,119 |
+| | A lane's leader is killed; frozen; slow | Held; held; held | 375; 1,143; 1,319 |
+| | A worker machine is killed; frozen | Held; held | 567; 1,047 |
+| 4,500,000/s | | Held | 1,303 |
+| 6,000,000/s | | **Missed:** 33% on time | 6,591 |
+| 3,000,000/s over 1,000 Zipf matches, 2,002 producers | | **Missed:** 14% on time | 7,903 |
+| 2,000,000/s; 3,000,000/s, on 400 `paced` workers with default admission | | **Missed:** 33%; 38% refused | 18,175; 3,407 |
+| The same at 3,000,000/s | The shard's leader is killed | **Missed:** 40% refused | 21,759 |
+| 3,000,000/s on 12 free workers, whose machines also sent load | None; the shard's leader is killed; frozen | Held; **missed; missed** | 1,215; 2,687; 4,383 |
+
+Five more runs with 12 workers are void: my script failed to restart a killed agent, which left nine workers and a growing backlog. Three of them missed with a p99 of 19 to 24 s, and two
+have no verdict. A fourth run with 400 workers did not start, because its predecessor was still draining.
+
+At 3,000,000/s each broker's JVM used 0.8 to 2.1 cores, and wrote 35 to 100 MB/s.
+
+- **At 6,000,000/s the brokers acknowledged everything on schedule,** so lanes and disks were not the limit. The mean queue took 1.8 s and the commit of scores 0.8 s. The shard's leader was 15% idle, and spent 0.55 cores in GC.
+- **With Zipf keys, the commit of scores took 1.9 s.** The shard's one apply thread is the likely limit: it takes 348 to 424 ns a message on a faster machine, and its host withheld 36%. This was not isolated.
+- **The runs with 400 workers are undiagnosed.** They had 100 worker JVMs on each machine, and a configured capacity only 4% above the load. But 33% was also refused at 2,000,000/s, on new JVMs, so admission may be at fault.
+
+## Three brokers with one shard
+
+| Traffic | Fault | Contract | p99, ms | Note |
+|---|---|---|---|---|
+| 1,500,000/s; 2,000,000/s; 3,000,000/s | | **Missed** | 2,591; 4,959; 7,839 | One machine sent three sevenths of the load, and lost 29% to 53% of its CPU. At first, a follower lost 49%. |
+| `steepest-burst`, self-scaling `paced` workers of 7,800/s, complete audit | The leader is killed | Held | 739 | |
+| | The leader is frozen | **Missed:** 87% on time | 2,687 | A survivor had lost 61% of its CPU just before. |
+| | The leader, which was also the controller, is frozen | **Missed:** 74% on time | 2,591 | Only 71 workers existed, against 98 before. A survivor had lost 45%. |
+
+## Answers
+
+1. With enough free workers, yes, in one run of each of seven faults. With 400 workers and default admission, no. No partition was run.
+2. Twelve brokers held 4,500,000/s. Three did not hold 1,500,000/s on these hosts, and six were not run.
+3. **It is not shown:** one of three runs held. Three shards were not run beside it, so these runs cannot tell the shard count from the hosts.
+
+The replayer needs an audit that divides the reading among its parts before any of these figures can count as complete.

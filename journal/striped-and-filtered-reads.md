@@ -44,3 +44,20 @@ That replaces the Bloom filters, which were useless for chunks with many matches
 
 My first design gave backfills turns, to bound their memory, and then needed keep-alives while a stream waited for its turn. A page has only 128 rows, so no bound was needed, and I deleted both.
 Rows older than 10 s are now encoded on a quarter of the cores.
+
+## Measurements
+
+On one idle 32-core machine, three brokers took 600,000 real tweets a second as JSON, in mixed batches of 1,000 with 500 small matches. All readers were on one broker.
+Release 0.4 and commit 061d899c alternated three times. Cores are those of all three brokers, over 7.5 s.
+
+| | Release 0.4 | New |
+|---|---|---|
+| Cores without a reader | 4.9, 4.4, 4.6 | 3.1, 2.8, 2.8 |
+| Further cores for 250 filtered readers | 6.4, 7.9, 6.7 | 1.1, 1.3, 1.2 |
+| Further cores for ten `zstd` readers | 6.7, 7.7, 6.8 | 2.8, 2.8, 2.6 |
+| The p99 of acknowledgements in one second of that step, ms | 42, 45, 40 | **104, 110, 117**; the cause is unknown |
+| MB that a lone `zstd` reader got in 12 s, of about 390 | 346, 336, 379 | **257, 259, 249** |
+
+Sharing had made a lone reader slower, because each piece now waits for the library's own thread. My first fix moved compression into the encoding of a range, and
+`readers --zstd --full 3 --filtered 0` still showed a lag of 4.9 to 5.9 s: a stream had only one helper. Helpers now ask for further ones, and the lag was 0 in three runs, for 7% more CPU.
+The effect of series backfills on writes was not measured.
