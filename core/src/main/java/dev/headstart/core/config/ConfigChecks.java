@@ -24,6 +24,14 @@ public final class ConfigChecks {
     }
   }
 
+  /** Accepts the syntax of a Kubernetes label value, which covers the clouds' zone names. */
+  public static void requireValidZone(String zone, String key) {
+    require(
+        zone.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}"),
+        key,
+        "must be 1 to 63 letters, digits, '.', '_' or '-', and start with a letter or digit");
+  }
+
   public static void requirePositive(double value, String key) {
     require(value > 0, key, "must be greater than 0");
   }

@@ -12,6 +12,7 @@ import java.util.Optional;
  *     /dev/shm
  * @param bindHost the address on which a broker listens
  * @param machineId the name of the physical machine; by default it is detected
+ * @param zone the failure domain of a broker or agent; an empty string counts as unset
  * @param allowedHosts further DNS names under which a loopback broker without tokens answers
  * @param warmUp whether a broker runs its message path on generated batches before it is ready
  */
@@ -20,6 +21,7 @@ public record NodeConfig(
     Optional<Path> runtimeDirectory,
     String bindHost,
     Optional<String> machineId,
+    Optional<String> zone,
     List<String> allowedHosts,
     boolean warmUp) {
   public static final NodeConfig DEFAULTS =
@@ -28,10 +30,13 @@ public record NodeConfig(
           Optional.empty(),
           "127.0.0.1",
           Optional.empty(),
+          Optional.empty(),
           List.of(),
           true);
 
   public NodeConfig {
+    zone = zone.filter(name -> !name.isEmpty());
+    zone.ifPresent(name -> ConfigChecks.requireValidZone(name, "zone"));
     allowedHosts.forEach(host -> ConfigChecks.requireValidAuthority(host, "allowed_hosts"));
   }
 }
