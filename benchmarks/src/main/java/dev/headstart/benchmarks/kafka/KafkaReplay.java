@@ -70,7 +70,8 @@ final class KafkaReplay implements TraceExpander.Sink {
         Stream.of(tasks.getFailure(), sendFailure)
             .filter(Objects::nonNull)
             .map(String::valueOf)
-            .toList());
+            .toList(),
+        /* hasVerdict= */ true);
   }
 
   @Override

@@ -34,7 +34,7 @@ final class ReportOption {
 
   /** Writes the report, prints its summary and returns the exit status. */
   int publishResult(ReplayResult result, PrintWriter output) throws IOException {
-    if (file != null) {
+    if (file != null && result.hasVerdict()) {
       output.println("Wrote " + file + " and " + ReportFiles.writeReport(result.report(), file));
     }
     output.println(result.formatSummary());

@@ -3,6 +3,7 @@ package dev.headstart.system.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.headstart.client.ClientConfig;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.Message;
 import dev.headstart.client.Producer;
@@ -14,6 +15,8 @@ import dev.headstart.system.CommandProcess;
 import dev.headstart.system.TestCluster;
 import dev.headstart.workload.replay.MeasurementLog;
 import dev.headstart.workload.replay.ReplayResult;
+import dev.headstart.workload.replay.ReplaySettings;
+import dev.headstart.workload.replay.Replayer;
 import dev.headstart.workload.report.Report;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.MessageLine;
@@ -26,7 +29,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -153,6 +160,44 @@ class ClientCommandsTest {
     TraceSummary recorded = TraceSummary.scanFile(recording);
     assertThat(recorded.messageCount()).isBetween(4000.0, 5000.0);
     assertThat(recorded.events()).extracting(EventLine::event).contains("goal");
+  }
+
+  @Test
+  void partsThatShareAShardAreAuditedAsAWhole() throws Exception {
+    Path trace = directory.resolve("shared.jsonl");
+    try (TraceWriter writer = TraceWriter.create(trace)) {
+      for (int index = 0; index < 30; index++) {
+        writer.writeLine(new MessageLine(index * 100L, "shared", "p" + index % 10, "goal", 100));
+      }
+    }
+    int partCount = 5;
+    Instant startTime = Instant.now().plusSeconds(10);
+    List<Path> logs = new ArrayList<>();
+    List<Callable<ReplayResult>> parts = new ArrayList<>();
+    for (int index = 0; index < partCount; index++) {
+      logs.add(directory.resolve("shared" + index));
+      var part = new ReplaySettings.Part(index, partCount, startTime, logs.get(index));
+      var settings = new ReplaySettings(trace, 1, 2, null, 0, TestCluster.TIMEOUT, part);
+      parts.add(
+          () ->
+              Replayer.replayTrace(
+                  ClientConfig.of(List.of(cluster.getUrl(0))), settings, line -> {}));
+    }
+    ExecutorService executor = Executors.newFixedThreadPool(partCount);
+    try {
+      for (Future<ReplayResult> part : executor.invokeAll(parts)) {
+        assertThat(part.get().isSuccess()).isTrue();
+        assertThat(part.get().audit().acknowledged()).isPositive();
+        assertThat(part.get().formatSummary()).contains("merge-replay").doesNotContain("Contract");
+      }
+    } finally {
+      executor.shutdownNow();
+    }
+
+    Report report = MeasurementLog.mergeLogs(logs).report();
+    assertThat(report.audit()).isEqualTo(new Report.Audit(3000, 0, 0, 0, 0, 0));
+    assertThat(report.totals().offered()).isEqualTo(3000);
+    assertThat(report.totals().p99Ms()).isPositive();
   }
 
   private List<ScoredMessage> consumeMatch(String match) throws IOException {

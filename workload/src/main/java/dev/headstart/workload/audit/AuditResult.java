@@ -49,6 +49,32 @@ public record AuditResult(
         mergedStallsMs);
   }
 
+  /**
+   * Returns the outcome of comparing what the readers of shared shards missed with what their
+   * senders were refused.
+   *
+   * @param hasAllOutcomes false if a part stopped early, so that a missing message may be unsent
+   */
+  public static AuditResult compareRanges(
+      long acknowledged,
+      List<NumberRange> missing,
+      List<NumberRange> refused,
+      boolean hasAllOutcomes) {
+    Findings findings = new Findings();
+    long unknownCount = 0;
+    for (NumberRange range : NumberRange.subtractRanges(missing, refused)) {
+      if (hasAllOutcomes) {
+        findings.addViolations(Violation.LOST, range);
+      } else {
+        unknownCount += range.end() - range.start();
+      }
+    }
+    NumberRange.subtractRanges(refused, missing)
+        .forEach(range -> findings.addViolations(Violation.REFUSED_APPEARED, range));
+    return new AuditResult(
+        acknowledged, unknownCount, 0, findings.getCounts(), findings.getExamples(), Map.of());
+  }
+
   private long countViolations(Violation... kinds) {
     return Arrays.stream(kinds).mapToLong(kind -> violations.getOrDefault(kind, 0L)).sum();
   }

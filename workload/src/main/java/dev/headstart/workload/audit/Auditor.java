@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +35,16 @@ public final class Auditor {
 
   /** Audits the shards in {@code startOffsets}, of a cluster with {@code shardCount} shards. */
   public Auditor(int shardCount, Map<Integer, Long> startOffsets) {
+    this(shardCount, startOffsets, null);
+  }
+
+  /** With {@code expected}, it audits the messages of all parts that share one shard. */
+  public Auditor(
+      int shardCount, Map<Integer, Long> startOffsets, @Nullable ExpectedMessages expected) {
     startOffsets.forEach(
         (shard, offset) ->
-            shards.put(shard, new ShardAuditor(shard, shardCount, offset, ledger, findings)));
+            shards.put(
+                shard, new ShardAuditor(shard, shardCount, offset, ledger, expected, findings)));
   }
 
   public SendLedger getLedger() {

@@ -19,6 +19,13 @@ final class Findings {
         kind, 1, "shard " + message.shard() + ", offset " + message.offset() + ": " + detail);
   }
 
+  void addViolations(Violation kind, NumberRange range) {
+    addViolations(
+        kind,
+        range.end() - range.start(),
+        "the trace's messages " + range.start() + " to " + (range.end() - 1));
+  }
+
   synchronized void addViolations(Violation kind, long count, String detail) {
     if (counts.merge(kind, count, Long::sum) - count < MAX_EXAMPLES_PER_KIND) {
       examples.add(kind.name().toLowerCase(Locale.ROOT) + ": " + detail);

@@ -23,6 +23,10 @@ public final class InspectedRecords {
   /** Null unless the record is a message that this run has sent. */
   final @Nullable SentBatch[] batches;
 
+  /** Null unless the record is a message of a replay whose parts share the shard. */
+  final @Nullable SharedId[] sharedIds;
+
+  final ExpectedMessages.@Nullable Line[] lines;
   final int[] batchIndexes;
 
   InspectedRecords(List<ScoredMessage> messages) {
@@ -35,6 +39,8 @@ public final class InspectedRecords {
     keyScores = new double[count];
     keys = new KeyHistory[count];
     batches = new SentBatch[count];
+    sharedIds = new SharedId[count];
+    lines = new ExpectedMessages.Line[count];
     batchIndexes = new int[count];
   }
 

@@ -14,6 +14,11 @@ final class KeyHistory {
 
   int latestProducer;
 
+  /** The part and batch of this key's latest record with a {@link SharedId}, and its index. */
+  long latestSharedBatch = -1;
+
+  int latestSharedIndex;
+
   private boolean stateKnown;
   private long sequence;
 

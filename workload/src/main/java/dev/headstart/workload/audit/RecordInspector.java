@@ -17,11 +17,18 @@ final class RecordInspector {
   private final int shardCount;
   private final boolean startedEmpty;
   private final SendLedger ledger;
+  private final @Nullable ExpectedMessages expected;
   private final Findings findings;
   private final Map<Key, KeyHistory> historyByKey = new ConcurrentHashMap<>();
 
   RecordInspector(
-      int shard, int shardCount, boolean startedEmpty, SendLedger ledger, Findings findings) {
+      int shard,
+      int shardCount,
+      boolean startedEmpty,
+      SendLedger ledger,
+      @Nullable ExpectedMessages expected,
+      Findings findings) {
+    this.expected = expected;
     this.shard = shard;
     this.shardCount = shardCount;
     this.startedEmpty = startedEmpty;
@@ -31,6 +38,7 @@ final class RecordInspector {
 
   InspectedRecords inspectRecords(List<ScoredMessage> messages) {
     InspectedRecords records = new InspectedRecords(messages);
+    SharedInspector shared = expected == null ? null : new SharedInspector(expected, findings);
     ScoredMessage previous = null;
     for (int index = 0; index < records.getCount(); index++) {
       ScoredMessage message = messages.get(index);
@@ -51,7 +59,9 @@ final class RecordInspector {
               ? records.keys[index - 1]
               : findKey(message);
       String id = message.id();
-      if (id != null && id.startsWith(ledger.runPrefix)) {
+      if (id != null && shared != null) {
+        shared.inspectRecord(message, id, records, index);
+      } else if (id != null && id.startsWith(ledger.runPrefix)) {
         inspectOwnRecord(message, id, records, index);
       }
       previous = message;
@@ -92,12 +102,12 @@ final class RecordInspector {
     }
   }
 
-  private static String getPlayer(ScoredMessage message) {
+  static String getPlayer(ScoredMessage message) {
     return Objects.requireNonNullElse(message.player(), "");
   }
 
   /** Returns -1 if the range is not a number. */
-  private static int parseNumber(String id, int start, int end) {
+  static int parseNumber(String id, int start, int end) {
     try {
       return start < end ? Integer.parseInt(id, start, end, 10) : -1;
     } catch (NumberFormatException e) {

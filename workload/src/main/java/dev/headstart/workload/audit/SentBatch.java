@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * producer's thread fills it before it is sent. After that, each message's entries belong to the
  * thread that audits the message's shard.
  */
-public final class SentBatch {
+public final class SentBatch implements BatchRecord {
   /** The messages of one key within the batch. */
   static final class KeyPosition {
     final String player;
@@ -46,7 +46,7 @@ public final class SentBatch {
     seen = new boolean[capacity];
   }
 
-  /** Adds a message and returns its index; {@code player} is empty if there is none. */
+  @Override
   public int addMessage(String player, String text, long scheduledTimeUs) {
     keys[size] = keysByPlayer.computeIfAbsent(player, KeyPosition::new);
     texts[size] = text;
@@ -56,6 +56,11 @@ public final class SentBatch {
 
   /** A message's id must be this prefix followed by its index. */
   public String getIdPrefix() {
+    return idPrefix;
+  }
+
+  @Override
+  public String getIdPrefix(long firstNumber) {
     return idPrefix;
   }
 

@@ -2,6 +2,7 @@ package dev.headstart.workload.audit;
 
 import dev.headstart.client.ScoredMessage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one shard's records in offset order. Records of other producers take part in the checks of
@@ -14,6 +15,8 @@ public final class ShardAuditor {
   final OutputDigest digest;
   private final RecordInspector inspector;
   private final SendLedger ledger;
+  private final @Nullable ExpectedMessages expected;
+  private final SharedOrder sharedOrder = new SharedOrder();
   private final Findings findings;
   private long nextOffset;
   private long lastArrivalUs;
@@ -25,10 +28,18 @@ public final class ShardAuditor {
   private long longestStallUs;
   private long longestStallOffset;
 
-  ShardAuditor(int shard, int shardCount, long startOffset, SendLedger ledger, Findings findings) {
+  ShardAuditor(
+      int shard,
+      int shardCount,
+      long startOffset,
+      SendLedger ledger,
+      @Nullable ExpectedMessages expected,
+      Findings findings) {
+    this.expected = expected;
     this.ledger = ledger;
     this.findings = findings;
-    inspector = new RecordInspector(shard, shardCount, startOffset == 0, ledger, findings);
+    inspector =
+        new RecordInspector(shard, shardCount, startOffset == 0, ledger, expected, findings);
     nextOffset = startOffset;
     digest = new OutputDigest(startOffset);
   }
@@ -55,7 +66,8 @@ public final class ShardAuditor {
     digest.addHash(records.hashes[index]);
     records.keys[index].checkRecord(records, index, findings);
     SentBatch batch = records.batches[index];
-    long scheduledUs = batch == null ? NOT_COUNTED : checkOwnRecord(records, index, batch);
+    long scheduledUs =
+        batch == null ? checkSharedRecord(records, index) : checkOwnRecord(records, index, batch);
     if (arrivalUs - lastArrivalUs >= pauseEndUs - pauseStartUs) {
       pauseStartUs = lastArrivalUs;
       pauseEndUs = arrivalUs;
@@ -79,6 +91,25 @@ public final class ShardAuditor {
   /** Returns the first offset after the longest stall, where a failover is most likely. */
   long getLongestStallOffset() {
     return longestStallOffset;
+  }
+
+  private long checkSharedRecord(InspectedRecords records, int recordIndex) {
+    SharedId id = records.sharedIds[recordIndex];
+    ExpectedMessages.Line line = records.lines[recordIndex];
+    if (expected == null || id == null || line == null) {
+      return NOT_COUNTED;
+    }
+    int index = records.batchIndexes[recordIndex];
+    int lineIndex = (int) (id.baseNumber() + index - line.span.firstId());
+    if (!expected.recordAppearance(line, lineIndex)) {
+      addViolation(Violation.DUPLICATED, records.messages.get(recordIndex));
+      return NOT_COUNTED;
+    }
+    Violation violation = sharedOrder.findViolation(id, index, records.keys[recordIndex]);
+    if (violation != null) {
+      addViolation(violation, records.messages.get(recordIndex));
+    }
+    return line.span.getScheduledTimeUs(lineIndex);
   }
 
   private long checkOwnRecord(InspectedRecords records, int recordIndex, SentBatch batch) {

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.headstart.client.MessageBatch;
 import dev.headstart.core.message.MessageFields;
 import dev.headstart.core.message.Utf8Slice;
-import dev.headstart.workload.audit.SentBatch;
+import dev.headstart.workload.audit.BatchRecord;
 import dev.headstart.workload.trace.MessageSpan;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -26,13 +26,13 @@ final class BatchEncoder {
   }
 
   /** Replaces the content of {@code messages}. */
-  void encodeBatch(BatchQueue.Batch batch, SentBatch sent, MessageBatch messages) {
+  void encodeBatch(BatchQueue.Batch batch, BatchRecord sent, MessageBatch messages) {
     messages.clear();
     fields.match.set(Utf8Slice.of(batch.match));
-    byte[] idPrefix = sent.getIdPrefix().getBytes(UTF_8);
-    byte[] id = Arrays.copyOf(idPrefix, idPrefix.length + MAX_INDEX_DIGITS);
     for (MessageRun run : batch.runs) {
       MessageSpan span = run.span();
+      byte[] idPrefix = sent.getIdPrefix(span.firstId() + run.fromIndex()).getBytes(UTF_8);
+      byte[] id = Arrays.copyOf(idPrefix, idPrefix.length + MAX_INDEX_DIGITS);
       Utf8Slice encodedPlayer = Utf8Slice.of(span.line().player());
       Utf8Slice encodedOwnText = Utf8Slice.of(span.line().text());
       // The round trip replaces an unpaired surrogate, as in a tweet cut in mid-emoji, with "?".

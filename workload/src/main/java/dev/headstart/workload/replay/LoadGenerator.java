@@ -7,6 +7,7 @@ import dev.headstart.core.message.ShardHash;
 import dev.headstart.workload.TaskGroup;
 import dev.headstart.workload.audit.SendLedger;
 import dev.headstart.workload.audit.SentBatch;
+import dev.headstart.workload.audit.SharedSender;
 import dev.headstart.workload.trace.EventLine;
 import dev.headstart.workload.trace.MessageSpan;
 import dev.headstart.workload.trace.TraceExpander;
@@ -23,8 +24,13 @@ import java.util.function.Consumer;
  * of their own.
  */
 final class LoadGenerator {
-  private static final long TICK_US = 5000;
+  static final long TICK_US = 5000;
   private static final int MAX_REUSED_BUFFERS = 256;
+
+  @FunctionalInterface
+  private interface OutcomeListener {
+    void recordOutcome(boolean isAcknowledged);
+  }
 
   private final ReplayContext context;
   private final TraceExpander expander;
@@ -109,7 +115,6 @@ final class LoadGenerator {
 
   private void sendBatches(int producer, BatchSender sender)
       throws IOException, InterruptedException {
-    SendLedger ledger = context.auditor().getLedger();
     BatchEncoder encoder = new BatchEncoder(texts);
     MessageBatch messages = new MessageBatch();
     ProducerMeter meter = new ProducerMeter(delays);
@@ -118,22 +123,46 @@ final class LoadGenerator {
       // A buffer for each of thousands of producers would keep the size of its largest batch.
       messages =
           context.settings().producerCount() > MAX_REUSED_BUFFERS ? new MessageBatch() : messages;
-      SentBatch sent = ledger.createBatch(producer, batch.match, batch.messageCount);
-      encoder.encodeBatch(batch, sent, messages);
-      ledger.recordSend(sent);
+      OutcomeListener listener = encodeBatch(producer, batch, encoder, messages);
       long fillingUs = context.clock().getTimeUs() - takenUs;
       BatchSender.Outcome outcome =
           sender.sendBatch(messages, BatchSender.RefusalPolicy.ABANDON_FIRST_ATTEMPT);
       long encodingUs = fillingUs + sender.getEncodingTime().toNanos() / 1000;
       meter.recordBatch(
           batch, new ProducerMeter.Timing(takenUs, encodingUs, context.clock().getTimeUs()));
-      if (outcome.refusalReason() == null) {
-        ledger.recordAcknowledgement(sent);
-      } else {
-        ledger.recordRefusal(sent);
+      listener.recordOutcome(outcome.refusalReason() == null);
+      if (outcome.refusalReason() != null) {
         batch.runs.forEach(run -> context.recorder().addRun(Measurement.Outcome.REFUSED, run));
       }
     }
+  }
+
+  /** Fills {@code messages}, and enters them in the audit. */
+  private OutcomeListener encodeBatch(
+      int producer, BatchQueue.Batch batch, BatchEncoder encoder, MessageBatch messages) {
+    SharedShard shared = context.sharedShard();
+    if (shared != null) {
+      SharedSender.Batch sent = shared.getSender().createBatch(producer);
+      encoder.encodeBatch(batch, sent, messages);
+      return isAcknowledged -> {
+        shared.getSender().recordOutcome(sent, isAcknowledged);
+        if (!isAcknowledged) {
+          batch.runs.forEach(
+              run -> context.recorder().addForMerge(new Measurement.Refused(run.getNumbers())));
+        }
+      };
+    }
+    SendLedger ledger = context.auditor().getLedger();
+    SentBatch sent = ledger.createBatch(producer, batch.match, batch.messageCount);
+    encoder.encodeBatch(batch, sent, messages);
+    ledger.recordSend(sent);
+    return isAcknowledged -> {
+      if (isAcknowledged) {
+        ledger.recordAcknowledgement(sent);
+      } else {
+        ledger.recordRefusal(sent);
+      }
+    };
   }
 
   private void postEvents(List<EventLine> events) throws IOException, InterruptedException {

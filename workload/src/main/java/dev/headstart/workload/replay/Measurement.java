@@ -6,6 +6,7 @@ import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.core.history.LatencyStage;
 import dev.headstart.workload.audit.AuditResult;
+import dev.headstart.workload.audit.NumberRange;
 import dev.headstart.workload.report.Contract;
 import dev.headstart.workload.report.FleetSample;
 import dev.headstart.workload.report.Report;
@@ -92,6 +93,15 @@ sealed interface Measurement {
           side, delayedCount + other.delayedCount, Math.max(maxDelayMs, other.maxDelayMs));
     }
   }
+
+  /** The messages of a shared shard that its reader did not see. */
+  record Missing(NumberRange range) implements Measurement {}
+
+  /** The messages for a shared shard whose batch was refused. */
+  record Refused(NumberRange range) implements Measurement {}
+
+  /** One part's count of acknowledged messages for a shared shard. */
+  record Acknowledged(long count) implements Measurement {}
 
   record Event(EventLine line) implements Measurement {}
 

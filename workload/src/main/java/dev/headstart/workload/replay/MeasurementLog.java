@@ -78,7 +78,7 @@ public final class MeasurementLog implements Closeable {
         throw UserFiles.createReadError(file, e);
       }
     }
-    return requireNonNull(assembler, "files is empty").buildResult();
+    return requireNonNull(assembler, "files is empty").buildResult(/* hasVerdict= */ true);
   }
 
   private static void checkPart(

@@ -30,6 +30,11 @@ final class MeasurementRecorder implements Closeable {
 
   synchronized void addMeasurement(Measurement measurement) {
     assembler.addMeasurement(measurement);
+    addForMerge(measurement);
+  }
+
+  /** Leaves {@code measurement} out of this part's own result, where it would mislead. */
+  synchronized void addForMerge(Measurement measurement) {
     if (log != null) {
       log.writeMeasurement(measurement);
     }
@@ -70,10 +75,10 @@ final class MeasurementRecorder implements Closeable {
     return progress;
   }
 
-  synchronized ReplayResult buildResult(Measurement.End end) {
+  synchronized ReplayResult buildResult(Measurement.End end, boolean hasVerdict) {
     flushCounts();
     addMeasurement(end);
-    return assembler.buildResult();
+    return assembler.buildResult(hasVerdict);
   }
 
   private void flushCounts() {

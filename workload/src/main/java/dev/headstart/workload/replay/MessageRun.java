@@ -1,11 +1,16 @@
 package dev.headstart.workload.replay;
 
+import dev.headstart.workload.audit.NumberRange;
 import dev.headstart.workload.trace.MessageSpan;
 
 /** The messages of one trace line from {@code fromIndex} up to, not including, {@code toIndex}. */
 record MessageRun(MessageSpan span, long fromIndex, long toIndex) {
   long getCount() {
     return toIndex - fromIndex;
+  }
+
+  NumberRange getNumbers() {
+    return new NumberRange(span.firstId() + fromIndex, span.firstId() + toIndex);
   }
 
   int getSecond(long index) {

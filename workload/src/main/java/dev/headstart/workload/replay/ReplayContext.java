@@ -4,8 +4,13 @@ import dev.headstart.client.ClientConfig;
 import dev.headstart.client.HeadstartClient;
 import dev.headstart.core.control.ClusterStatus;
 import dev.headstart.workload.audit.Auditor;
+import org.jspecify.annotations.Nullable;
 
-/** What the threads of one replay share. */
+/**
+ * What the threads of one replay share.
+ *
+ * @param sharedShard null unless the replay has more parts than the cluster has shards
+ */
 record ReplayContext(
     ReplaySettings settings,
     ClientConfig config,
@@ -14,4 +19,5 @@ record ReplayContext(
     int durationS,
     TraceClock clock,
     Auditor auditor,
+    @Nullable SharedShard sharedShard,
     MeasurementRecorder recorder) {}

@@ -12,8 +12,10 @@ import java.util.TreeMap;
  * The outcome of a replay.
  *
  * @param failures why the replay stopped early; empty if it ran to its end
+ * @param hasVerdict false for one of several parts that share a shard: only their merge can judge
  */
-public record ReplayResult(Report report, AuditResult audit, List<String> failures) {
+public record ReplayResult(
+    Report report, AuditResult audit, List<String> failures, boolean hasVerdict) {
   static final String LATE_SCORES_PARAMETER = "scored_late_by_cluster";
 
   static String getDelayedParameter(Measurement.Side side) {
@@ -25,7 +27,8 @@ public record ReplayResult(Report report, AuditResult audit, List<String> failur
   }
 
   public boolean isSuccess() {
-    return report.contractHeld() && failures.isEmpty();
+    return (hasVerdict ? report.contractHeld() : audit.violations().isEmpty())
+        && failures.isEmpty();
   }
 
   public String formatSummary() {
@@ -59,7 +62,13 @@ public record ReplayResult(Report report, AuditResult audit, List<String> failur
                 report.parameters().get(getMaxDelayParameter(side))));
       }
     }
-    lines.add(ReportSummary.formatSummary(report));
+    lines.add(
+        hasVerdict
+            ? ReportSummary.formatSummary(report)
+            : String.format(
+                Locale.ROOT,
+                "Audit: %,d acknowledged in this part. The parts share a shard, so `headstart merge-replay` gives the verdict and the report.",
+                audit.acknowledged()));
     return String.join("\n", lines);
   }
 }

@@ -29,7 +29,7 @@ public record ReplaySettings(
 
   /**
    * Sends, reads and audits the shards whose id modulo {@code count} is {@code index}. With more
-   * parts than shards, several share the sending for one shard, and each reads all of it.
+   * parts than shards, several share the sending for one shard, and the first of them reads it.
    *
    * @param startTime the wall-clock time of the trace's time 0, the same for all parts
    * @param measurementsFile where to write the input of {@link MeasurementLog#mergeLogs}
@@ -51,14 +51,18 @@ public record ReplaySettings(
         trace, scale, DEFAULT_PRODUCER_COUNT, null, 0, DEFAULT_DRAIN_TIMEOUT, null);
   }
 
-  boolean includesShard(int shard, int shardCount) {
-    return part == null || shard % part.count() == part.index() % shardCount;
+  boolean readsShard(int shard) {
+    return part == null || shard % part.count() == part.index();
   }
 
-  /** Of the parts that include {@code shard}, exactly one sends the messages of each turn. */
+  boolean sharesShards(int shardCount) {
+    return part != null && part.count() > shardCount;
+  }
+
+  /** Exactly one part sends a shard's messages of each turn. */
   boolean sendsMessages(int shard, int shardCount, long turn) {
     if (part == null || part.count() <= shardCount) {
-      return includesShard(shard, shardCount);
+      return readsShard(shard);
     }
     int sharingCount = (part.count() - shard + shardCount - 1) / shardCount;
     return part.index() == shard + shardCount * Math.floorMod(turn, sharingCount);

@@ -12,7 +12,6 @@ import dev.headstart.core.io.ResourceStack;
 import dev.headstart.workload.TaskGroup;
 import dev.headstart.workload.audit.AuditResult;
 import dev.headstart.workload.audit.Auditor;
-import dev.headstart.workload.audit.SendLedger;
 import dev.headstart.workload.report.Contract;
 import dev.headstart.workload.report.RangeReport;
 import dev.headstart.workload.report.RemoteHistory;
@@ -76,9 +75,7 @@ public final class Replayer {
         HeadstartClient client = HeadstartClient.connect(config)) {
       ClusterStatus status = ClusterSampler.awaitCurrentStatus(client);
       Map<Integer, Long> startOffsets = client.fetchEndOffsets();
-      startOffsets
-          .keySet()
-          .removeIf(shard -> !settings.includesShard(shard, status.shards().size()));
+      startOffsets.keySet().removeIf(shard -> !settings.readsShard(shard));
       if (status.parameters().shadow()) {
         if (settings.part() != null) {
           throw new InvalidInputException("a shadow cluster takes a replay in one part only");
@@ -95,7 +92,13 @@ public final class Replayer {
               status.tenants().isEmpty()
                   ? Tenants.NONE
                   : Json.decode(client.getJson("/v1/settings"), SettingsStatus.class).tenants());
-      try (MeasurementRecorder recorder = new MeasurementRecorder(start, settings.part())) {
+      int shardCount = status.shards().size();
+      TraceClock clock = TraceClock.startAt(Instant.ofEpochMilli(start.startTimeMs()));
+      try (MeasurementRecorder recorder = new MeasurementRecorder(start, settings.part());
+          SharedShard shared =
+              settings.sharesShards(shardCount)
+                  ? new SharedShard(settings, start, shardCount, summary, texts, clock)
+                  : null) {
         ReplayContext context =
             new ReplayContext(
                 settings,
@@ -103,8 +106,10 @@ public final class Replayer {
                 client,
                 status,
                 summary.durationS(),
-                TraceClock.startAt(Instant.ofEpochMilli(start.startTimeMs())),
-                new Auditor(status.shards().size(), startOffsets),
+                clock,
+                new Auditor(
+                    shardCount, startOffsets, shared == null ? null : shared.getExpectedMessages()),
+                shared,
                 recorder);
         return new Replayer(context, new LoadGenerator(context, expander, texts), progressListener)
             .runReplay(summary, startOffsets);
@@ -183,6 +188,7 @@ public final class Replayer {
       throw new IllegalStateException("a replay thread failed", failure);
     }
     generator.countUnsentMessages();
+    recordSharedShard();
     context.recorder().addMeasurement(generator.getDelays().getTotals());
     context.recorder().addMeasurement(receiveDelays.getTotals());
     return context
@@ -193,7 +199,22 @@ public final class Replayer {
                 finishAudit(),
                 context.client().getFailedAttemptCount(),
                 sampler.countLateScores(),
-                failure == null ? null : String.valueOf(failure.getMessage())));
+                failure == null ? null : String.valueOf(failure.getMessage())),
+            /* hasVerdict= */ context.sharedShard() == null);
+  }
+
+  private void recordSharedShard() {
+    SharedShard shared = context.sharedShard();
+    if (shared != null) {
+      MeasurementRecorder recorder = context.recorder();
+      recorder.addMeasurement(
+          new Measurement.Acknowledged(shared.getSender().getAcknowledgedCount()));
+      shared.lookAhead();
+      shared
+          .getExpectedMessages()
+          .listMissing()
+          .forEach(range -> recorder.addForMerge(new Measurement.Missing(range)));
+    }
   }
 
   private void recordStages() {
@@ -215,22 +236,32 @@ public final class Replayer {
             startMs + context.durationS() * 1000L,
             Duration.ofMillis(TraceReader.MAX_TIME_MS));
     return new ReplayResult(
-        report, new AuditResult(0, 0, 0, Map.of(), List.of(), Map.of()), List.of());
+        report,
+        new AuditResult(0, 0, 0, Map.of(), List.of(), Map.of()),
+        List.of(),
+        /* hasVerdict= */ true);
   }
 
   /** Waits for the acknowledged messages for as long as they keep arriving. */
   private void drainOutput() throws InterruptedException {
-    SendLedger ledger = context.auditor().getLedger();
     long previousCount = Long.MAX_VALUE;
-    for (long count = ledger.countOutstanding();
+    for (long count = countOutstanding();
         count > 0 && count < previousCount;
-        count = ledger.countOutstanding()) {
+        count = countOutstanding()) {
       long outstandingCount = count;
       long deadlineNs = System.nanoTime() + context.settings().drainTimeout().toNanos();
-      waitUntil(
-          () -> ledger.countOutstanding() < outstandingCount || System.nanoTime() - deadlineNs > 0);
+      waitUntil(() -> countOutstanding() < outstandingCount || System.nanoTime() - deadlineNs > 0);
       previousCount = count;
     }
+  }
+
+  private long countOutstanding() {
+    SharedShard shared = context.sharedShard();
+    if (shared == null) {
+      return context.auditor().getLedger().countOutstanding();
+    }
+    shared.lookAhead();
+    return shared.getExpectedMessages().countMissing();
   }
 
   /** Reports progress until {@code condition} holds or a task has failed. */

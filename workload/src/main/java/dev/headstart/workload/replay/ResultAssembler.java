@@ -2,6 +2,7 @@ package dev.headstart.workload.replay;
 
 import dev.headstart.core.control.CostStatus;
 import dev.headstart.workload.audit.AuditResult;
+import dev.headstart.workload.audit.NumberRange;
 import dev.headstart.workload.report.Report;
 import dev.headstart.workload.report.ReportBuilder;
 import dev.headstart.workload.trace.GroundTruth;
@@ -18,6 +19,9 @@ final class ResultAssembler {
   private final Optional<GroundTruth> truth;
   private final List<Measurement.LateStage> lateStages = new ArrayList<>();
   private final List<Measurement.End> ends = new ArrayList<>();
+  private final List<NumberRange> missing = new ArrayList<>();
+  private final List<NumberRange> refused = new ArrayList<>();
+  private long sharedAcknowledgedCount;
   private final Map<Measurement.Side, Measurement.ReplayerDelays> delaysBySide = new TreeMap<>();
 
   ResultAssembler(Measurement.Start start) {
@@ -52,6 +56,12 @@ final class ResultAssembler {
           delaysBySide.merge(delays.side(), delays, Measurement.ReplayerDelays::plus);
       report.setParameter(ReplayResult.getDelayedParameter(total.side()), total.delayedCount());
       report.setParameter(ReplayResult.getMaxDelayParameter(total.side()), total.maxDelayMs());
+    } else if (measurement instanceof Measurement.Missing range) {
+      missing.add(range.range());
+    } else if (measurement instanceof Measurement.Refused range) {
+      refused.add(range.range());
+    } else if (measurement instanceof Measurement.Acknowledged acknowledged) {
+      sharedAcknowledgedCount += acknowledged.count();
     } else if (measurement instanceof Measurement.End end) {
       ends.add(end);
     }
@@ -65,16 +75,21 @@ final class ResultAssembler {
     }
   }
 
-  ReplayResult buildResult() {
+  ReplayResult buildResult(boolean hasVerdict) {
     // The cluster may carry other matches too.
     lateStages.stream()
         .filter(late -> report.hasMatch(late.match()))
         .forEach(late -> report.addLate(late.match(), late.second(), late.stage(), late.count()));
-    AuditResult audit =
-        ends.stream().map(Measurement.End::audit).reduce(AuditResult::mergeWith).orElseThrow();
     CostStatus cost =
         ends.stream().map(Measurement.End::cost).reduce(CostStatus.ZERO, CostStatus::plus);
     List<String> failures = ends.stream().flatMap(end -> Stream.ofNullable(end.failure())).toList();
+    AuditResult audit =
+        ends.stream()
+            .map(Measurement.End::audit)
+            .reduce(
+                AuditResult.compareRanges(
+                    sharedAcknowledgedCount, missing, refused, failures.isEmpty()),
+                AuditResult::mergeWith);
     report.setParameter(
         "longest_stall_ms_by_shard", List.copyOf(new TreeMap<>(audit.longestStallsMs()).values()));
     report.setParameter(
@@ -92,6 +107,9 @@ final class ResultAssembler {
       report.setParameter("stopped_early", failures);
     }
     return new ReplayResult(
-        report.build(Report.Cost.fromStatus(cost), audit.toReportAudit(), truth), audit, failures);
+        report.build(Report.Cost.fromStatus(cost), audit.toReportAudit(), truth),
+        audit,
+        failures,
+        hasVerdict);
   }
 }

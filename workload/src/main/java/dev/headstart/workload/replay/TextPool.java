@@ -58,13 +58,26 @@ final class TextPool {
    * text of the span's line, it points {@code encoded} at the text's UTF-8.
    */
   String selectText(MessageSpan span, long index, String ownText, Utf8Slice encoded) {
-    if (texts.length == 0 || index < ownTextRate * (span.endMs() - span.line().timeMs()) / 1000) {
+    int selected = selectIndex(span, index);
+    if (selected < 0) {
       return ownText;
     }
-    // Seeded by the message's number, so the text does not depend on how batches were cut.
-    int selected = new SplittableRandom(span.firstId() + index).nextInt(texts.length);
     encoded.set(encodedTexts, offsets[selected], offsets[selected + 1] - offsets[selected]);
     return texts[selected];
+  }
+
+  String getText(MessageSpan span, long index, String ownText) {
+    int selected = selectIndex(span, index);
+    return selected < 0 ? ownText : texts[selected];
+  }
+
+  /** Returns -1 for a message that keeps its line's text. */
+  private int selectIndex(MessageSpan span, long index) {
+    if (texts.length == 0 || index < ownTextRate * (span.endMs() - span.line().timeMs()) / 1000) {
+      return -1;
+    }
+    // Seeded by the message's number, so the text does not depend on how batches were cut.
+    return new SplittableRandom(span.firstId() + index).nextInt(texts.length);
   }
 
   /** Estimates the encoded size of one message of {@code line}, at three bytes per character. */

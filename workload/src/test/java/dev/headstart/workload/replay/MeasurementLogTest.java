@@ -89,7 +89,9 @@ class MeasurementLogTest {
       var audit =
           new AuditResult(
               100, 0, 0, Map.of(Violation.LOST, 50L), List.of(), Map.of(index, latencyMs));
-      recorder.buildResult(new Measurement.End(CostStatus.of(1, 2, 3, 4), audit, 0, null, null));
+      recorder.buildResult(
+          new Measurement.End(CostStatus.of(1, 2, 3, 4), audit, 0, null, null),
+          /* hasVerdict= */ true);
     }
     return part.measurementsFile();
   }

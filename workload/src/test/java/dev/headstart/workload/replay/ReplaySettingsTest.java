@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReplaySettingsTest {
   @ParameterizedTest
   @CsvSource({"1, 1", "1, 3", "3, 2", "3, 3", "3, 7", "4, 12"})
-  void exactlyOnePartSendsEachTurnOfAShardAndAlsoReadsIt(int shardCount, int partCount) {
+  void exactlyOnePartSendsEachTurnOfAShardAndOneReadsIt(int shardCount, int partCount) {
     List<ReplaySettings> parts =
         IntStream.range(0, partCount).mapToObj(index -> createPart(index, partCount)).toList();
     Set<ReplaySettings> senders = new HashSet<>();
@@ -25,7 +25,9 @@ class ReplaySettingsTest {
       for (long turn : LongStream.range(-10, 10).toArray()) {
         List<ReplaySettings> sending =
             parts.stream().filter(part -> part.sendsMessages(shard, shardCount, turn)).toList();
-        assertThat(sending).singleElement().matches(part -> part.includesShard(shard, shardCount));
+        assertThat(sending).hasSize(1);
+        assertThat(parts).filteredOn(part -> part.readsShard(shard)).hasSize(1);
+        assertThat(sending.get(0).readsShard(shard) || partCount > shardCount).isTrue();
         senders.addAll(sending);
       }
     }
