@@ -849,6 +849,11 @@ components:
       description: >-
         A string in the output, so 9, 9.0, 0.9E1 and "9" are equal (an exponent beyond 64 stays as written). match and player are converted to Unicode
         NFC on every route. match must not be empty, and an empty player differs from an absent one.
+    Tags:
+      type: object
+      description: A name has 1 to 64 bytes, and a value at most limits.max_identifier_size. In a request, a tag whose value is null is absent.
+      maxProperties: 8
+      additionalProperties: {type: string}
     Message:
       type: object
       required: [match, text]
@@ -858,6 +863,7 @@ components:
         player: {$ref: "#/components/schemas/Identifier"}
         id: {$ref: "#/components/schemas/Identifier"}
         lang: {$ref: "#/components/schemas/Identifier", description: "Such as pt-BR. It is passed to the scorer."}
+        tags: {$ref: "#/components/schemas/Tags"}
         time_ms: {type: integer, format: int64}
     Event:
       type: object
@@ -894,6 +900,7 @@ components:
         received_ms: {type: integer}
         model: {type: string, description: The scorer's name and version.}
         lang: {type: string}
+        tags: {$ref: "#/components/schemas/Tags"}
         key_sequence: {type: integer}
         key_score: {type: number, minimum: -1, maximum: 1, description: Absent until the key has a score.}
       oneOf: [{required: [score]}, {required: [error]}]
@@ -911,6 +918,7 @@ components:
         id: {type: string}
         time_ms: {type: integer}
         lang: {type: string}
+        tags: {$ref: "#/components/schemas/Tags"}
         text: {type: string, description: Absent once retention has removed the record.}
         score: {type: number, format: float, minimum: -1, maximum: 1}
         unreadable: {type: boolean, description: As in a record.}

@@ -37,6 +37,7 @@ final class BlockStreamDecoder implements StreamDecoder {
 
   private final NameDecoder matches = new NameDecoder();
   private final NameDecoder players = new NameDecoder();
+  private final TagDecoder tags = new TagDecoder();
   private final ByteSource source;
   private final BlockFrameDecoder frames = new BlockFrameDecoder();
   private byte[] buffer = new byte[1024];
@@ -127,6 +128,7 @@ final class BlockStreamDecoder implements StreamDecoder {
         record.getReceivedMs() == SegmentRecord.NO_TIME ? null : record.getReceivedMs(),
         record.getModel().isEmpty() ? null : record.getModel(),
         message.getLanguage().decodeOptional(),
+        tags.decodeTags(message.getTags()),
         record.isRetrying(),
         record.isUnreadable(),
         record.isLost());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.headstart.core.codec.ByteSearch;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.message.TagCursor;
 import dev.headstart.core.message.Utf8Slice;
 import java.io.ByteArrayOutputStream;
 
@@ -21,12 +22,24 @@ final class JsonLineWriter {
       writeField(",\"text\":\"", cursor.getText(), lines);
       writeField(",\"id\":\"", cursor.getId(), lines);
       writeField(",\"lang\":\"", cursor.getLanguage(), lines);
+      if (cursor.getTags().isPresent()) {
+        writeTags(cursor.getTags(), lines);
+      }
       if (cursor.getTimeMs() != MessageBlockWriter.NO_TIME) {
         writeAscii(",\"time_ms\":" + cursor.getTimeMs(), lines);
       }
       writeAscii("}\n", lines);
     }
     return lines.toByteArray();
+  }
+
+  private static void writeTags(Utf8Slice tags, ByteArrayOutputStream lines) {
+    TagCursor cursor = new TagCursor().pointAt(tags);
+    for (String prefix = ",\"tags\":{\""; cursor.next(); prefix = ",\"") {
+      writeField(prefix, cursor.getName(), lines);
+      writeField(":\"", cursor.getValue(), lines);
+    }
+    lines.write('}');
   }
 
   private static void writeField(String prefix, Utf8Slice value, ByteArrayOutputStream lines) {

@@ -4,9 +4,12 @@ import dev.headstart.core.codec.Utf8Sequences;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
 import dev.headstart.core.message.MessageFields;
+import dev.headstart.core.message.TagWriter;
+import dev.headstart.core.message.Tags;
 import dev.headstart.core.message.Utf8Slice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +25,22 @@ public final class MessageBatch {
 
   final MessageBlockWriter messages = new MessageBlockWriter();
   private final MessageFields fields = new MessageFields();
+  private final TagWriter tagWriter = new TagWriter();
+  private final Utf8Slice tagName = new Utf8Slice();
+  private final Utf8Slice tagValue = new Utf8Slice();
   private byte[] encoded = {};
   private int encodedLength;
+
+  /** Adds a message without tags. */
+  public void addMessage(
+      CharSequence match,
+      @Nullable CharSequence player,
+      CharSequence text,
+      @Nullable CharSequence id,
+      long timeMs,
+      @Nullable CharSequence lang) {
+    addMessage(match, player, text, id, timeMs, lang, Map.of());
+  }
 
   /** Adds a message with the fields of a {@link Message}. */
   public void addMessage(
@@ -32,8 +49,10 @@ public final class MessageBatch {
       CharSequence text,
       @Nullable CharSequence id,
       long timeMs,
-      @Nullable CharSequence lang) {
+      @Nullable CharSequence lang,
+      Map<String, String> tags) {
     encodedLength = 0;
+    encodeTags(tags);
     encodeField(match, fields.match);
     encodeField(player, fields.player);
     encodeField(text, fields.text);
@@ -72,13 +91,28 @@ public final class MessageBatch {
               cursor.getText().toString(),
               cursor.getId().decodeOptional(),
               cursor.getTimeMs() == NO_TIME ? null : cursor.getTimeMs(),
-              cursor.getLanguage().decodeOptional()));
+              cursor.getLanguage().decodeOptional(),
+              Tags.decodeMap(cursor.getTags())));
     }
     return decoded;
   }
 
   public void clear() {
     messages.reset();
+  }
+
+  private void encodeTags(Map<String, String> tags) {
+    tagWriter.reset();
+    if (!tags.isEmpty()) {
+      for (Map.Entry<String, String> tag : tags.entrySet()) {
+        encodeField(tag.getKey(), tagName);
+        encodeField(tag.getValue(), tagValue);
+        if (tagValue.isPresent()) {
+          tagWriter.addTag(tagName, tagValue);
+        }
+      }
+    }
+    tagWriter.exportTags(fields.tags);
   }
 
   /** An unpaired surrogate becomes invalid UTF-8, so the broker rejects it and no text changes. */

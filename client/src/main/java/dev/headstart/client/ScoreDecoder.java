@@ -8,7 +8,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScoreDecoder implements StreamDecoder {
   private static final int MAX_LINE_BYTES = 8 << 20;
+
+  /** Tag names are producers' strings, whose collisions must not fail the stream. */
   private static final JsonFactory FACTORY =
-      JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+          .build();
 
   private final ByteSource source;
   private byte[] buffer = new byte[128 << 10];
@@ -65,6 +74,21 @@ final class ScoreDecoder implements StreamDecoder {
     return messages;
   }
 
+  private static Map<String, String> parseTags(JsonParser parser) throws IOException {
+    if (!parser.isExpectedStartObjectToken()) {
+      throw new JsonParseException(parser, "a record's tags must be an object");
+    }
+    Map<String, String> tags = new LinkedHashMap<>(4);
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      String value = parser.nextTextValue();
+      if (value == null) {
+        throw new JsonParseException(parser, "the values of a record's tags must be strings");
+      }
+      tags.put(name, value);
+    }
+    return Collections.unmodifiableMap(tags);
+  }
+
   private void parseLine(JsonParser parser, List<ScoredMessage> messages) throws IOException {
     String positionText = null;
     String resumeFrom = null;
@@ -78,6 +102,7 @@ final class ScoreDecoder implements StreamDecoder {
     String error = null;
     String model = null;
     String lang = null;
+    Map<String, String> tags = Map.of();
     Long receivedMs = null;
     Long timeMs = null;
     Float score = null;
@@ -97,6 +122,7 @@ final class ScoreDecoder implements StreamDecoder {
         case "received_ms" -> receivedMs = parser.getLongValue();
         case "model" -> model = parser.getValueAsString();
         case "lang" -> lang = parser.getValueAsString();
+        case "tags" -> tags = parseTags(parser);
         case "text" -> text = parser.getValueAsString();
         case "score" -> score = parser.getFloatValue();
         case "error" -> error = parser.getValueAsString();
@@ -135,6 +161,7 @@ final class ScoreDecoder implements StreamDecoder {
             receivedMs,
             model,
             lang,
+            tags,
             retrying,
             unreadable,
             lost));

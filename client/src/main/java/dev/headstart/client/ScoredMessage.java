@@ -1,6 +1,8 @@
 package dev.headstart.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param receivedMs the Unix time at which the shard's log took the message; null, like {@code
  *     model}, in records that releases before 0.3 stored
  * @param model the name and version of the scorer that gave {@code score}
+ * @param tags in the order in which they were sent; empty if the message had none
  * @param retrying whether {@code error} is revocable, so that a {@link CorrectionConsumer} may
  *     deliver a score later
  * @param unreadable whether {@code score} is 0 because the scorer cannot read the text's language
@@ -31,11 +34,16 @@ public record ScoredMessage(
     @Nullable Long receivedMs,
     @Nullable String model,
     @Nullable String lang,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> tags,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean retrying,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unreadable,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lost) {
 
-  /** Creates a record that is not being retried, unreadable or lost. */
+  public ScoredMessage {
+    tags = Objects.requireNonNullElse(tags, Map.of()); // JSON omits an empty map.
+  }
+
+  /** Creates a record without tags that is not being retried, unreadable or lost. */
   public ScoredMessage(
       int shard,
       long offset,
@@ -66,6 +74,7 @@ public record ScoredMessage(
         receivedMs,
         model,
         lang,
+        Map.of(),
         /* retrying= */ false,
         /* unreadable= */ false,
         /* lost= */ false);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.core.message.MessageBlockWriter;
+import dev.headstart.core.message.Tags;
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.message.ZstdBlocks;
 import dev.headstart.core.record.BlockFrameEncoder;
@@ -20,6 +21,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,9 @@ class BlockStreamDecoderTest {
       String text = "gól ⚽ " + new BigInteger(1000, random).toString(36);
       String id = failed ? null : "a" + offset;
       String lang = offset % 3 == 0 ? "pt-BR" : null;
+      Map<String, String> tags =
+          offset % 5 < 2 ? Map.of() : Map.of("fan", "f" + offset % 2000, "é", "");
+      block.writeTags(Tags.encodeMap(tags));
       block.writeLanguage(Utf8Slice.of(lang));
       models[offset % 75] = failed ? "" : "model:" + offset / 10;
       block.append("m", "p", id, text, failed ? MessageBlockWriter.NO_TIME : -offset);
@@ -67,7 +72,11 @@ class BlockStreamDecoderTest {
               offset == 0 ? null : key.getScore(),
               5000L + offset / 100,
               failed ? null : models[offset % 75],
-              lang));
+              lang,
+              tags,
+              /* retrying= */ false,
+              /* unreadable= */ false,
+              /* lost= */ false));
       if (offset % 100 == 99) {
         chunks.add(
             SegmentRecord.create(

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -80,14 +81,15 @@ class FormatNegotiatorTest {
   void sendsAMessageBatchAsJsonWithoutAnOffer() throws IOException {
     try (StubBroker broker = new StubBroker(StubBroker.ACCEPTED);
         HeadstartClient client = HeadstartClient.connect(StubBroker.createConfig(broker))) {
+      Map<String, String> tags = Map.of("team", "home", "\"é", "\n");
       MessageBatch batch = new MessageBatch();
-      batch.addMessage("m", null, "é中😀\n\"\\", "7", -3, "pt");
+      batch.addMessage("m", null, "é中😀\n\"\\", "7", -3, "pt", tags);
       client.createBatchSender("p").sendBatch(batch, RefusalPolicy.RETRY);
 
       assertThat(Response.MAPPER.readTree(broker.requests.get(0).split(" ", 2)[1]))
           .isEqualTo(
               Response.MAPPER.readTree(
-                  new Message("m", null, "é中😀\n\"\\", "7", -3L, "pt").encodeJson()));
+                  new Message("m", null, "é中😀\n\"\\", "7", -3L, "pt", tags).encodeJson()));
     }
   }
 

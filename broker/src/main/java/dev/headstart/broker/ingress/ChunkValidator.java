@@ -7,6 +7,7 @@ import dev.headstart.core.codec.Utf8Sequences;
 import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.ShardHash;
+import dev.headstart.core.message.TagChecker;
 import dev.headstart.core.message.Utf8Slice;
 import java.util.Arrays;
 import java.util.Map;
@@ -28,6 +29,8 @@ final class ChunkValidator {
   private final Utf8Slice match = new Utf8Slice();
   private final Utf8Slice player = new Utf8Slice();
   private final Utf8Slice field = new Utf8Slice();
+  private final Utf8Slice tagName = new Utf8Slice();
+  private final TagChecker tagChecker;
   private byte[] bytes = {};
   private int position;
 
@@ -43,6 +46,7 @@ final class ChunkValidator {
     maxMessageBytes = limits.maxLineSize().bytes();
     maxIdentifierBytes = limits.maxIdentifierSize().bytes();
     this.shardCount = shardCount;
+    tagChecker = new TagChecker(maxIdentifierBytes);
   }
 
   /**
@@ -85,13 +89,7 @@ final class ChunkValidator {
 
   private void validateMessage() {
     if (bytes[position] == 0) {
-      position++;
-      readField("lang", field);
-      if (!field.isPresent()) {
-        throw new InvalidInputException(
-            "field \"match\" is required; the prefix 00 00 is reserved for a later version");
-      }
-      Identifiers.checkSize("lang", field, maxIdentifierBytes);
+      validatePrefixes();
     }
     int keyStart = position;
     boolean isAsciiKey = readField("match", match);
@@ -113,6 +111,43 @@ final class ChunkValidator {
       throw new InvalidInputException("field \"text\" is required");
     }
     readVarint("time_ms");
+  }
+
+  private void validatePrefixes() {
+    if (position + 1 < bytes.length && bytes[position + 1] == 0) {
+      position += 2;
+      validateTags();
+    }
+    if (position < bytes.length && bytes[position] == 0) {
+      position++;
+      readField("lang", field);
+      if (!field.isPresent()) {
+        throw createFieldError("tags", "occurs twice");
+      }
+      Identifiers.checkSize("lang", field, maxIdentifierBytes);
+    }
+  }
+
+  private void validateTags() {
+    long prefix = readVarint("tags");
+    if (prefix == 0) {
+      throw new InvalidInputException(
+          "field \"match\" is required; the prefix 00 00 00 is reserved for a later version");
+    } else if (prefix == 1) {
+      throw createFieldError("tags", "is empty; omit it and its two 0 bytes");
+    } else if (prefix < 0 || prefix - 1 > bytes.length - position) {
+      throw createFieldError("tags", "is longer than the rest of the chunk");
+    }
+    int end = position + (int) prefix - 1;
+    tagChecker.reset();
+    while (position < end) {
+      readField("tags", tagName);
+      readField("tags", field);
+      if (position > end || !field.isPresent()) {
+        throw createFieldError("tags", "must consist of whole pairs of a name and a value");
+      }
+      tagChecker.checkTag(tagName, field);
+    }
   }
 
   private void validateKey(boolean isAscii) {

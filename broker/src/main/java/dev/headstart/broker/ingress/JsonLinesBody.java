@@ -7,6 +7,7 @@ import dev.headstart.core.message.JsonLineScanner;
 import dev.headstart.core.message.JsonLineScanner.LineKind;
 import dev.headstart.core.message.KeyRules;
 import dev.headstart.core.message.MessageFields;
+import dev.headstart.core.message.TagChecker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -30,10 +31,12 @@ final class JsonLinesBody implements MessageSource {
     JsonLineScanner scanner =
         new JsonLineScanner(body, 0, body.length, limits.maxLineSize().bytes());
     long maxIdentifierBytes = limits.maxIdentifierSize().bytes();
+    TagChecker tagChecker = new TagChecker(maxIdentifierBytes);
     for (LineKind kind = scanner.scanLine(fields);
         kind != LineKind.END;
         kind = scanner.scanLine(fields)) {
-      if (kind == LineKind.MESSAGE && checkIdentifiers(fields, keyRules, maxIdentifierBytes)) {
+      if (kind == LineKind.MESSAGE
+          && checkIdentifiers(fields, keyRules, tagChecker, maxIdentifierBytes)) {
         visitor.visitMessage(fields, scanner.getLineNumber());
       } else if (kind != LineKind.BLANK) {
         readRemainder(scanner.getLineStart(), scanner.getLineNumber(), keyRules, visitor);
@@ -48,12 +51,16 @@ final class JsonLinesBody implements MessageSource {
   }
 
   /** Returns false for an invalid message, whose error {@link MessageReader} then creates. */
-  private static boolean checkIdentifiers(MessageFields fields, KeyRules keyRules, long maxBytes) {
+  private static boolean checkIdentifiers(
+      MessageFields fields, KeyRules keyRules, TagChecker tagChecker, long maxBytes) {
     try {
       keyRules.normalizeAndCheckSize("match", fields.match, maxBytes);
       keyRules.normalizeAndCheckSize("player", fields.player, maxBytes);
       Identifiers.checkSize("id", fields.id, maxBytes);
       Identifiers.checkSize("lang", fields.language, maxBytes);
+      if (fields.tags.isPresent()) {
+        tagChecker.checkTags(fields.tags);
+      }
       return true;
     } catch (InvalidInputException e) {
       return false;

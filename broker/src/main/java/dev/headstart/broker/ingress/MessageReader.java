@@ -16,6 +16,8 @@ import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.KeyRules;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageFields;
+import dev.headstart.core.message.TagChecker;
+import dev.headstart.core.message.TagWriter;
 import dev.headstart.core.message.Utf8Slice;
 import java.io.Closeable;
 import java.io.IOException;
@@ -34,7 +36,7 @@ import java.util.regex.Pattern;
  */
 final class MessageReader implements Closeable {
   private static final List<String> FIELD_NAMES =
-      List.of("match", "player", "text", "id", "time_ms", "lang");
+      List.of("match", "player", "text", "id", "time_ms", "lang", "tags");
   private static final double MAX_EXACT_DOUBLE = 0x1p53;
   private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
 
@@ -50,6 +52,10 @@ final class MessageReader implements Closeable {
   private final JsonParser parser;
   private final long maxIdentifierBytes;
   private final KeyRules keyRules;
+  private final TagChecker tagChecker;
+  private final TagWriter tags = new TagWriter();
+  private final Utf8Slice tagName = new Utf8Slice();
+  private final Utf8Slice tagValue = new Utf8Slice();
   private ByteBuffer fieldBytes = ByteBuffer.allocate(2048);
   private int lineNumber;
 
@@ -74,6 +80,7 @@ final class MessageReader implements Closeable {
             .build()
             .createParser(this.body, 0, validPrefix.length());
     maxIdentifierBytes = limits.maxIdentifierSize().bytes();
+    tagChecker = new TagChecker(maxIdentifierBytes);
   }
 
   /**
@@ -163,10 +170,15 @@ final class MessageReader implements Closeable {
             Identifiers.checkSize(name, readIdentifier(name, fields.id), maxIdentifierBytes);
         case "lang" ->
             Identifiers.checkSize(name, readIdentifier(name, fields.language), maxIdentifierBytes);
+        case "tags" -> readTags(fields.tags);
         case "text" -> readText(fields.text);
         case "time_ms" -> fields.timeMs = readTime();
         default -> {
-          wrongCaseMask |= getFieldBit(name.strip().toLowerCase(Locale.ROOT));
+          String intendedName = name.strip().toLowerCase(Locale.ROOT);
+          // Log shippers add a string or an array named "TAGS".
+          if (!intendedName.equals("tags") || value == JsonToken.START_OBJECT) {
+            wrongCaseMask |= getFieldBit(intendedName);
+          }
           parser.skipChildren();
         }
       }
@@ -201,6 +213,31 @@ final class MessageReader implements Closeable {
           name, CharBuffer.wrap(keyRules.parseIdentifier(name, token, parser.getText())), target);
     }
     return target;
+  }
+
+  /** A tag whose value is null is absent, like any other field. */
+  private void readTags(Utf8Slice target) throws IOException {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      throw createFieldError(
+          "tags",
+          "must be an object of strings, such as {\"team\": \"home\"}, found "
+              + Json.describeToken(parser.currentToken()));
+    }
+    tags.reset();
+    tagChecker.reset();
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      JsonToken value = parser.nextToken();
+      if (value == JsonToken.VALUE_STRING) {
+        encodeField("tags", CharBuffer.wrap(name), tagName);
+        readString("tags", tagValue);
+        tagChecker.checkTag(tagName, tagValue);
+        tags.addTag(tagName, tagValue);
+      } else if (value != JsonToken.VALUE_NULL) {
+        throw createFieldError(
+            "tags." + name, "must be a string, found " + Json.describeToken(value));
+      }
+    }
+    tags.exportTags(target);
   }
 
   private void readText(Utf8Slice target) throws IOException {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.headstart.core.codec.ByteSearch;
+import dev.headstart.core.message.TagCursor;
 import dev.headstart.core.message.Utf8Slice;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,6 +24,7 @@ final class JsonBuffer {
           .mapToObj(code -> JsonStringEncoder.getInstance().quoteAsUTF8(Character.toString(code)))
           .toArray(byte[][]::new);
 
+  private final TagCursor tagCursor = new TagCursor();
   private byte[] bytes = new byte[1024];
   private int size;
   private String repeatedText = "";
@@ -77,6 +79,16 @@ final class JsonBuffer {
       start = specialIndex + 1;
     }
     appendRaw('"');
+  }
+
+  /** Appends one or more encoded {@code tags} as an object. */
+  void appendTags(Utf8Slice tags) {
+    tagCursor.pointAt(tags);
+    for (char separator = '{'; tagCursor.next(); separator = ',') {
+      appendRaw(separator).appendString(tagCursor.getName());
+      appendRaw(':').appendString(tagCursor.getValue());
+    }
+    appendRaw('}');
   }
 
   void drainTo(OutputStream output) throws IOException {

@@ -18,6 +18,7 @@ final class RecordJson {
   private static final byte[] TIME_MS = encodeFieldName("time_ms");
   private static final byte[] RECEIVED_MS = encodeFieldName("received_ms");
   private static final byte[] LANG = encodeFieldName("lang");
+  private static final byte[] TAGS = encodeFieldName("tags");
   private static final byte[] MODEL = encodeFieldName("model");
   private static final byte[] TEXT = encodeFieldName("text");
   private static final byte[] SCORE = encodeFieldName("score");
@@ -52,6 +53,9 @@ final class RecordJson {
       json.appendRaw(TIME_MS).appendLong(message.getTimeMs());
     }
     appendStringField(json, LANG, message.getLanguage());
+    if (message.getTags().isPresent()) {
+      json.appendRaw(TAGS).appendTags(message.getTags());
+    }
     appendStringField(json, TEXT, message.getText());
   }
 

@@ -13,6 +13,7 @@ import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.message.ChunkBodies;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.message.Tags;
 import dev.headstart.core.message.Utf8Slice;
 import dev.headstart.core.message.ZstdBlocks;
 import java.io.ByteArrayOutputStream;
@@ -62,6 +63,13 @@ class ChunksBodyTest {
     for (int index = 0; index < count; index++) {
       StringBuilder text = new StringBuilder();
       random.ints(random.nextInt(5), 0, WORDS.length).forEach(word -> text.append(WORDS[word]));
+      Map<String, String> tags = new LinkedHashMap<>();
+      for (int tagCount = random.nextBoolean() ? 0 : random.nextInt(9); tagCount > 0; tagCount--) {
+        tags.put(
+            NAMES[random.nextInt(NAMES.length - 1)] + tagCount / 2,
+            WORDS[random.nextInt(WORDS.length)]);
+      }
+      messages.writeTags(Tags.encodeMap(tags));
       messages.writeLanguage(Utf8Slice.of(random.nextInt(4) == 0 ? "pt" : null));
       messages.append(
           NAMES[random.nextInt(NAMES.length)],
@@ -93,6 +101,7 @@ class ChunksBodyTest {
       message.put("id", cursor.getId().decodeOptional());
       message.put("text", cursor.getText().decodeOptional());
       message.put("lang", cursor.getLanguage().decodeOptional());
+      message.put("tags", Tags.decodeMap(cursor.getTags()));
       if (cursor.getTimeMs() != MessageBlockWriter.NO_TIME) {
         message.put("time_ms", cursor.getTimeMs());
       }
@@ -249,7 +258,16 @@ class ChunksBodyTest {
           026d 00 00 0261 ffffffffffffffffff02    | field "time_ms" has a varint that exceeds 64 bits
           026d 00 00 ffffffffffffffffff01 00      | field "text" is longer than the rest of the chunk
           026d 00 00 0261                         | field "time_ms" is cut off
-          0000 026d 00 00 0261 00                 | reserved for a later version
+          000000 026d 00 00 0261 00               | reserved for a later version
+          0000 01 026d 00 00 0261 00              | field "tags" is empty
+          0000 7f 026d 00 00 0261 00              | field "tags" is longer than the rest of the chunk
+          0000 03 0261 026d 00 00 0261 00         | field "tags" must consist of whole pairs
+          0000 04 026100 026d 00 00 0261 00       | field "tags" must consist of whole pairs
+          0000 04 000261 026d 00 00 0261 00       | field "tags" has a name of 0 bytes
+          0000 05 026102ff 026d 00 00 0261 00     | field "tags" is not valid UTF-8
+          0000 07 026101026101 026d 00 00 0261 00 | field "tags.a" occurs twice
+          0000 04 026101 0000 04 026201           | field "tags" occurs twice
+          0000 1c 026101026201026301026401026501026601026701026801026901 | more than 8 tags
           026d 00 00 0261 00                      | chunk 1 (byte 0): its message count is 2, but it has 1 messages
           """)
   void namesTheMessageAndField(String hex, String expected) {

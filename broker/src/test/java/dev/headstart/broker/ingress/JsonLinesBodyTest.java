@@ -2,6 +2,7 @@ package dev.headstart.broker.ingress;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.core.config.LimitsConfig;
@@ -9,22 +10,40 @@ import dev.headstart.core.message.JsonLineScanner;
 import dev.headstart.core.message.KeyRules;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageFields;
+import dev.headstart.core.message.Tags;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The one-pass scanner must give what the full parser alone gives. */
 class JsonLinesBodyTest {
   private static final String[] NAMES = {
-    "player", "id", "lang", "time_ms", "other", "other", "Player", "id ", "te\\u0078t", "", "match"
+    "player",
+    "id",
+    "lang",
+    "time_ms",
+    "other",
+    "other",
+    "Player",
+    "id ",
+    "te\\u0078t",
+    "",
+    "match",
+    "tags",
+    "tags",
+    "tags",
+    "Tags"
   };
   private static final String[] SCALARS = {
     "null",
@@ -78,6 +97,15 @@ class JsonLinesBodyTest {
     return string + "\"";
   }
 
+  private static String createTags(Random random) {
+    List<String> members = new ArrayList<>();
+    for (int count = random.nextInt(random.nextInt(8) == 0 ? 11 : 3); count > 0; count--) {
+      String value = random.nextInt(20) == 0 ? select(SCALARS, random) : createString(random);
+      members.add(String.join(select(SPACES, random), "", createString(random), ":", value, ""));
+    }
+    return "{" + select(SPACES, random) + String.join(",", members) + "}";
+  }
+
   private static String createLine(Random random) {
     if (random.nextInt(8) == 0) {
       return select(SPACES, random);
@@ -88,7 +116,10 @@ class JsonLinesBodyTest {
     List<String> members = new ArrayList<>();
     for (String name : names) {
       boolean isScalar = random.nextInt(name.equals("time_ms") ? 2 : 8) == 0;
-      String value = isScalar ? select(SCALARS, random) : createString(random);
+      String value =
+          isScalar
+              ? select(SCALARS, random)
+              : name.equalsIgnoreCase("tags") ? createTags(random) : createString(random);
       members.add(String.join(select(SPACES, random), "", '"' + name + '"', ":", value, ""));
     }
     return select(SPACES, random) + "{" + String.join(",", members) + "}" + select(SPACES, random);
@@ -138,10 +169,51 @@ class JsonLinesBodyTest {
     return String.valueOf(error.getMessage()).replaceAll("\\[Source.*", "");
   }
 
+  private static Map<String, String> parseTags(String members) {
+    List<Map<String, String>> tags = new ArrayList<>();
+    byte[] body =
+        ("{\"match\":\"m\",\"text\":\"t\"," + members + "}").replace('\'', '"').getBytes(UTF_8);
+    new JsonLinesBody(body, LimitsConfig.DEFAULTS)
+        .readMessages(KeyRules.CURRENT, (message, line) -> tags.add(Tags.decodeMap(message.tags)));
+    return tags.get(0);
+  }
+
+  @Test
+  void keepsTagsInOrderAndOmitsNullValues() {
+    assertThat(parseTags("'tags':{'z':'','none':null,'a':'\\u00e9'}"))
+        .containsExactly(Map.entry("z", ""), Map.entry("a", "é"));
+    assertThat(parseTags("'tags':{'1':'','2':'','3':'','4':'','5':'','6':'','7':'','8':''}"))
+        .hasSize(8);
+    assertThat(parseTags("'tags':{},'TAGS':['shipper']")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'tags':['a']              | field "tags" must be an object of strings
+          'tags':{'a':1}            | field "tags.a" must be a string, found a number
+          'tags':{'a':{}}           | field "tags.a" must be a string, found an object
+          'tags':{'a':'b','a':'c'}  | field "tags.a" occurs twice
+          'tags':{'':'b'}           | field "tags" has a name of 0 bytes
+          'tags':{'LONG_NAME':'b'}  | field "tags" has a name of 65 bytes
+          'tags':{'a':'LONG_VALUE'} | field "tags.a" exceeds limits.max_identifier_size
+          'Tags':{'a':'b'}          | field "tags" must be spelled in lower case
+          'tags':{'1':'','2':'','3':'','4':'','5':'','6':'','7':'','8':'','9':''} | field "tags" has more than 8 tags
+          """)
+  void refusesInvalidTags(String members, String expected) {
+    String expanded =
+        members.replace("LONG_NAME", "n".repeat(65)).replace("LONG_VALUE", "v".repeat(257));
+    assertThatThrownBy(() -> parseTags(expanded)).hasMessageContaining("line 1: " + expected);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
         "{\"match\":\"m1\",\"player\":9,\"text\":\"é\\n\\ud83d\\ude00\",\"id\":null,\"time_ms\":-5}",
+        "{\"match\":\"m\",\"text\":\"\",\"tags\":{\"team\":\"home\", \"é\" : \"\\n\"},\"TAGS\":\"x\"}",
         " {\"text\": \"\", \"match\": \"m1\", \"lang\": \"pt\", \"userId\": 7, \"bot\": false}\r"
       })
   void scansUsualLinesWithoutTheFullParser(String line) {

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -158,8 +159,8 @@ class CorrectionRoutesTest {
             ? List.of()
             : List.of(
                 new Correction(
-                    0, 7, id, 1, null, "m1", null, null, null, null, "golo", 0.5f, "m:1", 1,
-                    false));
+                    0, 7, id, 1, null, "m1", null, null, null, null, Map.of(), "golo", 0.5f, "m:1",
+                    1, false));
     return CompletableFuture.completedFuture(
         new CorrectionPage(
             earliest, end, query.position() > end, id, Math.min(id + 1, end), corrections));

@@ -1,6 +1,7 @@
 package dev.headstart.core.message;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +25,16 @@ public record Correction(
     @Nullable String id,
     @Nullable Long timeMs,
     @Nullable String lang,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> tags,
     @Nullable String text,
     float score,
     String model,
     long keySequence,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unreadable) {
+
+  public Correction {
+    tags = Tags.copyMap(tags);
+  }
 
   public Correction withScore(float newScore, String newModel, boolean newUnreadable) {
     return new Correction(
@@ -42,6 +48,7 @@ public record Correction(
         id,
         timeMs,
         lang,
+        tags,
         text,
         newScore,
         newModel,
@@ -62,6 +69,7 @@ public record Correction(
         id,
         timeMs,
         lang,
+        tags,
         newText,
         score,
         model,

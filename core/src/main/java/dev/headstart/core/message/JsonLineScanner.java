@@ -10,9 +10,10 @@ import java.util.Arrays;
  * Reads the usual lines of a JSON Lines batch in one pass, and declines every other line.
  *
  * <p>A usual line is blank, or a valid message whose values are strings, integers of up to 18
- * digits, booleans or null. A declined line may be valid too. It goes to the broker's full parser,
- * which alone reports errors, so the two must agree only on the lines that this class accepts
- * (journal/ingress-parsing.md). Keys are neither normalized nor checked for size. Not thread-safe.
+ * digits, booleans or null, and whose tags are strings. A declined line may be valid too. It goes
+ * to the broker's full parser, which alone reports errors, so the two must agree only on the lines
+ * that this class accepts (journal/ingress-parsing.md). Keys are not normalized, and no limit of
+ * keys or tags is checked. Not thread-safe.
  */
 public final class JsonLineScanner {
   /** What {@link #scanLine} has found. */
@@ -23,7 +24,9 @@ public final class JsonLineScanner {
     END
   }
 
-  private static final String[] FIELD_NAMES = {"match", "player", "text", "id", "time_ms", "lang"};
+  private static final String[] FIELD_NAMES = {
+    "match", "player", "text", "id", "time_ms", "lang", "tags"
+  };
 
   /** Each name and its closing quote, as the low bytes of a word. */
   private static final long[] NAME_WORDS =
@@ -38,7 +41,8 @@ public final class JsonLineScanner {
   private static final int ID = 3;
   private static final int TIME = 4;
   private static final int LANGUAGE = 5;
-  private static final int UNKNOWN_FIELD = 6;
+  private static final int TAGS = 6;
+  private static final int UNKNOWN_FIELD = 7;
   private static final int DECLINED = -1;
   private static final int MAX_DIGITS = 18;
   private static final int MAX_NAME_BYTES = 64;
@@ -50,6 +54,9 @@ public final class JsonLineScanner {
   private final int end;
   private final long maxLineBytes;
   private final Utf8Slice ignoredValue = new Utf8Slice();
+  private final Utf8Slice tagName = new Utf8Slice();
+  private final Utf8Slice tagValue = new Utf8Slice();
+  private final TagWriter tags = new TagWriter();
   private byte[] unescaped = {};
   private int unescapedLength;
   private int position;
@@ -121,7 +128,7 @@ public final class JsonLineScanner {
       }
       seenMask |= field == UNKNOWN_FIELD ? 0 : 1 << field;
       position++;
-      if (!scanValue(field, fields)) {
+      if (!(field == TAGS ? scanTags(fields.tags) : scanValue(field, fields))) {
         return false;
       }
       separator = skipWhitespace();
@@ -148,7 +155,9 @@ public final class JsonLineScanner {
     if (position == end || body[position++] != '"' || length > MAX_NAME_BYTES) {
       return DECLINED;
     }
-    for (String name : FIELD_NAMES) {
+    // A misspelled "tags" matters only with an object, which is declined anyway.
+    for (int field = 0; field < TAGS; field++) {
+      String name = FIELD_NAMES[field];
       if (name.length() == length && equalsIgnoringCase(name, start)) {
         return DECLINED;
       }
@@ -203,6 +212,37 @@ public final class JsonLineScanner {
       return field != TEXT && value != Long.MIN_VALUE;
     }
     return skipBytes(NULL) || (field == UNKNOWN_FIELD && (skipBytes(TRUE) || skipBytes(FALSE)));
+  }
+
+  private boolean scanTags(Utf8Slice target) {
+    if (skipWhitespace() != '{') {
+      return skipBytes(NULL);
+    }
+    position++;
+    tags.reset();
+    int separator = skipWhitespace();
+    for (int count = 0; separator != '}'; count++) {
+      position += count == 0 ? 0 : 1;
+      if (count == Tags.MAX_COUNT
+          || (count > 0 && separator != ',')
+          || !scanTagString(tagName)
+          || skipWhitespace() != ':') {
+        return false;
+      }
+      position++;
+      if (!scanTagString(tagValue)) {
+        return false;
+      }
+      tags.addTag(tagName, tagValue);
+      separator = skipWhitespace();
+    }
+    position++;
+    tags.exportTags(target);
+    return true;
+  }
+
+  private boolean scanTagString(Utf8Slice target) {
+    return skipWhitespace() == '"' && scanString(target) && target.getLength() <= maxLineBytes;
   }
 
   /** Returns {@code Long.MIN_VALUE} to decline. The caller declines a fraction or an exponent. */

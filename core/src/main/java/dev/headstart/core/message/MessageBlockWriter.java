@@ -9,14 +9,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A message is its match, player, id and text, then {@code time_ms}. Each string is a varint of
  * (length + 1), or 0 if absent, followed by UTF-8 bytes. {@code time_ms} is a varint of (zigzag
  * value + 1), or 0 if absent. A message with a language starts with a 0 byte, which no match does,
- * and that string. A block has no header, so any range of whole messages is a block too. Blocks are
- * stored, so a change here needs new versions of the formats that hold them. Not thread-safe.
+ * and that string. Before that, a message with tags has two 0 bytes and a string whose content is
+ * that of {@link TagCursor}. A block has no header, so any range of whole messages is a block too.
+ * Blocks are stored, so a change here needs new versions of the formats that hold them. Not
+ * thread-safe.
  */
 public final class MessageBlockWriter {
   /** The {@code timeMs} of a message without one. */
   public static final long NO_TIME = Long.MIN_VALUE;
 
-  static final byte LANGUAGE_MARKER = 0;
+  static final byte PREFIX_MARKER = 0;
 
   private static final int MAX_OVERHEAD_BYTES = 4 * 5 + 10;
 
@@ -33,6 +35,7 @@ public final class MessageBlockWriter {
   }
 
   public void append(MessageFields fields) {
+    writeTags(fields.tags);
     writeLanguage(fields.language);
     append(fields.match, fields.player, fields.id, fields.text, fields.timeMs);
   }
@@ -53,7 +56,7 @@ public final class MessageBlockWriter {
     writeField(player);
     writeField(id);
     writeField(text);
-    writeVarint(((timeMs << 1) ^ (timeMs >> 63)) + 1);
+    size = writeVarint(((timeMs << 1) ^ (timeMs >> 63)) + 1, bytes, size);
     count++;
   }
 
@@ -62,11 +65,23 @@ public final class MessageBlockWriter {
     append(Utf8Slice.of(match), Utf8Slice.of(player), Utf8Slice.of(id), Utf8Slice.of(text), timeMs);
   }
 
+  /**
+   * Gives the next message the encoded {@code tags}, if present. Precedes {@link #writeLanguage}.
+   */
+  public void writeTags(Utf8Slice tags) {
+    if (tags.isPresent()) {
+      reserveBytes(tags.getLength());
+      bytes[size++] = PREFIX_MARKER;
+      bytes[size++] = PREFIX_MARKER;
+      writeField(tags);
+    }
+  }
+
   /** Gives the next message that is appended {@code language}, unless that is absent. */
   public void writeLanguage(Utf8Slice language) {
     if (language.isPresent()) {
       reserveBytes(language.getLength());
-      bytes[size++] = LANGUAGE_MARKER;
+      bytes[size++] = PREFIX_MARKER;
       writeField(language);
     }
   }
@@ -101,17 +116,24 @@ public final class MessageBlockWriter {
   }
 
   private void writeField(Utf8Slice field) {
-    writeVarint(field.isPresent() ? field.getLength() + 1L : 0);
-    System.arraycopy(field.getBytes(), field.getOffset(), bytes, size, field.getLength());
-    size += field.getLength();
+    size = writeField(field, bytes, size);
   }
 
-  private void writeVarint(long value) {
+  /** Writes a string at {@code index} of {@code target}, and returns the index after it. */
+  static int writeField(Utf8Slice field, byte[] target, int index) {
+    int start = writeVarint(field.isPresent() ? field.getLength() + 1L : 0, target, index);
+    System.arraycopy(field.getBytes(), field.getOffset(), target, start, field.getLength());
+    return start + field.getLength();
+  }
+
+  private static int writeVarint(long value, byte[] target, int index) {
+    int position = index;
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
-      bytes[size++] = (byte) (remaining | 0x80);
+      target[position++] = (byte) (remaining | 0x80);
       remaining >>>= 7;
     }
-    bytes[size++] = (byte) remaining;
+    target[position++] = (byte) remaining;
+    return position;
   }
 }

@@ -12,6 +12,7 @@ public final class MessageCursor {
   private final Utf8Slice id = new Utf8Slice();
   private final Utf8Slice text = new Utf8Slice();
   private final Utf8Slice language = new Utf8Slice();
+  private final Utf8Slice tags = new Utf8Slice();
   private final byte[] bytes;
   private final int end;
   private int position;
@@ -39,12 +40,14 @@ public final class MessageCursor {
     if (position >= end) {
       return false;
     }
+    int previousStart = messageStart;
     messageStart = position;
-    if (bytes[position] == MessageBlockWriter.LANGUAGE_MARKER) {
-      position++;
-      readField(language);
-    } else if (language.isPresent()) {
+    if (keyStart != previousStart) {
       language.clear();
+      tags.clear();
+    }
+    if (bytes[position] == MessageBlockWriter.PREFIX_MARKER) {
+      readPrefixes();
     }
     keyStart = position;
     readField(match);
@@ -77,6 +80,11 @@ public final class MessageCursor {
     return language;
   }
 
+  /** Returns the encoding that {@link TagCursor} reads, which is absent without tags. */
+  public Utf8Slice getTags() {
+    return tags;
+  }
+
   /** Returns {@code time_ms}, or {@link MessageBlockWriter#NO_TIME}. */
   public long getTimeMs() {
     return timeMs;
@@ -87,7 +95,9 @@ public final class MessageCursor {
     return messageStart;
   }
 
-  /** Returns the start of the encoded key. Equal bytes mean equal keys. */
+  /**
+   * Returns the start of the encoded key, after any tags and language. Equal bytes mean equal keys.
+   */
   public int getKeyStart() {
     return keyStart;
   }
@@ -99,6 +109,18 @@ public final class MessageCursor {
   /** Returns the array index after the message's last byte. */
   public int getMessageEnd() {
     return position;
+  }
+
+  private void readPrefixes() {
+    position++;
+    readField(language);
+    if (!language.isPresent()) {
+      readField(tags);
+      if (position < end && bytes[position] == MessageBlockWriter.PREFIX_MARKER) {
+        position++;
+        readField(language);
+      }
+    }
   }
 
   private void readField(Utf8Slice field) {

@@ -7,6 +7,10 @@ public final class MessageFields {
   public final Utf8Slice id = new Utf8Slice();
   public final Utf8Slice text = new Utf8Slice();
   public final Utf8Slice language = new Utf8Slice();
+
+  /** In the encoding of {@link TagWriter}. */
+  public final Utf8Slice tags = new Utf8Slice();
+
   public long timeMs = MessageBlockWriter.NO_TIME;
 
   public void clear() {
@@ -15,6 +19,7 @@ public final class MessageFields {
     id.clear();
     text.clear();
     language.clear();
+    tags.clear();
     timeMs = MessageBlockWriter.NO_TIME;
   }
 
@@ -25,6 +30,7 @@ public final class MessageFields {
     id.set(cursor.getId());
     text.set(cursor.getText());
     language.set(cursor.getLanguage());
+    tags.set(cursor.getTags());
     timeMs = cursor.getTimeMs();
   }
 }

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -114,7 +115,23 @@ class OpenApiTest {
   @Test
   void documentsEveryFieldOfACorrection() throws Exception {
     Correction correction =
-        new Correction(0, 17, 5, 2, 1L, "m1", "p9", "a1", 1L, "pt", "golo", 0.5f, "m:1", 1, true);
+        new Correction(
+            0,
+            17,
+            5,
+            2,
+            1L,
+            "m1",
+            "p9",
+            "a1",
+            1L,
+            "pt",
+            Map.of("team", "home"),
+            "golo",
+            0.5f,
+            "m:1",
+            1,
+            true);
 
     document.checkValue(
         Json.MAPPER.createObjectNode().put("$ref", "#/components/schemas/Correction"),

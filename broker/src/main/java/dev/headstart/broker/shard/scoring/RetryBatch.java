@@ -10,6 +10,7 @@ import dev.headstart.core.Json;
 import dev.headstart.core.message.Correction;
 import dev.headstart.core.message.MessageBlockWriter;
 import dev.headstart.core.message.MessageCursor;
+import dev.headstart.core.message.Tags;
 import dev.headstart.core.record.ChunkReference;
 import dev.headstart.core.record.ScoreCodes;
 import dev.headstart.core.record.ScoredCursor;
@@ -72,6 +73,7 @@ final class RetryBatch {
                 message.getId().decodeOptional(),
                 message.getTimeMs() == MessageBlockWriter.NO_TIME ? null : message.getTimeMs(),
                 message.getLanguage().decodeOptional(),
+                Tags.decodeMap(message.getTags()),
                 /* text= */ null,
                 /* score= */ 0,
                 /* model= */ "",

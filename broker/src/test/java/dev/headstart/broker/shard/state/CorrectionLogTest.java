@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -272,6 +273,7 @@ class CorrectionLogTest {
             null,
             null,
             null,
+            Map.of(),
             null,
             0.25f,
             "test:1",
