@@ -79,8 +79,7 @@ final class FailoverCommand implements Callable<Integer> {
     Path textsFile = texts.prepareFile(directory);
     HeadstartConfig base =
         LocalProfile.createCappedFleetConfig(WORKER_COUNT, 500_000)
-            .with("worker.scorer", "paced")
-            .with("worker.scorer_options", "{wait_ms: 0}")
+            .with("worker.scorer", FreeScorerProvider.NAME)
             .with("autoscaler.min_workers", String.valueOf(WORKER_COUNT))
             .with("storage.retention", "60s")
             .with("node.data_directory", directory.toString());

@@ -2,6 +2,7 @@ package dev.headstart.benchmarks.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.headstart.benchmarks.FreeScorerProvider;
 import dev.headstart.benchmarks.cluster.BenchmarkCluster.Measurement;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.HeadstartConfig;
@@ -88,8 +89,7 @@ public final class LimitCommand implements Callable<Integer> {
    */
   public static HeadstartConfig createConfig() {
     return HeadstartConfig.DEFAULTS
-        .with("worker.scorer", "paced")
-        .with("worker.scorer_options", "{wait_ms: 0}")
+        .with("worker.scorer", FreeScorerProvider.NAME)
         .with("agent.slots", WORKER_COUNT)
         .with("autoscaler.min_workers", WORKER_COUNT)
         .with("autoscaler.max_workers", WORKER_COUNT)

@@ -57,6 +57,7 @@ final class EntryBatcher implements AutoCloseable {
   private final GroupId group;
   private final Function<LogEntry, CompletableFuture<byte[]>> appendToLog;
   private final EntryPacer pacer;
+  private final ScoreEntrySizer sizer;
   private final LeaderClock clock;
   private final LongSupplier scoredCount;
   private final StageTracker stages;
@@ -76,6 +77,7 @@ final class EntryBatcher implements AutoCloseable {
       GroupId group,
       Function<LogEntry, CompletableFuture<byte[]>> appendToLog,
       EntryPacer pacer,
+      ScoreEntrySizer sizer,
       LeaderClock clock,
       LongSupplier scoredCount,
       StageTracker stages,
@@ -83,6 +85,7 @@ final class EntryBatcher implements AutoCloseable {
     this.group = group;
     this.appendToLog = appendToLog;
     this.pacer = pacer;
+    this.sizer = sizer;
     this.clock = clock;
     this.scoredCount = scoredCount;
     this.stages = stages;
@@ -182,7 +185,7 @@ final class EntryBatcher implements AutoCloseable {
     queuedBytes -= entryBytes;
     if (scores.hasUnproposed()
         && entryBytes <= ReplicatedGroup.MAX_ENTRY_BYTES - 2 * TARGET_ENTRY_BYTES) {
-      ShardCommand.Scores proposal = scores.takeProposal();
+      ShardCommand.Scores proposal = scores.takeProposal(sizer.getMaxScoreCount());
       List<ScoreTimes> times = stages.listTimes(proposal.firstOffset(), proposal.getEndOffset());
       if (!times.isEmpty()) {
         submissions.add(new Submission(new ShardCommand.AddScoreTimes(times)));

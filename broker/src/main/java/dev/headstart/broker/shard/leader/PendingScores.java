@@ -12,12 +12,6 @@ import java.util.List;
  * thread-safe.
  */
 final class PendingScores {
-  /**
-   * With a million keys, 65,536 scores take about 65 ms to apply. A leader whose entries in flight
-   * took much longer would resign as too slow, exactly while it works off a backlog.
-   */
-  private static final int MAX_BYTES_PER_ENTRY = 256 << 10;
-
   private final Deque<ShardCommand.Scores> proposed = new ArrayDeque<>();
   private final Deque<ShardCommand.Scores> unproposed = new ArrayDeque<>();
 
@@ -29,19 +23,22 @@ final class PendingScores {
   boolean fillsEntry() {
     return hasUnproposed()
         && unproposed.getLast().getEndOffset() - unproposed.element().firstOffset()
-            >= MAX_BYTES_PER_ENTRY / Float.BYTES;
+            >= ScoreEntrySizer.MIN_SCORE_COUNT;
   }
 
   boolean hasUnproposed() {
     return !unproposed.isEmpty();
   }
 
-  /** Merges the next scores into one command. Requires {@link #hasUnproposed}. */
-  ShardCommand.Scores takeProposal() {
+  /**
+   * Merges about {@code maxCount} of the next scores into one command. Requires {@link
+   * #hasUnproposed}.
+   */
+  ShardCommand.Scores takeProposal(int maxCount) {
     List<ShardCommand.Scores> parts = new ArrayList<>();
     int count = 0;
     int encodedBytes = 0;
-    while (!unproposed.isEmpty() && encodedBytes < MAX_BYTES_PER_ENTRY) {
+    while (!unproposed.isEmpty() && encodedBytes < maxCount * Float.BYTES) {
       encodedBytes += unproposed.element().getEncodedBytes();
       count += unproposed.element().scores().length;
       parts.add(unproposed.remove());

@@ -53,6 +53,7 @@ public final class ShardLeader implements AutoCloseable {
       ShardState state,
       StorageConfig config,
       ShardScorer scorer,
+      ScoreEntrySizer sizer,
       LatencyTracker latency,
       LongSupplier oldestCommitAgeMs,
       ClusterTimeSource clusterTimeMs,
@@ -84,6 +85,7 @@ public final class ShardLeader implements AutoCloseable {
             group.getId(),
             entry -> group.appendOnCallerThread(entry.encode(), config.operationTimeout()),
             new EntryPacer(config.entryInterval(), System.nanoTime()),
+            sizer,
             new LeaderClock(
                 clockMs,
                 lastClockMs,

@@ -14,6 +14,7 @@ import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.leader.LatencyMeters;
 import dev.headstart.broker.shard.leader.LatencyTracker;
+import dev.headstart.broker.shard.leader.ScoreEntrySizer;
 import dev.headstart.broker.shard.leader.ShardLeader;
 import dev.headstart.broker.shard.scoring.ParkedRetrier;
 import dev.headstart.broker.shard.scoring.ShardPeers;
@@ -50,6 +51,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
   private final ReplicaReader reader;
   private final SeriesReader seriesReader;
   private final ShardScorer scorer;
+  private final ScoreEntrySizer sizer = new ScoreEntrySizer();
   private long lastApplyNs = System.nanoTime();
   private volatile @Nullable ShardLeader leader;
   private volatile @Nullable ParkedRetrier retrier;
@@ -96,6 +98,8 @@ public final class ShardReplica implements ReplicatedStateMachine {
     seriesReader.onEntryApplied();
     if (state.getScoredCount() > previousScoredCount) {
       reader.wakeWaiters();
+      sizer.recordEntry(
+          state.getScoredCount() - previousScoredCount, System.nanoTime() - lastApplyNs);
     }
     BinaryWriter writer = new BinaryWriter(results.size() * (Byte.BYTES + Long.BYTES));
     results.forEach(result -> BatchCodec.writeRegistration(result, writer));
@@ -115,6 +119,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
             state,
             dependencies.config(),
             scorer,
+            sizer,
             new LatencyTracker(dependencies.latencyMeters(), state::getArrivalTimeMs),
             dependencies.oldestCommitAgeMs(),
             dependencies.clusterTimeMs(),

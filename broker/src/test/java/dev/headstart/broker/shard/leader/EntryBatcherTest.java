@@ -48,6 +48,7 @@ class EntryBatcherTest {
           GroupId.ofShard(0),
           this::appendEntry,
           createPacer(Duration.ofMillis(10)),
+          new ScoreEntrySizer(),
           new LeaderClock(
               () -> 0,
               0,
@@ -79,6 +80,7 @@ class EntryBatcherTest {
               return CompletableFuture.failedFuture(new IOException("the disk is full"));
             },
             createPacer(Duration.ofMillis(10)),
+            new ScoreEntrySizer(),
             new LeaderClock(
                 logClockMs::get, 0, 0, 0, () -> 0, 0, System::currentTimeMillis, settings),
             () -> 0,
@@ -120,6 +122,7 @@ class EntryBatcherTest {
               return new CompletableFuture<>();
             },
             createPacer(Duration.ofMillis(10)),
+            new ScoreEntrySizer(),
             new LeaderClock(
                 () -> 0, 0, 0, 0, () -> 0, 0, time, LogEntry.Settings.from(StorageConfig.DEFAULTS)),
             () -> 0,
@@ -202,6 +205,7 @@ class EntryBatcherTest {
             GroupId.ofShard(1),
             this::appendEntry,
             exhausted,
+            new ScoreEntrySizer(),
             new LeaderClock(
                 () -> 0,
                 0,
