@@ -641,6 +641,59 @@ paths:
         "200": {$ref: "#/components/responses/Layout"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/admin/agents:
+    get:
+      operationId: listAgents
+      summary: List the agents that are connected to this broker
+      responses:
+        "200":
+          description: The agents, by id.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [agents]
+                properties:
+                  agents: {type: array, items: {$ref: "#/components/schemas/Agent"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/admin/agents/{id}/drain:
+    post:
+      operationId: drainAgent
+      summary: Start to replace an agent's workers on other agents
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}, example: agent-1}
+        - {name: force, in: query, description: "End the workers for which no other agent has a slot.", schema: {type: boolean, default: false}}
+      responses:
+        "200": {$ref: "#/components/responses/Agent"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: undrainAgent
+      summary: Let a draining agent have workers again
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}, example: agent-1}
+      responses:
+        "200": {$ref: "#/components/responses/Agent"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/admin/upgrade:
+    get:
+      operationId: getUpgradeStatus
+      summary: Get the cluster version, and the versions that each node supports
+      responses:
+        "200": {$ref: "#/components/responses/UpgradeStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/admin/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Start to switch to the newest version, after which earlier releases are refused
+      description: It answers 409 while there are obstacles. After a 200, poll the status until `cluster_version` is `target_version`.
+      responses:
+        "200": {$ref: "#/components/responses/UpgradeStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/admin/clock/accept:
     post:
       operationId: acceptClockStep
@@ -822,6 +875,16 @@ components:
     url: {type: apiKey, in: query, name: access_token, description: "A series, metrics or consume token, on any route that it permits."}
 
   responses:
+    Agent:
+      description: The agent after the request.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Agent"}
+    UpgradeStatus:
+      description: The versions of the cluster and its nodes.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/UpgradeStatus"}
     Accepted:
       description: Saved on two machines.
       content: {application/json: {schema: {$ref: "#/components/schemas/Accepted"}}}
@@ -844,6 +907,65 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:
+    Agent:
+      type: object
+      additionalProperties: false
+      required: [id, slots, hot, warm, starting, draining]
+      properties:
+        id: {type: string}
+        slots: {type: integer}
+        hot: {type: integer, description: Includes the workers that are being suspended or terminated.}
+        warm: {type: integer}
+        starting: {type: integer, description: The workers that are being launched or resumed.}
+        draining: {type: boolean}
+        drain_refusal: {type: string, description: Why the controller has ended the latest drain.}
+    VersionRange:
+      type: object
+      additionalProperties: false
+      required: [min, max]
+      properties:
+        min: {type: integer}
+        max: {type: integer}
+    UpgradeStatus:
+      type: object
+      additionalProperties: false
+      required: [cluster_version, target_version, obstacles, brokers, agents]
+      properties:
+        cluster_version: {type: integer, description: The version that every reachable broker writes.}
+        target_version: {type: integer, description: The newest version that any node supports.}
+        obstacles: {type: array, items: {type: string}, description: Why `target_version` cannot be finalized now.}
+        brokers:
+          type: array
+          items:
+            type: object
+            description: A broker that does not answer has only its `id`.
+            additionalProperties: false
+            required: [id]
+            properties:
+              id: {type: integer}
+              supported: {$ref: "#/components/schemas/VersionRange"}
+              version:
+                type: object
+                additionalProperties: false
+                required: [active, required]
+                properties:
+                  active: {type: integer}
+                  required: {type: integer, description: It exceeds `active` only during a finalization.}
+        agents:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, versions]
+            properties:
+              id: {type: string}
+              versions:
+                type: object
+                additionalProperties: false
+                required: [supported, worker_counts]
+                properties:
+                  supported: {$ref: "#/components/schemas/VersionRange"}
+                  worker_counts: {type: object, additionalProperties: {type: integer}, description: By the newest version that the workers support.}
     Identifier:
       type: [string, number]
       description: >-

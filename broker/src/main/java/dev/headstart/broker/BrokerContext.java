@@ -18,6 +18,11 @@ public record BrokerContext(
     this(config, rpc, meters, new AtomicReference<>(Tenants.of(config.tenants())));
   }
 
+  /** Returns the cluster version whose formats this broker may write and send. Thread-safe. */
+  public int getClusterVersion() {
+    return rpc.getMembership().version().getWrittenVersion();
+  }
+
   /** Returns this broker's own address. */
   public BrokerAddress address() {
     return rpc.getAddress();

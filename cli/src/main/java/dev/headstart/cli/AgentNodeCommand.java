@@ -2,6 +2,7 @@ package dev.headstart.cli;
 
 import dev.headstart.cli.common.NodeLifecycle;
 import dev.headstart.cli.common.NodeOptions;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.worker.agent.Agent;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -15,7 +16,14 @@ final class AgentNodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeLifecycle.runUntilStopped(Agent.start(nodeOptions.prepareNode()));
+    HeadstartConfig config = nodeOptions.prepareNode();
+    Agent agent = Agent.start(config);
+    NodeLifecycle.runUntilStopped(
+        () -> {
+          try (agent) {
+            agent.drainWorkers(config.agent().stopTimeout());
+          }
+        });
     return ExitCode.OK;
   }
 }

@@ -12,10 +12,12 @@ import dev.headstart.cli.client.StatusCommand;
 import dev.headstart.cli.credentials.CredentialsCommand;
 import dev.headstart.cli.local.DemoCommand;
 import dev.headstart.cli.local.LocalCommand;
+import dev.headstart.cli.membership.AgentsCommand;
 import dev.headstart.cli.membership.BrokersCommand;
 import dev.headstart.cli.membership.ClockCommand;
 import dev.headstart.cli.membership.RecoverCommand;
 import dev.headstart.cli.membership.ShardsCommand;
+import dev.headstart.cli.membership.UpgradeCommand;
 import dev.headstart.cli.settings.SettingsCommand;
 import dev.headstart.cli.simulation.BacktestCommand;
 import dev.headstart.cli.simulation.CalibrateCommand;
@@ -88,11 +90,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
 
       // Membership and recovery.
       BrokersCommand.class,
+      AgentsCommand.class,
       ShardsCommand.class,
       ClockCommand.class,
       RecoverCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      UpgradeCommand.class,
 
       // Deployment.
       PlanCommand.class,

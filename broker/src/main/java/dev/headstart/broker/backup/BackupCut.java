@@ -10,7 +10,7 @@ import java.util.UUID;
  * The state of every group at one instant: the body of {@code POST /v1/admin/backups}.
  *
  * @param sourceClusterId the cluster whose backup this one was restored from, or empty
- * @param protocolVersion rises with every change of a stored format
+ * @param protocolVersion the cluster version, or the next one during a finalization
  * @param timeMs the Unix time just before the instant
  */
 public record BackupCut(

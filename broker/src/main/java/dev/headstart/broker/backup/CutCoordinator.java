@@ -8,7 +8,6 @@ import dev.headstart.broker.cluster.topology.Lane;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.core.membership.LaneStatus;
-import dev.headstart.core.net.Handshake;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +54,7 @@ record CutCoordinator(BackupCalls calls, LongSupplier clusterTimeMs) {
                   id,
                   topology.clusterId(),
                   topology.restore().sourceClusterId(),
-                  Handshake.MAX_SUPPORTED_VERSION,
+                  calls.getTopology().version().required(),
                   timeMs,
                   topology.getShardCount(),
                   BackupLanes.describeLanes(topology),

@@ -14,7 +14,7 @@ import dev.headstart.broker.control.SavedSettings;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.membership.LaneStatus;
-import dev.headstart.core.net.Handshake;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.GroupId;
 import java.util.List;
 import java.util.Map;
@@ -137,8 +137,15 @@ record RestoreCoordinator(
     if (config.cluster().shadow()) {
       throw new ApiException(409, "a shadow cluster stores no messages");
     }
-    if (plan.protocolVersion() > Handshake.MAX_SUPPORTED_VERSION) {
+    if (plan.protocolVersion() > VersionRange.getSupported().max()) {
       throw new ApiException(409, "the backup is from a later release than this cluster's");
+    }
+    int clusterVersion = calls.getTopology().version().getWrittenVersion();
+    if (plan.protocolVersion() > clusterVersion) {
+      throw new ApiException(
+          409,
+          "the backup has version %d, and this cluster %d. Run 'headstart upgrade finalize' first"
+              .formatted(plan.protocolVersion(), clusterVersion));
     }
     var unused = config.with("cluster.shards", Integer.toString(plan.shardCount()));
     plan.lanes().ids().forEach(id -> requireUnretired(GroupId.ofLane(id)));

@@ -117,6 +117,11 @@ public final class ClusterAdmin {
     return loop.submitRequest(reply -> new ClusterEvent.RecoveryRequested(scope, reply));
   }
 
+  /** Makes {@code version} required. It becomes active once every broker has saved that. */
+  public CompletableFuture<Boolean> requireVersion(int version) {
+    return loop.submitRequest(reply -> new ClusterEvent.VersionRequired(version, reply));
+  }
+
   /** Merges {@code changed}, or returns false if the restore is no longer at {@code expected}. */
   public CompletableFuture<Boolean> changeRestore(RestoreState expected, Topology changed) {
     return loop.submitRequest(

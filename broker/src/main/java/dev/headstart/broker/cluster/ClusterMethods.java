@@ -41,5 +41,13 @@ final class ClusterMethods {
       RpcMethod.ofJson(
           603, "measure disk", TrafficClass.QUERY, Boolean.class, DrainCheck.DiskUsage.class);
 
+  static final RpcMethod<Boolean, UpgradeRoutes.BrokerVersions> READ_VERSIONS =
+      RpcMethod.ofJson(
+          620,
+          "read versions",
+          TrafficClass.QUERY,
+          Boolean.class,
+          UpgradeRoutes.BrokerVersions.class);
+
   private ClusterMethods() {}
 }

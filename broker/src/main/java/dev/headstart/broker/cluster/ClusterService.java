@@ -19,6 +19,7 @@ import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.io.ResourceStack;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
 import dev.headstart.replication.StateMachineFactory;
@@ -81,6 +82,7 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
             config.cluster(),
             config.replication(),
             rpc.getAddress(),
+            VersionRange.getSupported(),
             savedTopology,
             diskRecord,
             runtime.inheritPromises(brokerId, savedTopology, diskRecord),

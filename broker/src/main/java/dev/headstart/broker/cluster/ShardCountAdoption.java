@@ -54,7 +54,7 @@ public final class ShardCountAdoption {
     return config.with("cluster.shards", Integer.toString(shardCount));
   }
 
-  private static Path getTopologyFile(HeadstartConfig config) {
+  static Path getTopologyFile(HeadstartConfig config) {
     return config.node().dataDirectory().toAbsolutePath().resolve("replicas").resolve("topology");
   }
 }

@@ -1,12 +1,17 @@
 package dev.headstart.broker.control;
 
+import dev.headstart.core.Json;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentMessages;
 import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.DrainRequest;
 import dev.headstart.core.net.Connection;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class AgentConnections {
   private static final Logger LOG = LoggerFactory.getLogger(AgentConnections.class);
   static final int MAX_AGENTS = 10_000;
+  private static final Duration DRAIN_REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
   /** A process keeps its agent id against another one until it has been silent for this long. */
   private static final long OWNERSHIP_TIMEOUT_MS = 3000;
@@ -94,6 +100,19 @@ final class AgentConnections {
     }
   }
 
+  /** Returns the agent's report after the request, or nothing if no such agent is reporting. */
+  Optional<CompletableFuture<AgentReport>> sendDrainRequest(
+      String agentId, DrainRequest request, long nowMs) {
+    return Optional.ofNullable(sessions.get(agentId))
+        .filter(session -> session.isLive(nowMs))
+        .map(
+            session ->
+                session
+                    .connection()
+                    .request(AgentMessages.AGENT_DRAIN, Json.encode(request), DRAIN_REQUEST_TIMEOUT)
+                    .thenApply(response -> Json.decode(response, AgentReport.class)));
+  }
+
   void closeIdleConnections(long nowMs) {
     sessions.forEach(
         (agentId, session) -> {
@@ -106,6 +125,14 @@ final class AgentConnections {
   /** Returns the number of agents that have reported to this broker in the last 3 s. */
   int countReachableAgents(long nowMs) {
     return (int) sessions.values().stream().filter(session -> session.isLive(nowMs)).count();
+  }
+
+  /** Returns the latest report of each agent that has reported to this broker in the last 3 s. */
+  List<AgentReport> listReports(long nowMs) {
+    return sessions.values().stream()
+        .filter(session -> session.isLive(nowMs))
+        .map(Session::report)
+        .toList();
   }
 
   /** Returns an id that two running agents have recently claimed. */

@@ -157,6 +157,7 @@ public final class ControlService implements AutoCloseable {
     ControlClient client = service.client;
     router.setTenantSource(service::getTenants, service::hasCurrentTenants);
     StatusRoutes.registerRoutes(router, service.status, client);
+    AgentRoutes.registerRoutes(router, service.agents);
     HistoryRoutes.registerRoutes(router, shards.getHistory(), service::getStatus);
     EventRoute.registerRoute(router, client, context.config(), shards.getHistory()::getTimeMs);
     new SettingsRoutes(context.config(), client, shards, service.retention, service.tenants)
@@ -205,6 +206,11 @@ public final class ControlService implements AutoCloseable {
   /** Returns the number of agents that are reporting to this broker. Thread-safe. */
   public int countReachableAgents() {
     return agents.countReachableAgents(IntervalTimer.getNowMs());
+  }
+
+  /** Returns the latest report of each of those agents. Thread-safe. */
+  public List<AgentReport> listAgentReports() {
+    return agents.listReports(IntervalTimer.getNowMs());
   }
 
   /** Returns whether the last known phase is an alert, a burst or its decay. Thread-safe. */

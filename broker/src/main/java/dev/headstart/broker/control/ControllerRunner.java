@@ -16,6 +16,7 @@ import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.DrainRequest;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.replication.NotLeaderException;
@@ -238,6 +239,13 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
   @Override
   public void sendCommand(String agentId, AgentCommand command) {
     agents.sendCommand(agentId, command);
+  }
+
+  @Override
+  public void refuseDrain(String agentId, String reason) {
+    var unused =
+        agents.sendDrainRequest(
+            agentId, new DrainRequest(DrainRequest.Mode.NONE, reason), IntervalTimer.getNowMs());
   }
 
   @Override

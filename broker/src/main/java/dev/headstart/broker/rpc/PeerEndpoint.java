@@ -9,6 +9,7 @@ import dev.headstart.core.net.Reconnector;
 import dev.headstart.core.net.RemoteException;
 import dev.headstart.core.net.TrafficClass;
 import dev.headstart.core.net.Transport;
+import dev.headstart.core.version.ClusterVersion;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The outbound connections to one port of one other broker. Thread-safe. */
@@ -32,11 +34,13 @@ final class PeerEndpoint implements AutoCloseable {
   private record Pool(AtomicReferenceArray<PeerSession> sessions, AtomicInteger selectionCount) {}
 
   private final Target target;
+  private final Supplier<ClusterVersion> version;
   private final Map<TrafficClass, Pool> pools = new EnumMap<>(TrafficClass.class);
   private final List<Reconnector> reconnectors = new ArrayList<>();
   private volatile long lastActivityNs = System.nanoTime();
 
-  PeerEndpoint(Transport transport, Target target, int port) {
+  PeerEndpoint(Transport transport, Target target, int port, Supplier<ClusterVersion> version) {
+    this.version = version;
     this.target = target;
     for (TrafficClass trafficClass : TrafficClass.values()) {
       if (trafficClass.usesRaftPort() == target.isRaftPort()) {
@@ -105,7 +109,7 @@ final class PeerEndpoint implements AutoCloseable {
   }
 
   private CompletableFuture<PeerSession> openSession(Connection connection) {
-    return Handshake.createOffer(target.local())
+    return Handshake.createOffer(target.local(), version.get())
         .sendOffer(connection)
         .thenApply(
             response -> {

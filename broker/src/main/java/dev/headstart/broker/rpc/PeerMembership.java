@@ -2,6 +2,7 @@ package dev.headstart.broker.rpc;
 
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Incarnation;
+import dev.headstart.core.version.ClusterVersion;
 import java.util.List;
 
 /**
@@ -17,14 +18,15 @@ public record PeerMembership(
     Incarnation ownIncarnation,
     List<Incarnation> latestIncarnations,
     List<BrokerAddress> brokers,
-    boolean legacyMachineIds) {
+    boolean legacyMachineIds,
+    ClusterVersion version) {
 
   public PeerMembership(
       String clusterId,
       Incarnation ownIncarnation,
       List<Incarnation> latestIncarnations,
       List<BrokerAddress> brokers) {
-    this(clusterId, ownIncarnation, latestIncarnations, brokers, false);
+    this(clusterId, ownIncarnation, latestIncarnations, brokers, false, ClusterVersion.UNKNOWN);
   }
 
   boolean isLatest(Incarnation incarnation) {

@@ -107,6 +107,8 @@ public final class PeerRpc implements AutoCloseable {
   public synchronized void updateMembership(PeerMembership newMembership) {
     if (!newMembership.equals(membership)) {
       membership = newMembership;
+      raftPort.updateVersion(newMembership.version());
+      internalPort.updateVersion(newMembership.version());
       raftPort.updatePeers(getIdentity(), newMembership.brokers());
       internalPort.updatePeers(getIdentity(), newMembership.brokers());
     }

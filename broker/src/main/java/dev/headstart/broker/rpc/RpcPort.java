@@ -12,6 +12,8 @@ import dev.headstart.core.net.MessageHandlers;
 import dev.headstart.core.net.PeerIdentity;
 import dev.headstart.core.net.RemoteException;
 import dev.headstart.core.net.Transport;
+import dev.headstart.core.version.ClusterVersion;
+import dev.headstart.core.version.VersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,9 +39,11 @@ final class RpcPort implements AutoCloseable {
   private final ToIntFunction<BrokerAddress> peerPorts;
   private final MessageHandlers handlers = new MessageHandlers();
   private final Map<Connection, PeerSession> inboundSessions = new ConcurrentHashMap<>();
+  private final Map<Connection, VersionRange> inboundVersions = new ConcurrentHashMap<>();
   private final Map<Integer, PeerEndpoint> endpoints = new ConcurrentHashMap<>();
   private final List<IntConsumer> disconnectListeners = new CopyOnWriteArrayList<>();
   private PeerIdentity identity;
+  private volatile ClusterVersion version = ClusterVersion.UNKNOWN;
   private boolean isClosed;
 
   RpcPort(
@@ -80,6 +84,17 @@ final class RpcPort implements AutoCloseable {
     return endpoints.get(brokerId);
   }
 
+  /** Closes the connections of the nodes that do not support {@code newVersion}. */
+  synchronized void updateVersion(ClusterVersion newVersion) {
+    version = newVersion;
+    inboundVersions.forEach(
+        (connection, supported) -> {
+          if (newVersion.findViolation("the peer", supported).isPresent()) {
+            connection.close();
+          }
+        });
+  }
+
   /** Closes the connections of an earlier identity or address, and opens the missing ones. */
   synchronized void updatePeers(PeerIdentity newIdentity, List<BrokerAddress> brokers) {
     if (isClosed) {
@@ -103,7 +118,9 @@ final class RpcPort implements AutoCloseable {
     for (PeerEndpoint.Target target : targets) {
       endpoints.computeIfAbsent(
           target.broker().id(),
-          id -> new PeerEndpoint(transport, target, peerPorts.applyAsInt(target.broker())));
+          id ->
+              new PeerEndpoint(
+                  transport, target, peerPorts.applyAsInt(target.broker()), () -> version));
     }
   }
 
@@ -128,7 +145,10 @@ final class RpcPort implements AutoCloseable {
       Connection connection, byte[] payload) {
     Handshake offer = Handshake.decode(payload);
     try {
-      Handshake response = Handshake.createOffer(identity).acceptOffer(offer);
+      Handshake response = Handshake.createOffer(identity, version).acceptOffer(offer);
+      if (inboundVersions.put(connection, offer.getVersions()) == null) {
+        connection.onClose(() -> inboundVersions.remove(connection));
+      }
       if (!offer.identity().equals(PeerIdentity.NON_BROKER)) {
         inboundSessions.putIfAbsent(
             connection, new PeerSession(connection, identity, offer.identity()));

@@ -5,8 +5,10 @@ import dev.headstart.broker.backup.BackupService;
 import dev.headstart.broker.cluster.BrokerSampler;
 import dev.headstart.broker.cluster.ClusterRoutes;
 import dev.headstart.broker.cluster.ClusterService;
+import dev.headstart.broker.cluster.ReleaseCheck;
 import dev.headstart.broker.cluster.ShardCountAdoption;
 import dev.headstart.broker.cluster.TimelineRoute;
+import dev.headstart.broker.cluster.UpgradeRoutes;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.control.ClockRoute;
 import dev.headstart.broker.control.ControlService;
@@ -67,6 +69,7 @@ public final class Broker implements AutoCloseable {
     Broker broker =
         new Broker(DescriptorBudget.limitConnections(config), config.cluster().getBroker(brokerId));
     try {
+      ReleaseCheck.requireSupportedCluster(config, brokerId);
       broker.directoryLock.add(DirectoryLock.acquire(config.node().dataDirectory()));
       broker.startSubsystems();
       return broker;
@@ -136,6 +139,7 @@ public final class Broker implements AutoCloseable {
         .addCorrectionsRoute(router, shards.getCorrections());
     MatchRoutes.registerRoutes(router, config.limits(), shards, shards.getSeries(), meters);
     ClusterRoutes.registerRoutes(router, replication.getAdmin(), config.security().isEnabled());
+    new UpgradeRoutes(rpc, replication, control::listAgentReports).registerRoutes(router);
     TimelineRoute.registerRoute(router, () -> replication.getView().findTopology());
     ClockRoute.registerRoute(router, shards.getClock());
     BackupService backups =

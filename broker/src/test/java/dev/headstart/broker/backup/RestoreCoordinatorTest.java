@@ -11,6 +11,8 @@ import dev.headstart.broker.cluster.topology.RestoreState.Phase;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.core.config.HeadstartConfig;
+import dev.headstart.core.version.ClusterVersion;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.GroupId;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +46,8 @@ class RestoreCoordinatorTest {
           List.of(),
           List.of(),
           remainingReadCount-- > 0 ? LOADING : LOADING.enterPhase(Phase.SERVING),
-          false);
+          false,
+          ClusterVersion.of(VersionRange.FIRST_ROLLING_VERSION));
     }
 
     @Override

@@ -19,6 +19,7 @@ import dev.headstart.core.net.PeerIdentity;
 import dev.headstart.core.net.RemoteException;
 import dev.headstart.core.net.TrafficClass;
 import dev.headstart.core.net.Transport;
+import dev.headstart.core.version.ClusterVersion;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.NotLeaderException;
 import dev.headstart.replication.ReplicaMessage;
@@ -141,7 +142,13 @@ class PeerRpcTest {
     assertThat(caller.getMachineId()).isEqualTo(bootId);
 
     caller.updateMembership(
-        new PeerMembership(CLUSTER_ID, Incarnation.createUnclaimed(0), List.of(), List.of(), true));
+        new PeerMembership(
+            CLUSTER_ID,
+            Incarnation.createUnclaimed(0),
+            List.of(),
+            List.of(),
+            true,
+            ClusterVersion.UNKNOWN));
     assertThat(caller.getMachineId()).endsWith("/" + bootId);
     assertThat(MachineIds.removeHostName(caller.getMachineId())).isEqualTo(bootId);
   }
@@ -273,7 +280,7 @@ class PeerRpcTest {
   }
 
   private Handshake createOffer(int minVersion, int maxVersion) {
-    return new Handshake(minVersion, maxVersion, caller.getIdentity());
+    return new Handshake(minVersion, maxVersion, caller.getIdentity(), ClusterVersion.UNKNOWN);
   }
 
   private <R> CompletableFuture<R> callServer(RpcMethod<String, R> method) {

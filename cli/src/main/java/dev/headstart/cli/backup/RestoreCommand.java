@@ -9,7 +9,7 @@ import dev.headstart.client.HeadstartClient;
 import dev.headstart.client.RequestRejectedException;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.io.CorruptDataException;
-import dev.headstart.core.net.Handshake;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.GroupId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -135,7 +135,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private static SavedSettings readSettings(BackupDirectory directory, BackupCut cut)
       throws IOException {
-    if (cut.protocolVersion() > Handshake.MAX_SUPPORTED_VERSION) {
+    if (cut.protocolVersion() > VersionRange.getSupported().max()) {
       throw new InvalidInputException("the backup is from a later release than this command");
     }
     return SavedSettings.fromSnapshot(

@@ -19,18 +19,26 @@ import java.util.Optional;
  *     {@code warm_pool.tiers}, each tier's own delay replaces it.
  * @param assignmentTimeout a worker that takes no tasks this long after its launch or resume is
  *     terminated; the default and maximum leave 5 s of the two minutes for the termination
+ * @param stopTimeout how long an agent waits after SIGTERM for its workers to be replaced. The
+ *     default ends before the 10 s after which a container runtime kills it.
  */
 public record AgentConfig(
     Optional<String> id,
     Optional<Integer> slots,
     Duration coldStartDelay,
     Duration resumeDelay,
-    Duration assignmentTimeout) {
+    Duration assignmentTimeout,
+    Duration stopTimeout) {
   private static final Duration MAX_ASSIGNMENT_TIMEOUT = Duration.ofSeconds(115);
   private static final int MAX_SLOTS = 4096;
   public static final AgentConfig DEFAULTS =
       new AgentConfig(
-          Optional.empty(), Optional.empty(), Duration.ZERO, Duration.ZERO, MAX_ASSIGNMENT_TIMEOUT);
+          Optional.empty(),
+          Optional.empty(),
+          Duration.ZERO,
+          Duration.ZERO,
+          MAX_ASSIGNMENT_TIMEOUT,
+          Duration.ofSeconds(5));
 
   public AgentConfig {
     require(

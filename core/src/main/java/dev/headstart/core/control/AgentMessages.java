@@ -2,7 +2,7 @@ package dev.headstart.core.control;
 
 import dev.headstart.core.net.MessageType;
 
-/** The one-way JSON messages between agents and brokers. */
+/** The JSON messages between agents and brokers. */
 public final class AgentMessages {
   /** Carries an {@link AgentReport}. */
   public static final MessageType AGENT_REPORT = MessageType.fromAnyNode(400, "agent_report");
@@ -14,6 +14,9 @@ public final class AgentMessages {
    * Answers a report whose agent id another running agent has, with that one's {@link LogPosition}.
    */
   public static final MessageType AGENT_REFUSAL = MessageType.fromBroker(402, "agent_refusal");
+
+  /** Carries a {@link DrainRequest}. The agent answers a request with an {@link AgentReport}. */
+  public static final MessageType AGENT_DRAIN = MessageType.fromBroker(403, "agent_drain");
 
   private AgentMessages() {}
 }

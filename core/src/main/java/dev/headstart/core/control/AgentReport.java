@@ -1,7 +1,9 @@
 package dev.headstart.core.control;
 
+import dev.headstart.core.version.AgentVersions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +41,41 @@ public record AgentReport(
     LogPosition position,
     long rejectedCommands,
     LaunchFailures launchFailures,
-    List<WorkerReport> workers) {
+    List<WorkerReport> workers,
+    AgentVersions versions,
+    DrainRequest drain) {
   /** The time between periodic reports. */
   public static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  /** Describes an agent of this release that is not draining. */
+  public AgentReport(
+      String agentId,
+      @Nullable String machineId,
+      long incarnation,
+      long sequence,
+      int slots,
+      long epoch,
+      LogPosition position,
+      long rejectedCommands,
+      LaunchFailures launchFailures,
+      List<WorkerReport> workers) {
+    this(
+        agentId,
+        machineId,
+        incarnation,
+        sequence,
+        slots,
+        epoch,
+        position,
+        rejectedCommands,
+        launchFailures,
+        workers,
+        AgentVersions.ofWorkers(Map.of()),
+        DrainRequest.NONE);
+  }
+
+  /** Returns the slots that the controller may plan with. */
+  public int getUsableSlots() {
+    return drain.isDraining() ? 0 : slots;
+  }
 }

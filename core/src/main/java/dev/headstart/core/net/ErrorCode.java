@@ -8,7 +8,7 @@ public enum ErrorCode {
   UNKNOWN_MESSAGE(1),
   /** The message type requires a broker's certificate. */
   UNAUTHORIZED(2),
-  /** The two nodes have no protocol version in common. */
+  /** A node does not support the cluster's version, or the two have none in common. */
   UNSUPPORTED_VERSION(3),
   /** The two brokers have different cluster ids. */
   FOREIGN_CLUSTER(4),

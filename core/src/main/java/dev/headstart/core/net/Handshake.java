@@ -3,35 +3,43 @@ package dev.headstart.core.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.headstart.core.io.CorruptDataException;
+import dev.headstart.core.version.ClusterVersion;
+import dev.headstart.core.version.VersionRange;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The first request on every internal connection, and its response. The request offers a range of
- * protocol versions, and the response narrows it to the highest that both nodes support.
+ * cluster versions, and the response narrows it to the highest that both nodes support.
  *
  * <p>The encoding is the same in all versions: the lowest and highest version (2 bytes each), the
  * broker id (4), the generation (8), the nonce (8), and the cluster id and the machine id, each as
- * a length (2) and UTF-8 text. Further bytes are ignored, so a later version can append fields.
+ * a length (2) and UTF-8 text. From version 3 the two numbers of {@code clusterVersion} follow (2
+ * each). Further bytes are ignored, so a later version can append fields.
  */
-public record Handshake(int minVersion, int maxVersion, PeerIdentity identity) {
+public record Handshake(
+    int minVersion, int maxVersion, PeerIdentity identity, ClusterVersion clusterVersion) {
   public static final MessageType TYPE = MessageType.fromAnyNode(0, "handshake");
 
-  /**
-   * Releases up to 0.3 have version 1, and 0.4 has 2. A release that changes any message must raise
-   * both.
-   */
-  private static final int MIN_SUPPORTED_VERSION = 3;
-
-  public static final int MAX_SUPPORTED_VERSION = 3;
-  private static final int FIXED_BYTES = 28;
+  private static final int FIXED_BYTES = 32;
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /** Returns the handshake with which this release offers all its versions. */
   public static Handshake createOffer(PeerIdentity identity) {
-    return new Handshake(MIN_SUPPORTED_VERSION, MAX_SUPPORTED_VERSION, identity);
+    return createOffer(identity, ClusterVersion.UNKNOWN);
+  }
+
+  /** Returns the offer of a broker whose cluster has {@code clusterVersion}. */
+  public static Handshake createOffer(PeerIdentity identity, ClusterVersion clusterVersion) {
+    VersionRange supported = VersionRange.getSupported();
+    return new Handshake(supported.min(), supported.max(), identity, clusterVersion);
+  }
+
+  public VersionRange getVersions() {
+    return new VersionRange(minVersion, maxVersion);
   }
 
   /** Sends this offer, and returns the peer's response. */
@@ -45,8 +53,11 @@ public record Handshake(int minVersion, int maxVersion, PeerIdentity identity) {
     if (version < Math.max(minVersion, offer.minVersion)) {
       throw new RemoteException(
           ErrorCode.UNSUPPORTED_VERSION,
-          "it supports protocol versions %d to %d, and this node %d to %d"
-              .formatted(minVersion, maxVersion, offer.minVersion, offer.maxVersion));
+          "this node is too %s: it supports %s, and the broker %s"
+              .formatted(
+                  offer.maxVersion < minVersion ? "old" : "new",
+                  offer.getVersions(),
+                  getVersions()));
     }
     String ownId = identity.clusterId();
     String offeredId = offer.identity.clusterId();
@@ -54,7 +65,15 @@ public record Handshake(int minVersion, int maxVersion, PeerIdentity identity) {
       throw new RemoteException(
           ErrorCode.FOREIGN_CLUSTER, "its cluster is %s, expected %s".formatted(ownId, offeredId));
     }
-    return new Handshake(version, version, identity);
+    ClusterVersion latest = clusterVersion.merge(offer.clusterVersion);
+    Optional<String> violation =
+        latest
+            .findViolation("this node", offer.getVersions())
+            .or(() -> latest.findViolation("the broker", getVersions()));
+    if (violation.isPresent()) {
+      throw new RemoteException(ErrorCode.UNSUPPORTED_VERSION, violation.get());
+    }
+    return new Handshake(version, version, identity, clusterVersion);
   }
 
   public byte[] encode() {
@@ -70,6 +89,8 @@ public record Handshake(int minVersion, int maxVersion, PeerIdentity identity) {
         .put(clusterId)
         .putShort((short) machineId.length)
         .put(machineId)
+        .putShort((short) clusterVersion.active())
+        .putShort((short) clusterVersion.required())
         .array();
   }
 
@@ -83,7 +104,10 @@ public record Handshake(int minVersion, int maxVersion, PeerIdentity identity) {
       return new Handshake(
           minVersion,
           maxVersion,
-          new PeerIdentity(readText(buffer), incarnation, readText(buffer)));
+          new PeerIdentity(readText(buffer), incarnation, readText(buffer)),
+          buffer.hasRemaining()
+              ? new ClusterVersion(buffer.getShort(), buffer.getShort())
+              : ClusterVersion.UNKNOWN);
     } catch (BufferUnderflowException e) {
       throw new CorruptDataException("a handshake of " + payload.length + " bytes is truncated", e);
     }

@@ -56,6 +56,7 @@ class OpenApiTest {
         TestCluster.start(
             "openapi",
             TestCluster.createPacedConfig()
+                .with("agent.id", "agent-1")
                 .with("security.credentials_directory", credentials.directory().toString()));
   }
 

@@ -85,6 +85,11 @@ final class SimulatedBroker implements ControllerOutput {
   }
 
   @Override
+  public void refuseDrain(String agentId, String reason) {
+    throw new AssertionError("agent " + agentId + " has no strict drain to refuse: " + reason);
+  }
+
+  @Override
   public void publishUpdate(ControllerUpdate update) {
     RecentItems<RecordedEvent> goals = cluster.log.getState().events();
     if (knownTerm == cluster.log.getTerm() && knownEventCount == goals.totalCount()) {

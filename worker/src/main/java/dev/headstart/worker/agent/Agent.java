@@ -1,5 +1,7 @@
 package dev.headstart.worker.agent;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.core.config.HeadstartConfig;
@@ -10,6 +12,7 @@ import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.io.DirectoryLock;
 import dev.headstart.core.io.ResourceStack;
 import dev.headstart.core.net.Transport;
+import dev.headstart.core.net.VersionProbe;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.worker.process.BrokerLinks;
 import dev.headstart.worker.process.WorkerStatus;
@@ -22,7 +25,9 @@ import dev.headstart.worker.provision.WorkerDriver;
 import dev.headstart.worker.provision.WorkerListener;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +45,8 @@ public final class Agent implements AutoCloseable {
   private final EventThread events = new EventThread();
   private final HistoryFile history;
   private final AgentCore core;
+  private final CountDownLatch drainEnded = new CountDownLatch(1);
+  private volatile boolean isStopping;
 
   private Agent(HeadstartConfig config, ResourceStack resources) throws IOException {
     this.resources = resources;
@@ -90,12 +97,30 @@ public final class Agent implements AutoCloseable {
   }
 
   public static Agent start(HeadstartConfig config) throws IOException {
+    VersionProbe.requireAcceptance(
+        Transport.createForAgent(config.security()), config.cluster().brokers());
     ResourceStack resources = new ResourceStack();
     try {
       return new Agent(config, resources);
     } catch (IOException | RuntimeException e) {
       resources.close();
       throw e;
+    }
+  }
+
+  /**
+   * Has the controller replace the workers elsewhere. Blocks until none is left, most brokers are
+   * unreachable, or {@code timeout} has passed.
+   */
+  public void drainWorkers(Duration timeout) throws InterruptedException {
+    if (timeout.isZero()) {
+      return;
+    }
+    LOG.info("Stopping once the workers are replaced, or after {} s", timeout.toSeconds());
+    events.submit(core::beginStop);
+    isStopping = true;
+    if (!drainEnded.await(timeout.toMillis(), MILLISECONDS)) {
+      LOG.warn("Terminating the workers that were not replaced within agent.stop_timeout");
     }
   }
 
@@ -128,6 +153,9 @@ public final class Agent implements AutoCloseable {
     }
     core.runCycle(nowMs);
     history.flush();
+    if (isStopping && !(core.hasWorkers() && brokers.hasResponsiveMajority())) {
+      drainEnded.countDown();
+    }
   }
 
   private void stopWorkers(WorkerDriver driver) {

@@ -2,12 +2,14 @@ package dev.headstart.worker.agent;
 
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.DrainRequest;
 import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.WorkerIds;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerTarget;
+import dev.headstart.core.version.AgentVersions;
 import dev.headstart.worker.process.InstanceId;
 import dev.headstart.worker.process.WorkerStatus;
 import dev.headstart.worker.provision.WorkerDriver;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +77,8 @@ public final class AgentCore {
   private long isolationEndMs = Long.MIN_VALUE;
   private long lastRefusalMs = Long.MIN_VALUE;
   private boolean started;
+  private DrainRequest drain = DrainRequest.NONE;
+  private boolean isStopping;
   private boolean hasLoggedForeignInstance;
 
   /** {@code allBrokers} sends a report to every connected broker. */
@@ -150,6 +155,24 @@ public final class AgentCore {
     orphanHoldEndMs = nowMs + REFUSAL_TIMEOUT_MS;
   }
 
+  /** Starts or ends a drain. A controller's refusal applies only to a strict one. */
+  public void onDrainRequest(DrainRequest request, long nowMs) {
+    if (!isStopping && (request.refusal() == null || drain.mode() == DrainRequest.Mode.STRICT)) {
+      drain = request;
+      sendReport(allBrokers, nowMs);
+    }
+  }
+
+  /** Starts a forced drain that no request ends. */
+  void beginStop(long nowMs) {
+    onDrainRequest(new DrainRequest(DrainRequest.Mode.FORCED, null), nowMs);
+    isStopping = true;
+  }
+
+  boolean hasWorkers() {
+    return !workers.isEmpty();
+  }
+
   /** Records that most brokers are unreachable, and so could not refuse this agent. */
   void onBrokersUnreachable(long nowMs) {
     isolationEndMs = nowMs + REFUSAL_TIMEOUT_MS;
@@ -204,7 +227,12 @@ public final class AgentCore {
         workers.values().stream()
             .map(worker -> worker.getRetriedLaunch(nowMs))
             .reduce(health.getLaunchFailures(nowMs), LaunchFailures::plus),
-        getWorkerReports());
+        getWorkerReports(),
+        AgentVersions.ofWorkers(
+            workers.values().stream()
+                .flatMap(worker -> worker.findMaxVersion().stream())
+                .collect(Collectors.toMap(version -> version, version -> 1, Integer::sum))),
+        drain);
   }
 
   private Fence getFence() {

@@ -1,13 +1,17 @@
 package dev.headstart.worker.agent;
 
+import dev.headstart.core.Json;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentMessages;
+import dev.headstart.core.control.DrainRequest;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.net.Connection;
 import dev.headstart.core.task.EventThread;
 import dev.headstart.worker.process.BrokerLinks;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** The agent's side of the control protocol. */
 public final class AgentHandlers {
@@ -38,6 +42,16 @@ public final class AgentHandlers {
             LogPosition.class,
             (connection, position) ->
                 events.submit(nowMs -> handlers.handleRefusal(connection, position, nowMs)));
+    brokers
+        .getHandlers()
+        .onRequest(
+            AgentMessages.AGENT_DRAIN,
+            (connection, payload) -> {
+              DrainRequest request = Json.decode(payload, DrainRequest.class);
+              CompletableFuture<byte[]> reply = new CompletableFuture<>();
+              events.submit(nowMs -> handlers.handleDrain(connection, request, reply, nowMs));
+              return reply;
+            });
     brokers.addConnectListener(
         connection -> {
           String connectedId = brokers.getClusterId();
@@ -56,6 +70,16 @@ public final class AgentHandlers {
   private void handleRefusal(Connection connection, LogPosition ownerPosition, long nowMs) {
     if (clusterConnections.contains(connection)) {
       core.onRefusal(ownerPosition, nowMs);
+    }
+  }
+
+  private void handleDrain(
+      Connection connection, DrainRequest request, CompletableFuture<byte[]> reply, long nowMs) {
+    if (clusterConnections.contains(connection)) {
+      core.onDrainRequest(request, nowMs);
+      reply.complete(Json.encode(core.createReport(nowMs)));
+    } else {
+      reply.completeExceptionally(new IOException("the agent follows another cluster"));
     }
   }
 

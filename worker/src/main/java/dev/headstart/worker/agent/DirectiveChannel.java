@@ -2,6 +2,7 @@ package dev.headstart.worker.agent;
 
 import dev.headstart.worker.process.WorkerDirective;
 import dev.headstart.worker.process.WorkerStatus;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,10 @@ final class DirectiveChannel {
 
   boolean hasStatus() {
     return status != null;
+  }
+
+  Optional<Integer> findMaxVersion() {
+    return Optional.ofNullable(status).map(WorkerStatus::maxVersion);
   }
 
   boolean hasScoredLiveTask() {

@@ -127,6 +127,11 @@ final class ManagedWorker {
         .orElse(LaunchFailures.NONE);
   }
 
+  /** Returns the newest cluster version that the worker supports, once it has sent a status. */
+  Optional<Integer> findMaxVersion() {
+    return channel.findMaxVersion();
+  }
+
   boolean isHot() {
     return state == WorkerState.HOT;
   }

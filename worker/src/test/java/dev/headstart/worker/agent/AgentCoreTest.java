@@ -637,7 +637,8 @@ class AgentCoreTest implements FenceStore {
             Optional.of(2),
             Duration.ofSeconds(60),
             Duration.ofSeconds(10),
-            AgentConfig.DEFAULTS.assignmentTimeout());
+            AgentConfig.DEFAULTS.assignmentTimeout(),
+            AgentConfig.DEFAULTS.stopTimeout());
     return new AgentCore(
         new AgentSettings("a", machineId, 1, config, Duration.ofSeconds(10)),
         fenceStore,

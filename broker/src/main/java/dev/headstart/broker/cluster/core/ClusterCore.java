@@ -14,6 +14,7 @@ import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.core.membership.LaneStatus;
 import dev.headstart.core.net.Incarnation;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.GroupMembers;
 import dev.headstart.replication.replica.ReplicaReport;
@@ -62,6 +63,7 @@ public final class ClusterCore {
   private final ClusterConfig clusterConfig;
   private final ReplicationConfig config;
   private final int selfId;
+  private final VersionRange supportedVersions;
   private final RandomGenerator random;
   private final long startedAtNs;
   private final List<ClusterAction> actions = new ArrayList<>();
@@ -90,6 +92,7 @@ public final class ClusterCore {
       ClusterConfig clusterConfig,
       ReplicationConfig config,
       BrokerAddress self,
+      VersionRange supportedVersions,
       @Nullable Topology savedTopology,
       DiskRecord diskRecord,
       PromiseTable.Inheritance inheritance,
@@ -98,9 +101,10 @@ public final class ClusterCore {
     this.clusterConfig = clusterConfig;
     this.config = config;
     this.random = random;
+    this.supportedVersions = supportedVersions;
     selfId = self.id();
     startedAtNs = nowNs;
-    topology = new TopologyTracker(clusterConfig, savedTopology, actions::add);
+    topology = new TopologyTracker(clusterConfig, supportedVersions, savedTopology, actions::add);
     peers = new PeerTracker(self, clusterConfig.brokers(), actions::add);
     disks = new DiskTracker(selfId, diskRecord, inheritance, actions::add, nowNs);
     moves = new MoveCoordinator(config, actions::add, nowNs);
@@ -167,6 +171,8 @@ public final class ClusterCore {
       actions.add(
           new ClusterAction.Reply<>(
               request.reply(), topology.changeRestore(request.expected(), request.changed())));
+    } else if (event instanceof ClusterEvent.VersionRequired request) {
+      actions.add(VersionPlanner.requireVersion(request, topology));
     } else if (event instanceof ClusterEvent.MemberChangeRequested request) {
       commands.submitCommand(new MemberCommand(request));
     } else if (event instanceof ClusterEvent.RecoveryRequested request) {
@@ -210,6 +216,7 @@ public final class ClusterCore {
     current.findSample(selfId).ifPresent(own -> moves.advanceMoves(current, own));
     commands.advanceCommands(current);
     planLanes(current.nowNs);
+    VersionPlanner.planActivation(current).ifPresent(topology::mergeTopology);
     recoverDoubtfulGroups();
     Optional<String> problem = current.findProblem();
     try {
@@ -382,7 +389,8 @@ public final class ClusterCore {
         view.listReachableIds(),
         view.listIneligibleIds(),
         commands.getRecoverySteps(),
-        disk);
+        disk,
+        supportedVersions);
   }
 
   private ClusterView createView(long nowNs) {

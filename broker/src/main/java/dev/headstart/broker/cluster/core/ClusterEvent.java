@@ -60,6 +60,9 @@ public sealed interface ClusterEvent {
       CompletableFuture<ClusterLayout> reply)
       implements ClusterEvent {}
 
+  /** An operator runs {@code upgrade finalize}, and every node supports {@code version}. */
+  record VersionRequired(int version, CompletableFuture<Boolean> reply) implements ClusterEvent {}
+
   /** An operator runs {@code recover}. */
   record RecoveryRequested(RecoveryScope scope, CompletableFuture<RecoveryResult> reply)
       implements ClusterEvent {}

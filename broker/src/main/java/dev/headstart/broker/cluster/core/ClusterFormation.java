@@ -1,5 +1,7 @@
 package dev.headstart.broker.cluster.core;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.headstart.broker.cluster.topology.InitialPlacement;
 import dev.headstart.broker.cluster.topology.Lane;
 import dev.headstart.broker.cluster.topology.RestoreState;
@@ -8,6 +10,7 @@ import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.membership.LaneStatus;
+import dev.headstart.core.version.ClusterVersion;
 import dev.headstart.replication.GroupId;
 import java.util.List;
 import java.util.Map;
@@ -59,8 +62,19 @@ final class ClusterFormation {
                 .map(lane -> new Lane(lane.group().index(), LaneStatus.ACTIVE, lane.replicaIds()))
                 .toList(),
             RestoreState.NONE,
-            /* legacyMachineIds= */ false);
+            /* legacyMachineIds= */ false,
+            ClusterVersion.of(findCommonVersion(config, view)));
     LOG.info("Formed a new cluster of brokers {}", machineIds.keySet());
     return Optional.of(topology);
+  }
+
+  /** Returns the newest version that all brokers support. All of them must be reachable. */
+  private static int findCommonVersion(ClusterConfig config, ClusterView view) {
+    return config.brokers().stream()
+        .mapToInt(
+            broker ->
+                requireNonNull(view.peers.get(broker.id())).response().supportedVersions().max())
+        .min()
+        .orElseThrow();
   }
 }

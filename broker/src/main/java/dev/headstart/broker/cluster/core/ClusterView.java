@@ -106,7 +106,8 @@ public final class ClusterView {
             incarnation,
             topology.incarnations(),
             brokers,
-            topology.legacyMachineIds());
+            topology.legacyMachineIds(),
+            topology.version());
   }
 
   /** Returns what the run may do. One that the core has ended may do nothing. */

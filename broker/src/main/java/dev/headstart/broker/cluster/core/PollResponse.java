@@ -4,6 +4,7 @@ import dev.headstart.broker.cluster.disk.DiskReport;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Incarnation;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.GroupId;
 import java.util.List;
 import java.util.Set;
@@ -35,7 +36,8 @@ public record PollResponse(
     List<Integer> reachableIds,
     List<Integer> ineligibleIds,
     List<RecoveryStep> recoverySteps,
-    DiskReport disk) {
+    DiskReport disk,
+    VersionRange supportedVersions) {
   public PollResponse withTopology(@Nullable Topology newTopology) {
     return new PollResponse(
         incarnation,
@@ -49,7 +51,8 @@ public record PollResponse(
         reachableIds,
         ineligibleIds,
         recoverySteps,
-        disk);
+        disk,
+        supportedVersions);
   }
 
   /** Returns the broker that is being added to {@code group}. Reporting it starts its replica. */

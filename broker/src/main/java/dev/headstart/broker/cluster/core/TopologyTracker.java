@@ -6,6 +6,7 @@ import dev.headstart.broker.cluster.topology.RestoreState;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.version.VersionRange;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ final class TopologyTracker {
    */
   static final String SHADOW_ID_PREFIX = "shadow-";
 
+  private final VersionRange supportedVersions;
   private final int shardCount;
   private final boolean isShardCountConfigured;
   private final boolean isShadow;
@@ -32,7 +34,12 @@ final class TopologyTracker {
   private @Nullable Topology saved;
   private boolean saving;
 
-  TopologyTracker(ClusterConfig config, @Nullable Topology saved, Consumer<ClusterAction> actions) {
+  TopologyTracker(
+      ClusterConfig config,
+      VersionRange supportedVersions,
+      @Nullable Topology saved,
+      Consumer<ClusterAction> actions) {
+    this.supportedVersions = supportedVersions;
     shardCount = config.shards();
     isShardCountConfigured = config.configuredShards().isPresent();
     isShadow = config.shadow();
@@ -58,6 +65,9 @@ final class TopologyTracker {
 
   /** Throws {@link InvalidInputException} if {@code other} cannot be part of this cluster. */
   void mergeTopology(Topology other) {
+    // An unsupported version is never saved, so a saved one proves that the broker supports it.
+    (current == null ? other.version() : current.version().merge(other.version()))
+        .requireSupport("this broker", supportedVersions);
     if (isShadow(other) != isShadow) {
       throw new InvalidInputException(
           "cluster.shadow is %s, but the cluster was created with %s"
@@ -124,7 +134,9 @@ final class TopologyTracker {
       boolean isAdopting =
           other != null
               && (current == null
-                  ? acceptsAnyShardCount() && isShadow(other) == isShadow
+                  ? acceptsAnyShardCount()
+                      && isShadow(other) == isShadow
+                      && other.getShardCount() != shardCount
                   : other.clusterId().equals(current.clusterId())
                       && !other.restore().equals(current.restore()));
       if (!isAdopting && rejectedIds.add(brokerId)) {

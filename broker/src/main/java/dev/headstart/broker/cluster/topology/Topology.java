@@ -6,6 +6,7 @@ import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.membership.LaneStatus;
 import dev.headstart.core.net.Incarnation;
+import dev.headstart.core.version.ClusterVersion;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.GroupMembers;
@@ -40,7 +41,8 @@ public record Topology(
     List<Incarnation> incarnations,
     List<Lane> lanes,
     RestoreState restore,
-    boolean legacyMachineIds) {
+    boolean legacyMachineIds,
+    ClusterVersion version) {
   /** What an operator wants of a broker. */
   public enum MemberState {
     ACTIVE,
@@ -106,7 +108,15 @@ public record Topology(
       List<Member> members,
       List<Placement> placements,
       List<Incarnation> incarnations) {
-    this(clusterId, members, placements, incarnations, List.of(), RestoreState.NONE, false);
+    this(
+        clusterId,
+        members,
+        placements,
+        incarnations,
+        List.of(),
+        RestoreState.NONE,
+        false,
+        ClusterVersion.UNKNOWN);
   }
 
   public Topology {
@@ -175,13 +185,15 @@ public record Topology(
             BinaryOperator.maxBy(Incarnation.ORDER)),
         mergeByKey(lanes, other.lanes, Lane::id, Lane::merge),
         BinaryOperator.maxBy(RestoreState.ORDER).apply(restore, other.restore),
-        legacyMachineIds || other.legacyMachineIds);
+        legacyMachineIds || other.legacyMachineIds,
+        version.merge(other.version));
   }
 
   /** {@code addedShards} place the shards that {@code next} has beyond the current ones. */
   public Topology withRestore(RestoreState next, List<Placement> addedShards) {
     return merge(
-        new Topology(clusterId, List.of(), addedShards, List.of(), List.of(), next, false));
+        new Topology(
+            clusterId, List.of(), addedShards, List.of(), List.of(), next, false, version));
   }
 
   /** Merges {@code lane}. One that has not had replicas before gets its first ones. */
@@ -194,7 +206,14 @@ public record Topology(
             : List.of();
     return merge(
         new Topology(
-            clusterId, List.of(), added, List.of(), List.of(lane), RestoreState.NONE, false));
+            clusterId,
+            List.of(),
+            added,
+            List.of(),
+            List.of(lane),
+            RestoreState.NONE,
+            false,
+            version));
   }
 
   public Topology withMember(BrokerAddress address, MemberState state) {
@@ -209,6 +228,19 @@ public record Topology(
     return getPlacement(group).version().isAtLeast(voters.position())
         ? this
         : withPlacement(new Placement(group, voters.brokerIds(), voters.position(), List.of()));
+  }
+
+  public Topology withVersion(ClusterVersion raised) {
+    return merge(
+        new Topology(
+            clusterId,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            RestoreState.NONE,
+            false,
+            raised));
   }
 
   public Topology withIncarnation(Incarnation incarnation) {

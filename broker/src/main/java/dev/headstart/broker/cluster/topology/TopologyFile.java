@@ -8,6 +8,8 @@ import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.io.FileReads;
 import dev.headstart.core.io.FileTrees;
+import dev.headstart.core.version.ClusterVersion;
+import dev.headstart.core.version.VersionRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -52,6 +54,12 @@ public final class TopologyFile {
     }
     if (!root.has("legacy_machine_ids")) {
       migrateVersion3((ObjectNode) root);
+    }
+    if (!root.has("version")) {
+      ((ObjectNode) root)
+          .set(
+              "version",
+              Json.MAPPER.valueToTree(ClusterVersion.of(VersionRange.MIGRATED_DATA_VERSION)));
     }
     return Json.MAPPER.convertValue(root, Topology.class);
   }

@@ -59,6 +59,7 @@ public final class Controller {
   private final FunctionCensus functions;
   private final AgentTable agents = new AgentTable();
   private final FleetTracker fleetTracker;
+  private final DrainPlanner drains;
   private final WorkerHealth workerHealth = new WorkerHealth();
   private final LoadMeter load = new LoadMeter();
   private final TenantRateMeter tenantRates = new TenantRateMeter();
@@ -96,6 +97,8 @@ public final class Controller {
     autoscaler = new Autoscaler(config, AutoscalerState.INITIAL);
     maxWaitMs = AdmissionGate.getMaxWaitMs(config.admission());
     tiers = config.listWarmTiers();
+    drains =
+        new DrainPlanner(agents, maxWorkers, tiers, workerId -> autoscaler.getWorkerRate(workerId));
     commandedTiers =
         config.warmPool().tiers().isEmpty()
             ? List.of()
@@ -231,12 +234,15 @@ public final class Controller {
     }
     // Dropped actions are not lost: the planner derives them again from the unchanged fleet.
     if (acting.canPropose(nowMs)) {
+      DrainPlanner.Plan plan = drains.planActions(decision, fleet, state.fleet(), nowMs);
+      plan.refusalsByAgentId().forEach(output::refuseDrain);
       proposeChange(
           acting,
           new ProposalBuilder(
               clusterId.get(),
               acting.epoch,
               decision,
+              plan,
               fleet,
               () -> new LaunchPlacement(fleet, agents, autoscaler::getWorkerRate, nowMs),
               wallClockMs),

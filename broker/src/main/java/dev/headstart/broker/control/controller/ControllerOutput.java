@@ -10,6 +10,9 @@ public interface ControllerOutput {
 
   void sendCommand(String agentId, AgentCommand command);
 
+  /** Ends the agent's strict drain. The message may be lost. */
+  void refuseDrain(String agentId, String reason);
+
   /** Sends {@code update} to every broker, this one included. */
   void publishUpdate(ControllerUpdate update);
 }

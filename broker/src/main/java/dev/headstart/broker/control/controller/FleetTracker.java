@@ -155,7 +155,7 @@ final class FleetTracker {
           agent.workers().stream()
               .filter(worker -> !intent.workers().containsKey(worker.workerId()))
               .count();
-      freeSlots.put(agent.agentId(), (int) Math.max(0, agent.slots() - releasedCount));
+      freeSlots.put(agent.agentId(), (int) Math.max(0, agent.getUsableSlots() - releasedCount));
     }
     for (WorkerAssignment assignment : intent.workers().values()) {
       freeSlots.computeIfPresent(assignment.agentId(), (agentId, count) -> Math.max(0, count - 1));

@@ -53,6 +53,9 @@ final class LaunchPlacement {
       FleetView fleet, AgentTable agents, ToDoubleFunction<String> workerRate, long nowMs) {
     boolean severalRemoteAgents = FleetView.hasSeveralRemoteAgents(fleet.agents());
     for (AgentReport agent : fleet.agents()) {
+      if (agent.drain().isDraining()) {
+        continue;
+      }
       Machine machine =
           machines.computeIfAbsent(
               Objects.requireNonNullElse(agent.machineId(), agent.agentId()), id -> new Machine());

@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 final class ProposalBuilder {
   private final long epoch;
   private final Decision decision;
+  private final boolean isDraining;
   private final Supplier<LaunchPlacement> placements;
   private final long wallClockMs;
   private final List<ScalingDecision> explanations = new ArrayList<>();
@@ -32,11 +33,13 @@ final class ProposalBuilder {
       String clusterId,
       long epoch,
       Decision decision,
+      DrainPlanner.Plan plan,
       FleetView fleet,
       Supplier<LaunchPlacement> placements,
       long wallClockMs) {
     this.epoch = epoch;
     this.decision = decision;
+    isDraining = plan.isDraining();
     this.placements = placements;
     this.wallClockMs = wallClockMs;
 
@@ -49,7 +52,7 @@ final class ProposalBuilder {
             new ArrayList<>(),
             new LinkedHashMap<>(),
             WorkerIds.formatSuffix(clusterId, wallClockMs));
-    decision.actions().forEach(action -> addAction(action, fleet));
+    plan.actions().forEach(action -> addAction(action, fleet));
   }
 
   void addFailures(List<String> workerIds, String reason) {
@@ -126,7 +129,7 @@ final class ProposalBuilder {
    */
   void addExcessWorkers(FleetView fleet, int maxWorkers) {
     int count = fleet.workers().size() - maxWorkers;
-    if (changesFleet() || count <= 0) {
+    if (changesFleet() || isDraining || count <= 0) {
       return;
     }
     List<String> workerIds =
@@ -145,6 +148,7 @@ final class ProposalBuilder {
   /** In a quiet phase, launches extra workers on machines that have far less than their share. */
   void addRebalancingLaunches(FleetView fleet, int maxWorkers) {
     if (changesFleet()
+        || isDraining
         || decision.phase() != Phase.QUIET
         || fleet.isGrowing(decision)
         || fleet.uncertainCount() > 0

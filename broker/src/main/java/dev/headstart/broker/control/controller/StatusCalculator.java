@@ -50,7 +50,7 @@ public final class StatusCalculator {
   FleetStatus describeFleet(
       FleetIntent intent, FleetView fleet, PoolCounts pools, Decision decision, long nowMs) {
     DecisionInputs inputs = decision.inputs();
-    int slotCount = fleet.agents().stream().mapToInt(AgentReport::slots).sum();
+    int slotCount = fleet.agents().stream().mapToInt(AgentReport::getUsableSlots).sum();
     LaunchFailures failures =
         fleet.agents().stream()
             .map(AgentReport::launchFailures)

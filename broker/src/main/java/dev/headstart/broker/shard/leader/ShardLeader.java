@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
@@ -34,6 +35,7 @@ public final class ShardLeader implements AutoCloseable {
   private final StorageConfig config;
   private final LongSupplier clockMs;
   private final ClusterTimeSource clusterTimeMs;
+  private final IntSupplier entryVersion;
   private final LatencyTracker latency;
   private final KeyReservations reservations;
   private final EntryBatcher batcher;
@@ -57,6 +59,7 @@ public final class ShardLeader implements AutoCloseable {
       LatencyTracker latency,
       LongSupplier oldestCommitAgeMs,
       ClusterTimeSource clusterTimeMs,
+      IntSupplier clusterVersion,
       long lastApplyNs,
       Supplier<List<Long>> uncommittedLossIds) {
     this.group = group;
@@ -64,6 +67,8 @@ public final class ShardLeader implements AutoCloseable {
     this.config = config;
     this.clusterTimeMs = clusterTimeMs;
     this.latency = latency;
+    // The previous leader may have heard of a finalization before this broker.
+    entryVersion = () -> Math.max(state.getClusterVersion(), clusterVersion.getAsInt());
     long lastClockMs = state.getClockMs();
     clockMs = () -> lastClockMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastApplyNs);
     reservations = new KeyReservations(state.getKeys(), config);
@@ -83,7 +88,10 @@ public final class ShardLeader implements AutoCloseable {
     batcher =
         new EntryBatcher(
             group.getId(),
-            entry -> group.appendOnCallerThread(entry.encode(), config.operationTimeout()),
+            entry ->
+                group.appendOnCallerThread(
+                    entry.withClusterVersion(entryVersion.getAsInt()).encode(),
+                    config.operationTimeout()),
             new EntryPacer(config.entryInterval(), System.nanoTime()),
             sizer,
             new LeaderClock(

@@ -55,6 +55,7 @@ public final class LocalReplicas implements StateMachineFactory, AutoCloseable {
             LatencyMeters.registerMeters(meters, context.config().admission().deadline()),
             oldestCommitAgeMs,
             clusterTimeMs,
+            context::getClusterVersion,
             losses);
     registerGauges("keys", "Keys in this broker's replica", state -> state.getKeys().getKeyCount());
     registerGauges(

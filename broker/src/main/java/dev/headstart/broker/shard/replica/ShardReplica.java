@@ -35,6 +35,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
       LatencyMeters latencyMeters,
       LongSupplier oldestCommitAgeMs,
       ClusterTimeSource clusterTimeMs,
+      IntSupplier clusterVersion,
       LossSource losses) {}
 
   ShardReplica(
@@ -123,6 +125,7 @@ public final class ShardReplica implements ReplicatedStateMachine {
             new LatencyTracker(dependencies.latencyMeters(), state::getArrivalTimeMs),
             dependencies.oldestCommitAgeMs(),
             dependencies.clusterTimeMs(),
+            dependencies.clusterVersion(),
             lastApplyNs,
             this::listUncommittedLossIds);
     leader = newLeader;

@@ -3,7 +3,9 @@ package dev.headstart.broker.shard.state;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.config.StorageConfig;
+import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.core.record.SegmentRecord;
+import dev.headstart.core.version.VersionRange;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -13,6 +15,8 @@ import java.util.List;
  *
  * @param version the format that it was written in. An entry is applied by the rules of the release
  *     that wrote it, so replicas that upgrade from different snapshots write equal files.
+ * @param clusterVersion the cluster version whose layout and rules it has. It never falls within a
+ *     log, so each shard switches at one entry. It is 0 before version 6.
  * @param clockMs the log clock: the milliseconds for which the shard has run. Leaders advance it by
  *     their monotonic clocks, so it never runs ahead of real time, whatever the wall clock does.
  * @param producerClockMs the part of the log clock during which every shard was committing entries.
@@ -23,6 +27,7 @@ import java.util.List;
  */
 public record LogEntry(
     int version,
+    int clusterVersion,
     long clockMs,
     long producerClockMs,
     long outageMs,
@@ -32,7 +37,7 @@ public record LogEntry(
   public static final int FORMAT_VERSION = 6;
 
   private static final int MIN_FORMAT_VERSION = 2;
-  private static final int HEADER_BYTES = Byte.BYTES + 7 * Long.BYTES + 4 * Integer.BYTES;
+  private static final int HEADER_BYTES = 2 * Byte.BYTES + 7 * Long.BYTES + 4 * Integer.BYTES;
 
   /** The leader's values of the {@link StorageConfig} keys that affect replicated state. */
   public record Settings(
@@ -55,6 +60,26 @@ public record LogEntry(
     }
   }
 
+  /** Creates an entry of the newest cluster version that {@code version} can have. */
+  public LogEntry(
+      int version,
+      long clockMs,
+      long producerClockMs,
+      long outageMs,
+      long timeMs,
+      Settings settings,
+      List<ShardCommand> commands) {
+    this(
+        version,
+        version < 6 ? 0 : VersionRange.getSupported().max(),
+        clockMs,
+        producerClockMs,
+        outageMs,
+        timeMs,
+        settings,
+        commands);
+  }
+
   /** Creates an entry of a shard that has had no outage. */
   public LogEntry(
       long clockMs,
@@ -65,9 +90,15 @@ public record LogEntry(
     this(FORMAT_VERSION, clockMs, producerClockMs, 0, timeMs, settings, commands);
   }
 
+  public LogEntry withClusterVersion(int newClusterVersion) {
+    return new LogEntry(
+        version, newClusterVersion, clockMs, producerClockMs, outageMs, timeMs, settings, commands);
+  }
+
   public static LogEntry decode(ByteBuffer bytes) {
     BinaryReader reader = new BinaryReader(bytes);
     int version = reader.readVersion("a shard log entry", MIN_FORMAT_VERSION, FORMAT_VERSION);
+    int clusterVersion = version < 6 ? 0 : readClusterVersion(reader);
     long clockMs = reader.readLong();
     long producerClockMs = version == 2 ? clockMs : reader.readLong();
     long outageMs = version < 5 ? 0 : reader.readLong();
@@ -80,6 +111,7 @@ public record LogEntry(
     // files.
     return new LogEntry(
         version,
+        clusterVersion,
         clockMs,
         producerClockMs,
         outageMs,
@@ -94,6 +126,16 @@ public record LogEntry(
         reader.readList(ShardCommand::readFrom));
   }
 
+  private static int readClusterVersion(BinaryReader reader) {
+    int clusterVersion = reader.readByte();
+    if (clusterVersion > VersionRange.getSupported().max()) {
+      throw new CorruptDataException(
+          "a shard log entry has cluster version %d; this release supports %s"
+              .formatted(clusterVersion, VersionRange.getSupported()));
+    }
+    return clusterVersion;
+  }
+
   public byte[] encode() {
     if (version != FORMAT_VERSION) {
       throw new IllegalStateException("cannot write a log entry of format version " + version);
@@ -102,6 +144,7 @@ public record LogEntry(
         new BinaryWriter(
             HEADER_BYTES + commands.stream().mapToInt(ShardCommand::getEncodedBytes).sum());
     writer.writeByte(FORMAT_VERSION);
+    writer.writeByte(clusterVersion);
     writer.writeLong(clockMs);
     writer.writeLong(producerClockMs);
     writer.writeLong(outageMs);

@@ -34,6 +34,7 @@ public final class ShardState {
 
   private final ShardLogs logs;
   private final ShardClocks clocks = new ShardClocks();
+  private volatile int clusterVersion;
   private final ShardRetention retention;
   private final ProducerState producers;
   private final ExpiredTimes expiredTimes = new ExpiredTimes();
@@ -78,6 +79,7 @@ public final class ShardState {
     arrivalTimes.beginEntry(entry, getScoredCount());
     scoreApplier.getEntryCohorts().beginEntry();
     previousTimeMs = getTimeMs();
+    clusterVersion = Math.max(clusterVersion, entry.clusterVersion());
     clocks.advanceClocks(entry);
 
     long seriesRetentionMs = retention.getSeriesRetentionMs(entry.settings());
@@ -120,6 +122,8 @@ public final class ShardState {
   public Supplier<StateSnapshot> captureSnapshot() {
     Checkpoint.Builder checkpoint = new Checkpoint.Builder();
     clocks.captureState(checkpoint);
+    checkpoint.addSection(
+        CheckpointSection.CLUSTER_VERSION, writer -> writer.writeByte(clusterVersion));
     retention.captureState(checkpoint);
     producers.captureState(checkpoint);
     checkpoint.addSection(CheckpointSection.OFFSET_GAPS, timeline::writeTo);
@@ -141,6 +145,8 @@ public final class ShardState {
 
   private void restoreState(Checkpoint checkpoint) {
     clocks.restoreState(checkpoint);
+    checkpoint.readSection(
+        CheckpointSection.CLUSTER_VERSION, reader -> clusterVersion = reader.readByte());
     retention.restoreState(checkpoint);
     producers.restoreState(checkpoint);
     checkpoint.readSection(
@@ -380,6 +386,11 @@ public final class ShardState {
   /** Returns {@link LogEntry#outageMs}. Only the apply thread may call it. */
   public long getOutageMs() {
     return clocks.getOutageMs();
+  }
+
+  /** Returns the {@link LogEntry#clusterVersion} of the latest entry. */
+  public int getClusterVersion() {
+    return clusterVersion;
   }
 
   public long getClockMs() {

@@ -9,6 +9,7 @@ import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.core.net.Incarnation;
+import dev.headstart.core.version.VersionRange;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -24,6 +25,7 @@ class ClusterCoreTest {
           new ClusterConfig(addresses, Optional.of(1), Optional.empty(), false, false),
           ReplicationConfig.DEFAULTS,
           addresses.get(0),
+          VersionRange.getSupported(),
           topology,
           DiskRecord.NONE,
           PromiseTable.Inheritance.NONE,

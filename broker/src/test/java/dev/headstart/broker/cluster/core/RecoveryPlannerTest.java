@@ -8,6 +8,7 @@ import dev.headstart.broker.cluster.topology.Recovery;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.ReplicationConfig;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.LogState;
@@ -126,7 +127,8 @@ class RecoveryPlannerTest {
     cluster.brokers.get(3).highestEpoch = 700;
     RecoveryCommand command = createCommand();
     TopologyTracker topology =
-        new TopologyTracker(ClusterConfig.DEFAULTS, cluster.topology, action -> {});
+        new TopologyTracker(
+            ClusterConfig.DEFAULTS, VersionRange.getSupported(), cluster.topology, action -> {});
     assertThatThrownBy(
             () -> {
               for (; cluster.nowNs < SECONDS.toNanos(50); cluster.nowNs += SECONDS.toNanos(1)) {
@@ -215,7 +217,8 @@ class RecoveryPlannerTest {
     setWaitingLog(2, EMPTY_LOG);
     RecoveryCommand command = createCommand();
     TopologyTracker topology =
-        new TopologyTracker(ClusterConfig.DEFAULTS, cluster.topology, action -> {});
+        new TopologyTracker(
+            ClusterConfig.DEFAULTS, VersionRange.getSupported(), cluster.topology, action -> {});
     for (; cluster.nowNs < SECONDS.toNanos(300); cluster.nowNs += SECONDS.toNanos(1)) {
       assertThat(command.advanceCommand(cluster.buildView(0), topology)).isEmpty();
       if (!command.getSteps().isEmpty()) {

@@ -7,6 +7,7 @@ import dev.headstart.broker.cluster.topology.InitialPlacement;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Incarnation;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.GroupMembers;
@@ -131,7 +132,8 @@ final class ViewBuilder {
               IntStream.range(0, broker.reachesPeers ? brokers.size() : 0).boxed().toList(),
               broker.ineligibleIds,
               List.of(),
-              new DiskReport(null, broker.replicaDisks, List.of(), List.of(), List.of()));
+              new DiskReport(null, broker.replicaDisks, List.of(), List.of(), List.of()),
+              VersionRange.getSupported());
       peers.put(
           peers.size(),
           new PeerState(

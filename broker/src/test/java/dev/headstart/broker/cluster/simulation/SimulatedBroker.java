@@ -20,6 +20,7 @@ import dev.headstart.broker.rpc.PeerMembership;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.net.Incarnation;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.replica.ReplicaReport;
 import java.nio.ByteBuffer;
@@ -113,6 +114,7 @@ final class SimulatedBroker {
             config,
             CoreSimulation.REPLICATION,
             address,
+            VersionRange.getSupported(),
             savedTopology,
             savedRecord,
             promises.inheritPromises(id, savedTopology, rememberedTopology, savedRecord),

@@ -8,6 +8,8 @@ import dev.headstart.core.Json;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.io.DurableFiles;
 import dev.headstart.core.net.Incarnation;
+import dev.headstart.core.version.ClusterVersion;
+import dev.headstart.core.version.VersionRange;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.GroupMembers;
@@ -129,7 +131,8 @@ class TopologyTest {
             List.of(new Incarnation(0, 4, -5)),
             List.of(),
             RestoreState.NONE,
-            true);
+            true,
+            ClusterVersion.of(VersionRange.MIGRATED_DATA_VERSION));
 
     assertThat(TopologyFile.readTopology(file)).contains(expected);
     TopologyFile.writeTopology(file, expected);

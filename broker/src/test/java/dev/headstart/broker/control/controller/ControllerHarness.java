@@ -12,12 +12,14 @@ import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
+import dev.headstart.core.control.DrainRequest;
 import dev.headstart.core.control.LaunchFailures;
 import dev.headstart.core.control.LogPosition;
 import dev.headstart.core.control.WorkerIntent;
 import dev.headstart.core.control.WorkerReport;
 import dev.headstart.core.control.WorkerState;
 import dev.headstart.core.control.WorkerTarget;
+import dev.headstart.core.version.AgentVersions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +47,7 @@ final class ControllerHarness implements ControllerOutput {
   final Set<String> rejectingAgents = new HashSet<>();
   final Map<String, Integer> slotCounts = new TreeMap<>();
   final Map<String, Integer> incarnations = new TreeMap<>();
+  final Map<String, DrainRequest> drains = new TreeMap<>();
   LoadReport.Dispatch dispatch;
   LaunchFailures launchFailures = LaunchFailures.NONE;
   ControlState state = ControlState.INITIAL;
@@ -141,6 +144,11 @@ final class ControllerHarness implements ControllerOutput {
     }
   }
 
+  @Override
+  public void refuseDrain(String agentId, String reason) {
+    drains.put(agentId, new DrainRequest(DrainRequest.Mode.NONE, reason));
+  }
+
   /** Does what an agent does that cannot save its fence. */
   private static AgentCommand applyTerminations(AgentCommand applied, AgentCommand rejected) {
     List<String> listedIds = rejected.workers().stream().map(WorkerIntent::workerId).toList();
@@ -193,7 +201,9 @@ final class ControllerHarness implements ControllerOutput {
             command.position(),
             0,
             launchFailures,
-            workers),
+            workers,
+            AgentVersions.ofWorkers(Map.of()),
+            drains.getOrDefault(agentId, DrainRequest.NONE)),
         nowMs);
   }
 }
