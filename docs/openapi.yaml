@@ -12,6 +12,49 @@ servers:
 security: [{admin: []}]
 
 paths:
+  /v1/messages:
+    post:
+      operationId: postMessages
+      summary: Save messages without a producer id, exactly once with an Idempotency-Key
+      security: [{produce: []}]
+      parameters:
+        - {name: Idempotency-Key, in: header, description: "A repeat with the same body, within storage.idempotency_window, adds nothing. Each tenant has its own keys. Without a key, every request is new.", schema: {type: string, minLength: 1, maxLength: 1024}}
+        - {name: invalid, in: query, description: "With skip, the valid messages of a JSON body are saved, and rejected lists the others.", schema: {enum: [fail, skip], default: fail}}
+        - {name: age_ms, in: query, description: The time since the first attempt whose outcome is unknown., schema: {type: integer, format: int64, minimum: 0}}
+        - {name: refused_ms, in: query, description: "The refused_ms of a 429, if every message was in that refused request. A retry with the same key does not need it.", schema: {type: integer, format: int64, minimum: 0}}
+        - {name: timeline, in: query, description: The header Headstart-Timeline of an earlier acknowledgement., schema: {type: string}}
+        - {name: Content-Encoding, in: header, schema: {enum: [identity, gzip, zstd]}}
+      requestBody:
+        description: >-
+          JSON Lines, one JSON array of messages, or messages that each span several lines. The body decides
+          which, under any Content-Type outside application/vnd.headstart.*. In the last two forms, a line number counts messages.
+        content:
+          application/json:
+            schema:
+              oneOf: [{$ref: "#/components/schemas/Message"}, {type: array, items: {$ref: "#/components/schemas/Message"}}]
+            example: [{match: m1, player: p9, text: what a goal}, {match: m1, text: offside}]
+          application/x-ndjson:
+            schema: {$ref: "#/components/schemas/Message"}
+            example: {match: m1, text: what a goal}
+          application/vnd.headstart.chunks.v1:
+            schema: {description: "Compressed binary chunks; see binary-batches.md."}
+      responses:
+        "200":
+          description: Every accepted message is saved.
+          content:
+            application/json:
+              schema: {type: object, required: [accepted], properties: {accepted: {type: integer}, rejected: {$ref: "#/components/schemas/Rejected"}}}
+        "202":
+          description: A shadow cluster has observed the messages, and saved nothing.
+          content: {application/json: {schema: {type: object, required: [saved], properties: {saved: {const: false}, observed: {type: integer}, detail: {type: string}, rejected: {$ref: "#/components/schemas/Rejected"}}}}}
+        "400": {$ref: "#/components/responses/Problem", description: "Nothing was saved; rejected names every invalid line."}
+        "409": {$ref: "#/components/responses/Problem", description: "The key was used with another body, or the reason is timeline_changed."}
+        "410": {$ref: "#/components/responses/Problem", description: "The key may have expired since an earlier attempt, whose outcome is unknown."}
+        "413": {$ref: "#/components/responses/Problem", description: "This delivery saved nothing; detail names the limit."}
+        "429": {$ref: "#/components/responses/RetryLater", description: "This delivery saved nothing. With limit, the tenant has too many idempotency keys."}
+        "503": {$ref: "#/components/responses/RetryLater", description: "The outcome is unknown. Resend the same bytes with the same key; without a key, that can store messages twice."}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/producers/{producer}/batches/{sequence}:
     put:
       operationId: putBatch
@@ -23,7 +66,7 @@ paths:
         - {name: reported, in: query, description: /v1/demand has already counted these messages., schema: {type: boolean, default: false}}
         - {name: age_ms, in: query, description: The time since the first attempt whose outcome is unknown., schema: {type: integer, format: int64, minimum: 0, default: 0}}
         - {name: refused_ms, in: query, description: "The refused_ms of a 429, if every message of this batch was in that refused batch. Reports then count them once.", schema: {type: integer, format: int64, minimum: 0}}
-        - {name: Content-Encoding, in: header, schema: {enum: [identity, gzip]}}
+        - {name: Content-Encoding, in: header, schema: {enum: [identity, gzip, zstd]}}
         - {name: timeline, in: query, description: "The header Headstart-Timeline of this producer's first acknowledgement.", schema: {type: string}}
       requestBody:
         description: >-
@@ -1092,12 +1135,17 @@ components:
         retry_after_ms: {type: integer}
         refused_ms: {type: integer, description: "In a batch's 429, the Unix time at which its messages were first refused."}
         latest_sequence: {type: integer}
-        lines: {type: array, items: {type: integer}, description: "The first invalid line, or all lines whose keys exceed limit, from 1."}
-        limit: {type: string, description: "The storage setting that caused a 413, or limits.max_body_size."}
+        lines: {type: array, items: {type: integer}, description: "The invalid lines that have this status, or all lines whose keys exceed limit, from 1."}
+        rejected: {$ref: "#/components/schemas/Rejected"}
+        limit: {type: string, description: "The storage setting that caused a 413 or 429, or limits.max_body_size."}
         shard: {type: integer}
         earliest_offset: {type: integer}
         resume_offset: {type: integer, description: The first offset of shard that a recovery or a restore has removed.}
         resume_from: {type: string, description: The value of from that skips no new record that is retained.}
+    Rejected:
+      type: array
+      description: Every invalid line of a JSON body, of which it may have 10,000.
+      items: {type: object, required: [line, detail], properties: {line: {type: integer, minimum: 1}, detail: {type: string}}}
     Health:
       type: object
       required: [status]

@@ -3,7 +3,9 @@ package dev.headstart.client;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedList;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,10 @@ final class PendingBatch {
   record Line(long index, byte[] json, @Nullable CompletableFuture<Void> acknowledgement) {}
 
   private Deque<Line> lines = new LinkedList<>();
+
+  /** In a result of {@link #removeLines}, each line's number in its former batch, by its index. */
+  private final Map<Long, Integer> formerLineNumbers = new HashMap<>();
+
   private int byteCount;
   private boolean isPartOfQueue;
 
@@ -102,6 +108,9 @@ final class PendingBatch {
       lineNumber++;
       boolean isRemoved = line.acknowledgement() != null && lineNumbers.contains(lineNumber);
       (isRemoved ? removed : kept).addLine(line);
+      if (isRemoved) {
+        removed.formerLineNumbers.put(line.index(), lineNumber);
+      }
     }
     lines = kept.lines;
     byteCount = kept.byteCount;
@@ -113,8 +122,16 @@ final class PendingBatch {
   }
 
   void failLines(IOException cause) {
-    streamAcknowledgements()
-        .forEach(acknowledgement -> acknowledgement.completeExceptionally(cause));
+    for (Line line : lines) {
+      Integer lineNumber = formerLineNumbers.get(line.index());
+      if (line.acknowledgement() != null) {
+        line.acknowledgement()
+            .completeExceptionally(
+                lineNumber != null && cause instanceof RequestRejectedException rejection
+                    ? rejection.selectLine(lineNumber)
+                    : cause);
+      }
+    }
   }
 
   private Stream<CompletableFuture<Void>> streamAcknowledgements() {

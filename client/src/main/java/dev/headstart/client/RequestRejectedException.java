@@ -1,6 +1,7 @@
 package dev.headstart.client;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -17,6 +18,8 @@ public final class RequestRejectedException extends IOException {
   private final String reason;
   boolean mayBeProxyOutage;
   long refusedMs;
+
+  transient Map<Integer, String> detailsByLine = Map.of();
 
   RequestRejectedException(int status, String detail) {
     this(status, detail, Set.of(), -1, 0, "", "");
@@ -71,6 +74,21 @@ public final class RequestRejectedException extends IOException {
   RequestRejectedException createCopy() {
     return new RequestRejectedException(
         status, detail, lineNumbers, latestSequence, retryAfterMs, limit, reason);
+  }
+
+  /** Returns the rejection of one of {@link #getLineNumbers}, with that line's own explanation. */
+  public RequestRejectedException selectLine(int lineNumber) {
+    String lineDetail = detailsByLine.get(lineNumber);
+    return lineDetail == null
+        ? this
+        : new RequestRejectedException(
+            status,
+            "line " + lineNumber + ": " + lineDetail,
+            Set.of(lineNumber),
+            latestSequence,
+            retryAfterMs,
+            limit,
+            reason);
   }
 
   /** Returns the broker's explanation. */

@@ -5,8 +5,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hc.client5.http.utils.DateUtils;
@@ -144,6 +146,15 @@ final class Response {
     }
   }
 
+  /** Returns the explanation of each invalid line, by its number. */
+  Map<Integer, String> parseRejectedLines() {
+    Map<Integer, String> detailsByLine = new TreeMap<>();
+    getField("rejected")
+        .forEach(
+            line -> detailsByLine.put(line.path("line").asInt(), line.path("detail").asText()));
+    return detailsByLine;
+  }
+
   RequestRejectedException toException() {
     Set<Integer> lineNumbers =
         getField("lines")
@@ -164,6 +175,7 @@ final class Response {
             getField("limit").asText(),
             getField("reason").asText());
     rejection.refusedMs = status == 429 ? Math.max(0, getField("refused_ms").asLong(0)) : 0;
+    rejection.detailsByLine = parseRejectedLines();
     rejection.mayBeProxyOutage = status >= 400 && mayBeProxyOutage();
     return rejection;
   }

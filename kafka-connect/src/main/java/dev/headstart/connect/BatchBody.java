@@ -86,12 +86,14 @@ final class BatchBody {
             .allMatch(line -> line >= 1 && line <= values.size() && isIncluded(line - 1))) {
       return false;
     }
-    String error = rejection.getDetail().replaceFirst("^line \\d+: ", "");
-    lines.forEach(line -> excludeLine(line - 1, error));
+    lines.forEach(
+        line ->
+            excludeLine(
+                line - 1, rejection.selectLine(line).getDetail().replaceFirst("^line \\d+: ", "")));
     return true;
   }
 
-  /** A 400 names one line. This finds the commonest others without a request for each. */
+  /** A broker before 0.5 names one line. This finds the commonest others without a request each. */
   private void excludeMalformedLines() {
     for (int index = 0; !checkedLocally && index < values.size(); index++) {
       try (JsonParser parser = createParser(values.get(index))) {

@@ -123,6 +123,10 @@ public final class ApiRequest {
                     && (parts.length == 1 || !ZERO_QUALITY.matcher(parts[1]).matches()));
   }
 
+  public List<String> listHeaderValues(String name) {
+    return headers.getAll(name);
+  }
+
   public Optional<String> getHeader(String name) {
     return Optional.ofNullable(headers.get(name));
   }

@@ -86,10 +86,9 @@ public final class ApiResponse {
         : withHeader(MissingRange.HEADER, MissingRange.formatHeader(ranges));
   }
 
-  /** Adds {@code Retry-After}: {@code delay} rounded up to whole seconds, and at least 1. */
   /** Returns a copy of this problem response with one more extension member. */
-  public ApiResponse withProblemMember(String name, long value) {
-    ObjectNode problem = Json.decode(getBody(), ObjectNode.class).put(name, value);
+  public ApiResponse withProblemMember(String name, Object value) {
+    ObjectNode problem = Json.decode(getBody(), ObjectNode.class).putPOJO(name, value);
     ApiResponse response =
         ofBytes(getStatus(), "application/problem+json", encodeJsonLine(problem));
     for (Map.Entry<String, String> header : getHeaders().entrySet()) {
@@ -98,6 +97,7 @@ public final class ApiResponse {
     return response;
   }
 
+  /** Adds {@code Retry-After}: {@code delay} rounded up to whole seconds, and at least 1. */
   public ApiResponse withRetryAfter(Duration delay) {
     return withHeader("Retry-After", Long.toString(Math.max(1, (delay.toMillis() + 999) / 1000)));
   }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -35,10 +36,16 @@ final class RequestBody {
   private static final Refusal BUDGET_REFUSAL = Refusal.ofCapacity(Refusal.Resource.BROKERS, 250);
   private static final byte[] EMPTY = new byte[0];
 
+  private enum Encoding {
+    IDENTITY,
+    GZIP,
+    ZSTD
+  }
+
   private final InFlightBudget budget;
   private final int maxBytes;
   private final Function<ApiResponse, CompletableFuture<ApiResponse>> refusalHandler;
-  private final boolean gzipEncoded;
+  private final Encoding encoding;
   private byte[] bytes = EMPTY;
   private int length;
   private int expandedBytes;
@@ -56,7 +63,7 @@ final class RequestBody {
     this.lease = lease;
     this.maxBytes = maxBytes;
     this.refusalHandler = refusalHandler;
-    this.gzipEncoded = isGzipEncoded(request);
+    encoding = parseEncoding(request);
     declaredBytes = HttpUtil.getContentLength(request, (long) maxBytes);
     requireAllowedSize(declaredBytes);
   }
@@ -77,8 +84,8 @@ final class RequestBody {
   byte[] takeBytes() {
     lease.stopWaiting();
     // A client that always sends the header cancels a batch with an empty body.
-    if (gzipEncoded && length > 0) {
-      inflateBytes();
+    if (encoding != Encoding.IDENTITY && length > 0) {
+      decompressBytes();
     }
     byte[] body = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
     lease.releaseBytes(countMeteredBytes(bytes.length) - countMeteredBytes(length));
@@ -97,22 +104,49 @@ final class RequestBody {
     lease.releaseAllBytes();
   }
 
-  private void inflateBytes() {
-    InputStream compressed = new ByteArrayInputStream(bytes, 0, length);
-    long compressedBytes = length;
+  private void decompressBytes() {
+    byte[] compressed = bytes;
+    int compressedBytes = length;
     bytes = EMPTY;
     length = 0;
-    ensureCapacity(compressedBytes, GROWTH_FACTOR * compressedBytes);
-    try (InputStream input = GzipStreams.openDecompressor(compressed)) {
+    try {
+      if (encoding == Encoding.GZIP) {
+        decompressGzip(compressed, compressedBytes);
+      } else {
+        decompressZstd(new ZstdBody(compressed, compressedBytes), compressedBytes);
+      }
+    } catch (IOException e) {
+      String name = encoding.name().toLowerCase(Locale.ROOT);
+      throw new ApiException(
+          400,
+          "Content-Encoding is %s, but the body is truncated, damaged or not all %s data"
+              .formatted(name, name));
+    }
+  }
+
+  private void decompressGzip(byte[] compressed, int compressedBytes) throws IOException {
+    ensureCapacity(compressedBytes, (long) GROWTH_FACTOR * compressedBytes);
+    try (InputStream input =
+        GzipStreams.openDecompressor(new ByteArrayInputStream(compressed, 0, compressedBytes))) {
       for (int next = input.read(); next >= 0; next = input.read()) {
         ensureCapacity(length + 1L, 2L * bytes.length);
         bytes[length++] = (byte) next;
         length += input.readNBytes(bytes, length, bytes.length - length);
       }
-    } catch (IOException e) {
-      throw new ApiException(
-          400, "Content-Encoding is gzip, but the body is truncated, damaged or not all gzip data");
     }
+  }
+
+  private void decompressZstd(ZstdBody body, int compressedBytes) throws IOException {
+    long declaredContentBytes = body.getMinContentBytes();
+    ensureCapacity(
+        declaredContentBytes > 0 ? declaredContentBytes : compressedBytes,
+        declaredContentBytes > 0 ? 0 : (long) GROWTH_FACTOR * compressedBytes);
+    OptionalInt contentBytes = body.decompressInto(bytes);
+    while (contentBytes.isEmpty()) {
+      ensureCapacity(bytes.length + 1L, (long) GROWTH_FACTOR * bytes.length);
+      contentBytes = body.decompressInto(bytes);
+    }
+    length = contentBytes.getAsInt();
   }
 
   private void requireAllowedSize(long requiredBytes) {
@@ -160,14 +194,16 @@ final class RequestBody {
     return capacity > UNMETERED_BYTES ? capacity : 0;
   }
 
-  private static boolean isGzipEncoded(HttpRequest request) {
+  private static Encoding parseEncoding(HttpRequest request) {
     String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "");
     return switch (encoding.toLowerCase(Locale.ROOT)) {
-      case "", "identity" -> false;
-      case "gzip", "x-gzip" -> true;
+      case "", "identity" -> Encoding.IDENTITY;
+      case "gzip", "x-gzip" -> Encoding.GZIP;
+      case "zstd" -> Encoding.ZSTD;
       default ->
           throw new ApiException(
-              400, "Content-Encoding \"" + encoding + "\" is not supported; use gzip or none");
+              400,
+              "Content-Encoding \"" + encoding + "\" is not supported; use gzip, zstd or none");
     };
   }
 }

@@ -6,8 +6,10 @@ import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.BatchSummary;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.RequestIds;
 import dev.headstart.broker.shard.ShardService;
 import dev.headstart.broker.shard.StateLimit;
+import dev.headstart.broker.shard.StateUsage;
 import dev.headstart.core.control.Refusal;
 import dev.headstart.core.message.KeyRules;
 import java.util.HashMap;
@@ -28,6 +30,9 @@ final class BatchRefuser {
 
   /** For counting only: the response to such a batch is made where its body is refused. */
   static final Refusal UNREAD_BATCH_REFUSAL = Refusal.ofCapacity(Refusal.Resource.BROKERS, 0);
+
+  private static final Refusal KEY_TABLE_REFUSAL =
+      Refusal.ofCapacity(Refusal.Resource.BROKERS, 5000);
 
   /** Below the time after which a client tries another broker. */
   private static final long MAX_DISK_REFUSAL_DELAY_MS = 300;
@@ -63,42 +68,57 @@ final class BatchRefuser {
    * sequence may be registered.
    */
   CompletableFuture<ApiResponse> refuseUnreadBatch(
-      String producer,
-      long sequence,
+      BatchId id,
       Map<String, Double> countsByMatch,
       long ageMs,
       long refusedMs,
       ApiResponse refusal) {
-    return shards
-        .mayBeRegistered(producer, sequence, ageMs)
+    return mayBeRegistered(id, ageMs)
         .thenCompose(
             mayBeRegistered -> {
               if (mayBeRegistered) {
                 return CompletableFuture.completedFuture(
                     ApiResponse.ofUnavailable(
-                        "sequence "
-                            + sequence
+                        (RequestIds.isKey(id.producer())
+                                ? "this request"
+                                : "sequence " + id.sequence())
                             + " may be saved, but this broker has reached limits.max_in_flight_size; retry"));
               }
-              if (recentBatches.recordAttempt(producer, sequence)) {
+              if (recentBatches.recordAttempt(id)) {
                 countsByMatch.forEach(gate::sampleCount);
               }
               Map<String, Integer> counts = new HashMap<>();
               countsByMatch.forEach((match, count) -> counts.put(match, (int) Math.round(count)));
               BatchAttempt attempt =
-                  new BatchAttempt(
-                      new BatchId(producer, sequence, 0),
-                      ageMs,
-                      KeyRules.CURRENT,
-                      BatchSummary.of(counts, refusedMs));
+                  new BatchAttempt(id, ageMs, KeyRules.CURRENT, BatchSummary.of(counts, refusedMs));
               return commitRefusal(attempt, UNREAD_BATCH_REFUSAL, counts, refusal);
             });
   }
 
+  /** Fails with 429. The attempt's home shard has found its idempotency key to be new. */
+  <T> CompletableFuture<T> refuseIdempotencyKey(BatchAttempt attempt, ParsedBatch batch) {
+    String detail =
+        "the tenant's idempotency keys of the last storage.idempotency_window have reached its share of "
+            + StateUsage.IDEMPOTENCY_LIMIT
+            + "; retry later, or without an Idempotency-Key";
+    ApiResponse response =
+        ApiException.ofRefusal(KEY_TABLE_REFUSAL, detail)
+            .getResponse()
+            .withProblemMember("limit", StateUsage.IDEMPOTENCY_LIMIT);
+    return commitRefusal(attempt, KEY_TABLE_REFUSAL, batch.getMessageCountsByMatch(), response)
+        .thenCompose(answer -> CompletableFuture.failedFuture(new ApiException(detail, answer)));
+  }
+
+  /** A slot's request has no earlier attempt. */
+  private CompletableFuture<Boolean> mayBeRegistered(BatchId id, long ageMs) {
+    return RequestIds.isSlot(id.producer())
+        ? CompletableFuture.completedFuture(false)
+        : shards.mayBeRegistered(id.producer(), id.sequence(), ageMs);
+  }
+
   private CompletableFuture<Void> refuseUnlessRegistered(
       BatchAttempt attempt, Supplier<CompletableFuture<ApiException>> error) {
-    return shards
-        .mayBeRegistered(attempt.id().producer(), attempt.id().sequence(), attempt.ageMs())
+    return mayBeRegistered(attempt.id(), attempt.ageMs())
         .thenCompose(
             mayBeRegistered ->
                 mayBeRegistered

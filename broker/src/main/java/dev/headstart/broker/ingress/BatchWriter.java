@@ -4,15 +4,20 @@ import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.KeySource;
 import dev.headstart.broker.shard.Receipt;
+import dev.headstart.broker.shard.RequestIds;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.ShardService;
+import dev.headstart.broker.shard.ShardUnavailableException;
 import dev.headstart.broker.shard.SmallBlock;
 import dev.headstart.broker.shard.state.ProducerActivity;
+import dev.headstart.core.Failures;
 import dev.headstart.core.control.Refusal;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,6 +33,16 @@ final class BatchWriter {
   /** Keeps the arithmetic on any {@code age_ms} from overflowing. */
   private static final long MAX_AGE_MS = TimeUnit.DAYS.toMillis(1);
 
+  private static final long FULL_TABLE_MEMORY_NS = TimeUnit.SECONDS.toNanos(10);
+
+  /** No retry starts later, so that the answer precedes a webhook's usual timeout of 10 s. */
+  private static final long SLOT_RETRY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long LARGE_SLOT_RETRY_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final Executor RETRY_EXECUTOR =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+
   private final ShardService shards;
   private final IngressGate gate;
   private final BatchAppender appender;
@@ -36,6 +51,9 @@ final class BatchWriter {
 
   /** Listed from a large batch's admission on, because even the check of its keys is costly. */
   private final Set<String> tenantsWithLargeBatch = ConcurrentHashMap.newKeySet();
+
+  /** When each tenant's idempotency keys were last refused. */
+  private final Map<String, Long> fullTableTimesNs = new ConcurrentHashMap<>();
 
   BatchWriter(
       ShardService shards, IngressGate gate, BatchRefuser refuser, RecentBatches recentBatches) {
@@ -51,9 +69,37 @@ final class BatchWriter {
    * isReported}, the detectors already know the batch through {@link DemandRoute}.
    */
   CompletableFuture<Void> saveBatch(BatchAttempt attempt, ParsedBatch batch, boolean isReported) {
+    String id = attempt.id().producer();
+    if (batch.getMessageCount() == 0 && RequestIds.isSlot(id)) {
+      return CompletableFuture.completedFuture(null);
+    }
     long startNs = System.nanoTime();
-    return admitAndSave(attempt, batch, gate.isLargeBatch(batch), isReported)
-        .thenAccept(receipt -> recordWait(attempt, receipt, startNs));
+    CompletableFuture<Receipt> save =
+        admitAndSave(attempt, batch, gate.isLargeBatch(batch), isReported);
+    if (RequestIds.isKey(id)) {
+      save = save.exceptionallyCompose(failure -> refuseIfTableIsFull(attempt, batch, failure));
+    }
+    return save.thenAccept(receipt -> recordWait(attempt, receipt, startNs));
+  }
+
+  private CompletableFuture<Receipt> refuseIfTableIsFull(
+      BatchAttempt attempt, ParsedBatch batch, Throwable failure) {
+    if (!(Failures.unwrapFailure(failure) instanceof IngressErrors.KeyTableFullException)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    fullTableTimesNs.put(RequestIds.getTenantName(attempt.id().producer()), System.nanoTime());
+    return refuser.refuseIdempotencyKey(attempt, batch);
+  }
+
+  /**
+   * A key that does not fit would fail the command that it shares, and put its bytes in the log.
+   */
+  private boolean mayExceedKeyTable(BatchId id, long nowNs) {
+    if (fullTableTimesNs.isEmpty() || !RequestIds.isKey(id.producer())) {
+      return false;
+    }
+    Long fullNs = fullTableTimesNs.get(RequestIds.getTenantName(id.producer()));
+    return fullNs != null && nowNs - fullNs < FULL_TABLE_MEMORY_NS;
   }
 
   /** Later messages may have waited in the producer behind a slow batch, so a report must know. */
@@ -65,14 +111,13 @@ final class BatchWriter {
                 - (receipt.refusedMs() == 0 ? findArrivalNs(attempt, startNs) : startNs));
     if (waitMs > ProducerActivity.MIN_WAIT_MS) {
       // If this fails, the shard is unavailable, which the history shows too.
-      var unused = shards.recordWait(attempt.id(), waitMs);
+      var unused = shards.recordWait(attempt, waitMs);
     }
   }
 
   /** Returns when the batch was first sent, for an attempt that arrived at {@code attemptNs}. */
   private long findArrivalNs(BatchAttempt attempt, long attemptNs) {
-    long localAgeNs =
-        attemptNs - recentBatches.getArrivalNs(attempt.id().producer(), attempt.id().sequence());
+    long localAgeNs = attemptNs - recentBatches.getArrivalNs(attempt.id());
     return attemptNs
         - Math.max(
             localAgeNs,
@@ -82,12 +127,8 @@ final class BatchWriter {
   private CompletableFuture<Receipt> admitAndSave(
       BatchAttempt attempt, ParsedBatch batch, boolean isLarge, boolean isReported) {
     BatchId id = attempt.id();
-    boolean isFirstAttempt = recentBatches.recordAttempt(id.producer(), id.sequence());
-    if (batch.getMessageCount() == 0
-        || shards
-            .findLatestBatchLocally(id.producer())
-            .filter(latest -> latest.sequence() >= id.sequence())
-            .isPresent()) {
+    boolean isFirstAttempt = recentBatches.recordAttempt(id);
+    if (batch.getMessageCount() == 0 || isRegisteredLocally(id)) {
       return appender.registerAndAppend(attempt, batch, compressBlocks(attempt, batch), isLarge);
     }
     if (isFirstAttempt && !isReported) {
@@ -97,6 +138,14 @@ final class BatchWriter {
       return refuseBatch(attempt, batch, isLarge, DISK_REFUSAL);
     }
     return isLarge ? admitLargeBatch(attempt, batch) : admitOrdinaryBatch(attempt, batch);
+  }
+
+  private boolean isRegisteredLocally(BatchId id) {
+    return !RequestIds.isSlot(id.producer())
+        && shards
+            .findLatestBatchLocally(id.producer())
+            .filter(latest -> latest.sequence() >= id.sequence())
+            .isPresent();
   }
 
   private CompletableFuture<Receipt> admitOrdinaryBatch(BatchAttempt attempt, ParsedBatch batch) {
@@ -154,8 +203,9 @@ final class BatchWriter {
   private CompletableFuture<Receipt> saveAdmittedBatch(
       BatchAttempt attempt, ParsedBatch batch, boolean isLarge) {
     long nowNs = System.nanoTime();
+    boolean registersFirst = isLarge || mayExceedKeyTable(attempt.id(), nowNs);
     List<SmallBlock> smallBlocks =
-        isLarge
+        registersFirst
             ? List.of()
             : BatchAppender.listCombinableBlocks(
                 attempt, batch, findArrivalNs(attempt, nowNs), nowNs);
@@ -166,7 +216,7 @@ final class BatchWriter {
                 .map(block -> ShardBlock.listKeysOnly(block.shard(), block.messages()))
                 .toList();
     return shards
-        .checkLimits(new KeySource(attempt.id().producer(), batch.getClient()), blocks)
+        .checkLimits(createKeySource(attempt.id(), batch), blocks)
         .thenCompose(
             limit ->
                 limit.isEmpty()
@@ -174,10 +224,58 @@ final class BatchWriter {
                     : refuser.refuseKeys(attempt, batch, limit.get()))
         .thenCompose(
             unused ->
-                isLarge
-                    ? appender.registerAndAppend(attempt, batch, blocks, true)
-                    : smallBlocks.isEmpty()
-                        ? appender.saveWithHomeBlock(attempt, batch, blocks)
-                        : appender.saveCombined(attempt, batch, smallBlocks));
+                retrySlot(
+                    registersFirst
+                        ? appender.registerAndAppend(attempt, batch, blocks, isLarge)
+                        : smallBlocks.isEmpty()
+                            ? appender.saveWithHomeBlock(attempt, batch, blocks)
+                            : appender.saveCombined(attempt, batch, smallBlocks),
+                    attempt,
+                    batch,
+                    isLarge,
+                    nowNs));
+  }
+
+  /** The requests of one client share the allowance of one producer. */
+  private static KeySource createKeySource(BatchId id, ParsedBatch batch) {
+    return new KeySource(
+        RequestIds.isRequest(id.producer()) ? '\0' + batch.getClient() : id.producer(),
+        batch.getClient());
+  }
+
+  /**
+   * Only this broker can repeat a request without a key under the same identity, so it tries longer
+   * than for others. The client's own retry after a 503 can store messages twice.
+   */
+  private CompletableFuture<Receipt> retrySlot(
+      CompletableFuture<Receipt> save,
+      BatchAttempt attempt,
+      ParsedBatch batch,
+      boolean isLarge,
+      long startNs) {
+    if (!RequestIds.isSlot(attempt.id().producer())) {
+      return save;
+    }
+    // A large batch takes long by design, and a retry continues where it has stopped.
+    long timeoutNs = isLarge ? LARGE_SLOT_RETRY_TIMEOUT_NS : SLOT_RETRY_TIMEOUT_NS;
+    return save.exceptionallyCompose(
+        failure ->
+            !(Failures.unwrapFailure(failure) instanceof ShardUnavailableException)
+                    || System.nanoTime() - startNs >= timeoutNs
+                ? CompletableFuture.failedFuture(failure)
+                : CompletableFuture.supplyAsync(
+                        () ->
+                            batch.compressBlocks().stream()
+                                .map(block -> block.withArrival(findArrivalNs(attempt, startNs)))
+                                .toList(),
+                        RETRY_EXECUTOR)
+                    .thenCompose(
+                        blocks ->
+                            retrySlot(
+                                appender.registerAndAppend(attempt, batch, blocks, isLarge),
+                                attempt,
+                                batch,
+                                isLarge,
+                                startNs)));
   }
 }

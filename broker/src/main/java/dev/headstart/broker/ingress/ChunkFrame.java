@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** The Zstandard frame of one chunk of a binary body. Its bytes are untrusted. */
 final class ChunkFrame {
-  private static final byte[] MAGIC = {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD};
+  static final byte[] MAGIC = {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD};
   private static final int SINGLE_SEGMENT_FLAG = 0x20;
 
   /** RFC 8878 asks every decoder to support windows of up to 8 MiB. This descriptor gives that. */

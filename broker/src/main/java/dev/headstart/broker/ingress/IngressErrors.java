@@ -4,6 +4,7 @@ import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.http.ApiResponse;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.RequestIds;
 import dev.headstart.broker.shard.StateLimit;
 import dev.headstart.broker.shard.StateUsage;
 import java.util.List;
@@ -11,9 +12,28 @@ import java.util.Map;
 
 /** The HTTP errors for invalid batches, and for those that a shard rejects. */
 final class IngressErrors {
+  /** A shard has no room for a new idempotency key. {@link BatchRefuser} turns it into a 429. */
+  static final class KeyTableFullException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    KeyTableFullException() {
+      super(StateUsage.IDEMPOTENCY_LIMIT + " is reached", null, false, false);
+    }
+  }
+
   private IngressErrors() {}
 
   static void requireAccepted(BatchId id, Registration registration) {
+    if (!registration.isAccepted() && RequestIds.isKey(id.producer())) {
+      throw switch (registration.outcome()) {
+        case PRODUCER_LIMIT -> new KeyTableFullException();
+        case EVICTED -> createUnknownOutcomeError("age_ms exceeds storage.idempotency_window");
+        default ->
+            new ApiException(
+                409,
+                "this Idempotency-Key was used with another body; a new request needs a new key");
+      };
+    }
     if (registration.outcome() == Registration.Outcome.PRODUCER_LIMIT) {
       throw createLimitError(StateUsage.PRODUCER_LIMIT, "; reuse a producer id", List.of());
     }

@@ -1,6 +1,7 @@
 package dev.headstart.broker.ingress;
 
 import dev.headstart.core.InvalidInputException;
+import dev.headstart.core.codec.ByteSearch;
 import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.message.Identifiers;
 import dev.headstart.core.message.JsonLineScanner;
@@ -10,39 +11,44 @@ import dev.headstart.core.message.MessageFields;
 import dev.headstart.core.message.TagChecker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * A JSON Lines body. {@link JsonLineScanner} reads it up to the first unusual or invalid line, and
- * {@link MessageReader} from there on.
+ * A JSON Lines body. {@link JsonLineScanner} reads the usual lines, and {@link MessageReader} a
+ * range of lines from each unusual or invalid one.
  */
 final class JsonLinesBody implements MessageSource {
+  /** Ranges double up to this size, because each needs a new parser, and shrink at an error. */
+  private static final int MAX_RANGE_BYTES = 256 << 10;
+
   private final byte[] body;
   private final LimitsConfig limits;
+  private final boolean skipsInvalidLines;
+  private volatile List<InvalidLineException> skippedLines = List.of();
 
-  JsonLinesBody(byte[] body, LimitsConfig limits) {
+  JsonLinesBody(byte[] body, LimitsConfig limits, boolean skipsInvalidLines) {
     this.body = body;
     this.limits = limits;
+    this.skipsInvalidLines = skipsInvalidLines;
+  }
+
+  /** Returns the lines that {@link #readMessages} has skipped. */
+  List<InvalidLineException> getSkippedLines() {
+    return skippedLines;
   }
 
   @Override
   public void readMessages(KeyRules keyRules, MessageVisitor visitor) {
-    MessageFields fields = new MessageFields();
-    JsonLineScanner scanner =
-        new JsonLineScanner(body, 0, body.length, limits.maxLineSize().bytes());
-    long maxIdentifierBytes = limits.maxIdentifierSize().bytes();
-    TagChecker tagChecker = new TagChecker(maxIdentifierBytes);
-    for (LineKind kind = scanner.scanLine(fields);
-        kind != LineKind.END;
-        kind = scanner.scanLine(fields)) {
-      if (kind == LineKind.MESSAGE
-          && checkIdentifiers(fields, keyRules, tagChecker, maxIdentifierBytes)) {
-        visitor.visitMessage(fields, scanner.getLineNumber());
-      } else if (kind != LineKind.BLANK) {
-        readRemainder(scanner.getLineStart(), scanner.getLineNumber(), keyRules, visitor);
-        return;
-      }
+    Reading reading = new Reading(keyRules, visitor);
+    while (reading.errors.size() <= InvalidLineException.MAX_COUNT && reading.scanUsualLines()) {
+      reading.parseRange();
     }
+    if (reading.errors.size() > (skipsInvalidLines ? InvalidLineException.MAX_COUNT : 0)) {
+      throw InvalidLineException.createBodyError(reading.errors);
+    }
+    skippedLines = reading.errors;
   }
 
   @Override
@@ -67,16 +73,69 @@ final class JsonLinesBody implements MessageSource {
     }
   }
 
-  private void readRemainder(
-      int start, int firstLineNumber, KeyRules keyRules, MessageVisitor visitor) {
-    byte[] remainder = start == 0 ? body : Arrays.copyOfRange(body, start, body.length);
-    MessageFields fields = new MessageFields();
-    try (MessageReader reader = new MessageReader(remainder, firstLineNumber, limits, keyRules)) {
-      while (reader.readMessage(fields)) {
-        visitor.visitMessage(fields, reader.getLineNumber());
+  /** One pass over the body. */
+  private final class Reading {
+    final List<InvalidLineException> errors = new ArrayList<>();
+
+    private final MessageFields fields = new MessageFields();
+    private final KeyRules keyRules;
+    private final MessageVisitor visitor;
+    private int lineStart;
+    private int lineNumber = 1;
+    private int rangeBytes;
+
+    Reading(KeyRules keyRules, MessageVisitor visitor) {
+      this.keyRules = keyRules;
+      this.visitor = visitor;
+    }
+
+    /** Stops at the start of a line that needs {@link #parseRange}, or returns false at the end. */
+    boolean scanUsualLines() {
+      JsonLineScanner scanner =
+          new JsonLineScanner(body, lineStart, body.length, limits.maxLineSize().bytes());
+      long maxIdentifierBytes = limits.maxIdentifierSize().bytes();
+      TagChecker tagChecker = new TagChecker(maxIdentifierBytes);
+      int previousLineCount = lineNumber - 1;
+      for (LineKind kind = scanner.scanLine(fields);
+          kind != LineKind.END;
+          kind = scanner.scanLine(fields)) {
+        if (kind == LineKind.MESSAGE
+            && checkIdentifiers(fields, keyRules, tagChecker, maxIdentifierBytes)) {
+          visitor.visitMessage(fields, previousLineCount + scanner.getLineNumber());
+        } else if (kind != LineKind.BLANK) {
+          lineStart = scanner.getLineStart();
+          lineNumber = previousLineCount + scanner.getLineNumber();
+          return true;
+        }
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read a body from memory", e);
+      return false;
+    }
+
+    /** Reads at least one line, and stops after the first invalid one. */
+    void parseRange() {
+      int end = findNextLine(Math.min(body.length, lineStart + rangeBytes));
+      int lastLineNumber = Integer.MAX_VALUE;
+      try (MessageReader reader =
+          new MessageReader(
+              Arrays.copyOfRange(body, lineStart, end), lineNumber, limits, keyRules)) {
+        while (reader.readMessage(fields)) {
+          visitor.visitMessage(fields, reader.getLineNumber());
+        }
+        rangeBytes = Math.min(MAX_RANGE_BYTES, 2 * (end - lineStart));
+      } catch (InvalidLineException e) {
+        errors.add(e);
+        lastLineNumber = e.getLineNumber();
+        rangeBytes = 0;
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot read a body from memory", e);
+      }
+      for (; lineStart < end && lineNumber <= lastLineNumber; lineNumber++) {
+        lineStart = findNextLine(lineStart);
+      }
+    }
+
+    private int findNextLine(int index) {
+      return Math.min(body.length, ByteSearch.findNewline(body, index, body.length) + 1);
     }
   }
 }

@@ -2,7 +2,6 @@ package dev.headstart.broker.ingress;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.headstart.broker.http.ApiException;
 import dev.headstart.core.codec.ByteSearch;
 import dev.headstart.core.codec.Utf8Sequences;
 import java.nio.ByteBuffer;
@@ -21,7 +20,7 @@ final class LineValidator {
    * @param error the 400 or 413 of the line that starts at {@code length}, if there is one
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record ValidPrefix(byte[] bytes, int length, @Nullable ApiException error) {}
+  record ValidPrefix(byte[] bytes, int length, @Nullable InvalidLineException error) {}
 
   private LineValidator() {}
 
@@ -41,7 +40,7 @@ final class LineValidator {
       if (contentBytes > maxLineBytes) {
         String problem =
             contentBytes + " bytes exceed limits.max_line_size of " + maxLineBytes + " bytes";
-        return new ValidPrefix(cleaned, start, createLineError(413, lineNumber, problem));
+        return new ValidPrefix(cleaned, start, new InvalidLineException(413, lineNumber, problem));
       }
       if (!Utf8Sequences.isValid(body, asciiEnd, line.limit())) {
         return new ValidPrefix(cleaned, start, createEncodingError(body, lineNumber));
@@ -54,17 +53,18 @@ final class LineValidator {
     return new ValidPrefix(cleaned, body.length, null);
   }
 
-  static ApiException createLineError(int status, int lineNumber, String problem) {
-    return IngressErrors.createMessageError(
-        status, lineNumber, "line " + lineNumber + ": " + problem);
+  static int measureByteOrderMark(byte[] body, int start) {
+    return hasPrefix(body, start, BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length : 0;
   }
 
-  private static ApiException createEncodingError(byte[] body, int lineNumber) {
+  private static InvalidLineException createEncodingError(byte[] body, int lineNumber) {
     String advice =
         hasPrefix(body, 0, GZIP_MAGIC)
             ? "a gzip body needs the header \"Content-Encoding: gzip\""
-            : "encode the body as UTF-8";
-    return createLineError(400, lineNumber, "invalid UTF-8; " + advice);
+            : hasPrefix(body, 0, ChunkFrame.MAGIC)
+                ? "a Zstandard body needs the header \"Content-Encoding: zstd\""
+                : "encode the body as UTF-8";
+    return new InvalidLineException(400, lineNumber, "invalid UTF-8; " + advice);
   }
 
   private static boolean hasPrefix(byte[] body, int start, byte[] prefix) {

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import dev.headstart.broker.http.ApiException;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.Json;
 import dev.headstart.core.codec.ByteSearch;
@@ -86,7 +85,7 @@ final class MessageReader implements Closeable {
   /**
    * Reads the next message into {@code fields}, or returns false at the end of the body.
    *
-   * @throws ApiException with status 400 or 413 and a detail that names the first invalid line
+   * @throws InvalidLineException at the first invalid line
    */
   boolean readMessage(MessageFields fields) throws IOException {
     int start = skipWhitespace(messageEnd);
@@ -111,11 +110,9 @@ final class MessageReader implements Closeable {
         throw createError("expected one JSON object per line, found " + Json.describeToken(first));
       }
       readFields(fields);
-      return true;
+      // Any further value on this line throws, so that no part of an invalid line is returned.
+      return skipWhitespace(messageEnd) >= lineEnd || readMessage(fields);
     } catch (JsonProcessingException e) {
-      if (!parser.getParsingContext().inRoot()) {
-        requireSameLine();
-      }
       throw createError(
           "invalid JSON: " + PARSER_LOCATION.matcher(e.getOriginalMessage()).replaceFirst(""));
     } catch (InvalidInputException e) {
@@ -298,17 +295,27 @@ final class MessageReader implements Closeable {
   private void requireSameLine() {
     messageEnd = (int) parser.currentLocation().getByteOffset();
     if (messageEnd > lineEnd) {
-      throw createError(
-          "invalid JSON: the object does not end on this line; send one complete object per line");
+      throw createLineEndError();
     }
   }
 
-  private ApiException createFieldError(String name, String problem) {
+  private InvalidLineException createFieldError(String name, String problem) {
     return createError("field \"" + name + "\" " + problem);
   }
 
-  private ApiException createError(String problem) {
-    return LineValidator.createLineError(400, lineNumber, problem);
+  /** Whatever follows a line's end is no part of its error. */
+  private InvalidLineException createError(String problem) {
+    return !parser.getParsingContext().inRoot()
+            && parser.currentLocation().getByteOffset() > lineEnd
+        ? createLineEndError()
+        : new InvalidLineException(400, lineNumber, problem);
+  }
+
+  private InvalidLineException createLineEndError() {
+    return new InvalidLineException(
+        400,
+        lineNumber,
+        "invalid JSON: the object does not end on this line; send one complete object per line");
   }
 
   private static int getFieldBit(String name) {

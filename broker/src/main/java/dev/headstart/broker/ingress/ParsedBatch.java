@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import net.jpountz.xxhash.StreamingXXHash64;
@@ -59,7 +60,11 @@ public final class ParsedBatch implements OfferedBatch {
 
   /** Parses a JSON Lines body, or throws a 400 or 413 {@code ApiException} that names the line. */
   public static ParsedBatch parseBody(byte[] body, LimitsConfig limits, int shardCount) {
-    MessageSource source = new JsonLinesBody(body, limits);
+    return parseMessages(new JsonLinesBody(body, limits, false), body, shardCount);
+  }
+
+  /** {@code source} has the messages of {@code body}. */
+  static ParsedBatch parseMessages(MessageSource source, byte[] body, int shardCount) {
     return new ParsedBatch(
         source,
         shardCount,
@@ -141,6 +146,14 @@ public final class ParsedBatch implements OfferedBatch {
         (fields, lineNumber) ->
             shards.add(ShardHash.getShard(fields.match, fields.player, shardCount)));
     return shards;
+  }
+
+  /** Returns a random one of the shards that have messages, or 0. */
+  int selectShard() {
+    List<ShardMessages> groups = split.groups();
+    return groups.isEmpty()
+        ? 0
+        : groups.get(ThreadLocalRandom.current().nextInt(groups.size())).shard();
   }
 
   String getClient() {

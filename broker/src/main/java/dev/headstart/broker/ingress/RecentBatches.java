@@ -1,44 +1,62 @@
 package dev.headstart.broker.ingress;
 
+import dev.headstart.broker.shard.BatchId;
+import dev.headstart.broker.shard.RequestIds;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers the last batch that each producer offered to this broker, so that its retries reach the
- * detectors once and keep its arrival time. Thread-safe and of fixed size: when two producers share
- * a slot, a retry may count as a first attempt, which affects no stored data.
+ * Remembers the last batch that each producer or idempotency key offered to this broker, so that
+ * its retries reach the detectors once and keep its arrival time. Thread-safe and of fixed size:
+ * when two ids share an index, a retry may count as a first attempt, which affects no stored data.
  */
 final class RecentBatches {
-  private static final int SLOT_COUNT = 1 << 16;
+  /** Producers and keys have this many each, so that keys displace no producer. */
+  private static final int TABLE_SIZE = 1 << 16;
 
-  private record FirstAttempt(String producer, long sequence, long arrivalNs) {}
+  private record FirstAttempt(BatchId batch, long arrivalNs) {}
 
   private final AtomicReferenceArray<FirstAttempt> attempts =
-      new AtomicReferenceArray<>(SLOT_COUNT);
+      new AtomicReferenceArray<>(2 * TABLE_SIZE);
+  private final long idempotencyWindowNs;
 
-  /** Records an attempt, and returns false if it repeats the producer's previous one. */
-  boolean recordAttempt(String producer, long sequence) {
-    if (findAttempt(producer, sequence) != null) {
+  RecentBatches(Duration idempotencyWindow) {
+    idempotencyWindowNs = idempotencyWindow.toNanos();
+  }
+
+  /** Records an attempt, and returns false if it repeats the previous one of its id. */
+  boolean recordAttempt(BatchId batch) {
+    if (RequestIds.isSlot(batch.producer())) {
+      return true;
+    } else if (findAttempt(batch) != null) {
       return false;
     }
-    attempts.set(getSlot(producer), new FirstAttempt(producer, sequence, System.nanoTime()));
+    attempts.set(getIndex(batch.producer()), new FirstAttempt(batch, System.nanoTime()));
     return true;
   }
 
   /** Returns the {@link System#nanoTime} of the batch's first attempt, or now if it is unknown. */
-  long getArrivalNs(String producer, long sequence) {
-    FirstAttempt attempt = findAttempt(producer, sequence);
+  long getArrivalNs(BatchId batch) {
+    FirstAttempt attempt = findAttempt(batch);
     return attempt == null ? System.nanoTime() : attempt.arrivalNs();
   }
 
-  private @Nullable FirstAttempt findAttempt(String producer, long sequence) {
-    FirstAttempt attempt = attempts.get(getSlot(producer));
-    return attempt != null && attempt.sequence() == sequence && attempt.producer().equals(producer)
-        ? attempt
-        : null;
+  private @Nullable FirstAttempt findAttempt(BatchId batch) {
+    FirstAttempt attempt = attempts.get(getIndex(batch.producer()));
+    if (attempt == null
+        || attempt.batch.sequence() != batch.sequence()
+        || !attempt.batch.producer().equals(batch.producer())) {
+      return null;
+    }
+    boolean isOtherUse =
+        RequestIds.isKey(batch.producer())
+            && (System.nanoTime() - attempt.arrivalNs >= idempotencyWindowNs
+                || !attempt.batch.mayHaveSameBody(batch));
+    return isOtherUse ? null : attempt;
   }
 
-  private static int getSlot(String producer) {
-    return producer.hashCode() & (SLOT_COUNT - 1);
+  private static int getIndex(String id) {
+    return (id.hashCode() & (TABLE_SIZE - 1)) + (RequestIds.isRequest(id) ? TABLE_SIZE : 0);
   }
 }

@@ -11,16 +11,18 @@ final class ShadowObserver {
   private final IngressGate gate;
   private final PacedAppender pacedAppender;
   private final RefusalCounter refusals;
-  private final RecentBatches recentBatches = new RecentBatches();
+  private final RecentBatches recentBatches;
 
-  ShadowObserver(ShardService shards, IngressGate gate, RefusalCounter refusals) {
+  ShadowObserver(
+      ShardService shards, IngressGate gate, RefusalCounter refusals, RecentBatches recentBatches) {
+    this.recentBatches = recentBatches;
     this.gate = gate;
     this.refusals = refusals;
     pacedAppender = new PacedAppender(shards, gate, System::nanoTime);
   }
 
   void observeBatch(BatchId id, ParsedBatch batch, boolean isReported) {
-    if (recentBatches.recordAttempt(id.producer(), id.sequence())) {
+    if (recentBatches.recordAttempt(id)) {
       if (!isReported) {
         gate.sampleBatch(batch);
       }
@@ -54,8 +56,8 @@ final class ShadowObserver {
   }
 
   /** Counts a batch whose body a shadow cluster could not hold as refused. */
-  void observeUnreadBatch(String producer, long sequence, Map<String, Double> countsByMatch) {
-    if (recentBatches.recordAttempt(producer, sequence)) {
+  void observeUnreadBatch(BatchId id, Map<String, Double> countsByMatch) {
+    if (recentBatches.recordAttempt(id)) {
       countsByMatch.forEach(gate::sampleCount);
       gate.recordObservation(countsByMatch);
       countRefusal(BatchRefuser.UNREAD_BATCH_REFUSAL, countsByMatch);

@@ -50,7 +50,7 @@ public interface ShardService {
       BatchAttempt attempt, Refusal.Reason reason, Map<String, Integer> countsByMatch);
 
   /** Commits that {@code batch} is acknowledged now, {@code waitMs} after it was sent. */
-  CompletableFuture<Void> recordWait(BatchId batch, long waitMs);
+  CompletableFuture<Void> recordWait(BatchAttempt batch, long waitMs);
 
   /** Returns the limit that saving {@code blocks} would exceed, if any. Saves nothing. */
   CompletableFuture<Optional<StateLimit>> checkLimits(KeySource source, List<ShardBlock> blocks);

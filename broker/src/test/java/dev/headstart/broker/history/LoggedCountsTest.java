@@ -157,10 +157,12 @@ class LoggedCountsTest {
     log.saveBatch(0, createAttempt(1, 5, 0), "m1");
     log.applyCommands(900, log.createScores(log.saveBatch(800, createAttempt(2, 5, 0), "m1")));
     log.applyCommands(
-        9000, new ShardCommand.RecordWait(createAttempt(1, 5, 0).id(), START_MS, START_MS + 9000));
+        9000,
+        new ShardCommand.RecordWait(createAttempt(1, 5, 0).id(), START_MS, START_MS + 9000, 0));
     log.applyCommands(
         9000,
-        new ShardCommand.RecordWait(createAttempt(2, 5, 0).id(), START_MS + 800, START_MS + 9000));
+        new ShardCommand.RecordWait(
+            createAttempt(2, 5, 0).id(), START_MS + 800, START_MS + 9000, 0));
 
     assertThat(readPage(10_000).waits())
         .extracting(LatencyPage.WaitRow::interval)

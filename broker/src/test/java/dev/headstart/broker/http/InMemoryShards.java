@@ -118,7 +118,7 @@ public final class InMemoryShards implements ShardService {
   }
 
   @Override
-  public CompletableFuture<Void> recordWait(BatchId batch, long waitMs) {
+  public CompletableFuture<Void> recordWait(BatchAttempt batch, long waitMs) {
     waitsMs.add(waitMs);
     return completedFuture(null);
   }

@@ -52,6 +52,13 @@ public final class TestServer implements AutoCloseable {
         buildRequest(path).POST(BodyPublishers.ofString(body)).build(), BodyHandlers.ofString());
   }
 
+  public HttpResponse<String> sendPost(String path, byte[] body, String... headers)
+      throws Exception {
+    return client.send(
+        buildRequest(path, headers).POST(BodyPublishers.ofByteArray(body)).build(),
+        BodyHandlers.ofString());
+  }
+
   public URI getUrl() {
     return URI.create("http://127.0.0.1:" + server.getPort());
   }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.headstart.broker.http.ApiException;
+import dev.headstart.core.codec.ByteSearch;
 import dev.headstart.core.config.LimitsConfig;
 import dev.headstart.core.message.JsonLineScanner;
 import dev.headstart.core.message.KeyRules;
@@ -19,6 +19,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -133,7 +135,11 @@ class JsonLinesBodyTest {
 
   @Property(seed = "1", tries = 20_000)
   void givesTheMessagesAndErrorsOfTheFullParser(@ForAll Random random) throws IOException {
-    byte[] body = (createLine(random) + "\n" + createLine(random) + "\n").getBytes(UTF_8);
+    byte[] body =
+        Stream.generate(() -> createLine(random) + "\n")
+            .limit(2 + random.nextInt(4))
+            .collect(Collectors.joining())
+            .getBytes(UTF_8);
     if (random.nextInt(3) == 0) {
       body[random.nextInt(body.length)] =
           random.nextBoolean() ? (byte) random.nextInt() : SYNTAX[random.nextInt(SYNTAX.length)];
@@ -141,39 +147,50 @@ class JsonLinesBodyTest {
       body = Arrays.copyOf(body, body.length - 1 - random.nextInt(Math.min(20, body.length)));
     }
     List<String> expected = new ArrayList<>();
+    List<String> expectedErrors = new ArrayList<>();
     MessageFields fields = new MessageFields();
-    try (MessageReader reader =
-        new MessageReader(body, 1, LimitsConfig.DEFAULTS, KeyRules.CURRENT)) {
-      while (reader.readMessage(fields)) {
-        expected.add(describeMessage(fields, reader.getLineNumber()));
+    // The full parser stops at an invalid line, and a new one continues after it.
+    for (int start = 0, lineNumber = 1; start < body.length; ) {
+      byte[] remainder = Arrays.copyOfRange(body, start, body.length);
+      int lastLineNumber = Integer.MAX_VALUE;
+      try (MessageReader reader =
+          new MessageReader(remainder, lineNumber, LimitsConfig.DEFAULTS, KeyRules.CURRENT)) {
+        while (reader.readMessage(fields)) {
+          expected.add(describeMessage(fields, reader.getLineNumber()));
+        }
+      } catch (InvalidLineException e) {
+        expectedErrors.add(describeError(e));
+        lastLineNumber = e.getLineNumber();
       }
-    } catch (ApiException e) {
-      expected.add(describeError(e));
+      for (; start < body.length && lineNumber <= lastLineNumber; lineNumber++) {
+        start = ByteSearch.findNewline(body, start, body.length) + 1;
+      }
     }
 
     List<String> actual = new ArrayList<>();
-    try {
-      new JsonLinesBody(body, LimitsConfig.DEFAULTS)
-          .readMessages(
-              KeyRules.CURRENT,
-              (message, lineNumber) -> actual.add(describeMessage(message, lineNumber)));
-    } catch (ApiException e) {
-      actual.add(describeError(e));
-    }
+    JsonLinesBody source = new JsonLinesBody(body, LimitsConfig.DEFAULTS, true);
+    source.readMessages(
+        KeyRules.CURRENT,
+        (message, lineNumber) -> actual.add(describeMessage(message, lineNumber)));
 
+    assertThat(source.getSkippedLines().stream().map(JsonLinesBodyTest::describeError))
+        .as(new String(body, UTF_8))
+        .containsExactlyElementsOf(expectedErrors);
     assertThat(actual).as(new String(body, UTF_8)).isEqualTo(expected);
   }
 
   /** Some of Jackson's errors have a location, which is relative to the bytes that it was given. */
-  private static String describeError(ApiException error) {
-    return String.valueOf(error.getMessage()).replaceAll("\\[Source.*", "");
+  private static String describeError(InvalidLineException error) {
+    return error.getLineNumber()
+        + ": "
+        + String.valueOf(error.getMessage()).replaceAll("\\[Source.*", "");
   }
 
   private static Map<String, String> parseTags(String members) {
     List<Map<String, String>> tags = new ArrayList<>();
     byte[] body =
         ("{\"match\":\"m\",\"text\":\"t\"," + members + "}").replace('\'', '"').getBytes(UTF_8);
-    new JsonLinesBody(body, LimitsConfig.DEFAULTS)
+    new JsonLinesBody(body, LimitsConfig.DEFAULTS, false)
         .readMessages(KeyRules.CURRENT, (message, line) -> tags.add(Tags.decodeMap(message.tags)));
     return tags.get(0);
   }

@@ -22,6 +22,8 @@ import java.time.Duration;
  *     to workers
  * @param operationTimeout how long a broker retries an operation on a shard before it answers 503
  * @param maxProducersPerShard the most producer ids that one shard registers
+ * @param idempotencyWindow how long a request's {@code Idempotency-Key} is remembered
+ * @param maxIdempotencyKeysPerShard the most such keys that one tenant has on one shard
  * @param maxKeysPerShard the most (match, player) keys that one shard holds
  * @param maxMatchesPerShard the most matches that have keys on one shard
  * @param maxParkedPerShard while one shard retries this many records, a further failing text waits
@@ -37,6 +39,8 @@ public record StorageConfig(
     Rate sharedDispatchRate,
     Duration operationTimeout,
     int maxProducersPerShard,
+    Duration idempotencyWindow,
+    int maxIdempotencyKeysPerShard,
     int maxKeysPerShard,
     int maxMatchesPerShard,
     int maxParkedPerShard) {
@@ -53,6 +57,8 @@ public record StorageConfig(
           new Rate(150_000),
           Duration.ofSeconds(3),
           3_000_000,
+          Duration.ofHours(1),
+          4_000_000,
           375_000,
           75_000,
           12_000_000);
@@ -77,6 +83,11 @@ public record StorageConfig(
         "operation_timeout",
         "must be between 100ms and 60s");
     require(maxProducersPerShard > 0, "max_producers_per_shard", "must be positive");
+    require(
+        idempotencyWindow.toMillis() >= 1000 && idempotencyWindow.toDays() <= 30,
+        "idempotency_window",
+        "must be between 1s and 30d");
+    require(maxIdempotencyKeysPerShard > 0, "max_idempotency_keys_per_shard", "must be positive");
     require(maxKeysPerShard > 0, "max_keys_per_shard", "must be positive");
     require(maxMatchesPerShard > 0, "max_matches_per_shard", "must be positive");
     require(maxParkedPerShard > 0, "max_parked_per_shard", "must be positive");

@@ -205,6 +205,10 @@ public final class ShardLeader implements AutoCloseable {
                 state.getProducers().getActiveProducerCount(),
                 config.maxProducersPerShard()),
             new StateUsage(
+                StateUsage.IDEMPOTENCY_LIMIT,
+                state.getProducers().getRequests().getLargestKeyCount(),
+                config.maxIdempotencyKeysPerShard()),
+            new StateUsage(
                 StateUsage.KEY_LIMIT, state.getKeys().getKeyCount(), config.maxKeysPerShard()),
             new StateUsage(
                 StateUsage.MATCH_LIMIT,

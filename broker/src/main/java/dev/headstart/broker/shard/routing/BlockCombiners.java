@@ -4,6 +4,7 @@ import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.RequestIds;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.SmallBlock;
 import dev.headstart.broker.shard.state.ShardCommand;
@@ -19,7 +20,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A broker's {@link BlockCombiner} for each shard, and the thread that compresses for them. */
+/**
+ * A broker's {@link BlockCombiner}s, and the thread that compresses for them. Each shard has one
+ * for producers and one for {@link RequestIds}, because their tables give different receipts.
+ */
 final class BlockCombiners implements AutoCloseable {
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("combiner", true));
@@ -33,8 +37,8 @@ final class BlockCombiners implements AutoCloseable {
           var unused = executor.schedule(task, delayNs, TimeUnit.NANOSECONDS);
         };
     combiners =
-        IntStream.range(0, shardCount)
-            .mapToObj(shard -> new BlockCombiner(shard, sender, scheduler, System::nanoTime))
+        IntStream.range(0, 2 * shardCount)
+            .mapToObj(index -> new BlockCombiner(index / 2, sender, scheduler, System::nanoTime))
             .toList();
   }
 
@@ -47,7 +51,9 @@ final class BlockCombiners implements AutoCloseable {
       Function<Registration, T> resultMapper,
       Supplier<CompletableFuture<T>> separateSender) {
     CompletableFuture<Registration> combined =
-        combiners.get(block.shard()).addBlock(batch, attempt, receipt, block);
+        combiners
+            .get(2 * block.shard() + (RequestIds.isRequest(batch.producer()) ? 1 : 0))
+            .addBlock(batch, attempt, receipt, block);
     if (combined.isDone()
         && !combined.isCompletedExceptionally()
         && !combined.join().isAccepted()) {

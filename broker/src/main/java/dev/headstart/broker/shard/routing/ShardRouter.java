@@ -23,6 +23,7 @@ import dev.headstart.broker.shard.ProducerEvictedException;
 import dev.headstart.broker.shard.ReadRequest;
 import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.RequestIds;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.SeriesService;
 import dev.headstart.broker.shard.ShardBlock;
@@ -177,13 +178,7 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   public Optional<BatchId> findLatestBatchLocally(String producer) {
     return replicas
         .findReplica(getHomeShard(producer))
-        .flatMap(
-            replica ->
-                replica
-                    .getState()
-                    .getProducers()
-                    .getRegisteredBatches()
-                    .findResidentBatch(producer));
+        .flatMap(replica -> replica.getState().getProducers().findResidentBatch(producer));
   }
 
   @Override
@@ -274,13 +269,14 @@ public final class ShardRouter implements ShardService, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> recordWait(BatchId batch, long waitMs) {
+  public CompletableFuture<Void> recordWait(BatchAttempt batch, long waitMs) {
     long nowMs = clock.getTimeMs();
     return leaders
         .call(
             LeaderOperation.SUBMIT,
-            getHomeShard(batch.producer()),
-            new ShardCommand.RecordWait(batch, nowMs - waitMs, nowMs))
+            getHomeShard(batch.id().producer()),
+            new ShardCommand.RecordWait(
+                batch.id(), nowMs - waitMs, nowMs, batch.summary().matchMask()))
         .thenAccept(result -> {});
   }
 
@@ -331,10 +327,10 @@ public final class ShardRouter implements ShardService, AutoCloseable {
         () -> ShardService.super.appendCombined(batch, receipt, block));
   }
 
-  /** Without lanes the shard's leader keeps a saved block out of the log, and needs no question. */
+  /** Without lanes the shard's leader keeps a producer's saved block out of the log by itself. */
   @Override
   public CompletableFuture<Void> appendAgain(BatchId batch, Receipt receipt, ShardBlock block) {
-    return lanes.getWriter().hasActiveLane()
+    return lanes.getWriter().hasActiveLane() || RequestIds.isRequest(batch.producer())
         ? appendPart(batch, receipt, block, 0, 0)
             .thenCompose(result -> appendRemainder(batch, receipt, block, result.savedCount()))
         : append(batch, receipt, block);

@@ -15,24 +15,30 @@ final class ActiveProducerCounter {
   private static final int INTERVALS_PER_RETENTION = 32;
 
   private final NavigableMap<Long, Integer> countsByStartMs = new TreeMap<>();
+
+  /** Includes the idle rows until the next {@link #updateCount}. */
   private volatile int count;
 
   int getCount() {
     return count;
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the apply thread writes.
   void addRow(long clockMs, long retentionMs) {
     Long startMs = countsByStartMs.floorKey(clockMs);
     boolean isCurrent =
         startMs != null && clockMs - startMs <= retentionMs / INTERVALS_PER_RETENTION;
     countsByStartMs.merge(isCurrent ? startMs : clockMs, 1, Integer::sum);
+    count++;
   }
 
   /** Removes an added row that a later batch has replaced, unless it is already idle. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the apply thread writes.
   void removeRow(long clockMs) {
     Map.Entry<Long, Integer> interval = countsByStartMs.floorEntry(clockMs);
     if (interval != null && interval.getValue() > 0) {
       countsByStartMs.put(interval.getKey(), interval.getValue() - 1);
+      count--;
     }
   }
 
@@ -44,6 +50,40 @@ final class ActiveProducerCounter {
       sum += intervalCount;
     }
     count = sum;
+  }
+
+  /** Writes no section if there is no counter. */
+  static void captureCounters(
+      Map<String, ActiveProducerCounter> countersByTenant,
+      CheckpointSection section,
+      Checkpoint.Builder checkpoint) {
+    if (!countersByTenant.isEmpty()) {
+      checkpoint.addSection(
+          section,
+          writer -> {
+            writer.writeInt(countersByTenant.size());
+            countersByTenant.forEach(
+                (tenant, counter) -> {
+                  writer.writeString(tenant);
+                  counter.writeTo(writer);
+                });
+          });
+    }
+  }
+
+  static void restoreCounters(
+      Map<String, ActiveProducerCounter> countersByTenant,
+      CheckpointSection section,
+      Checkpoint checkpoint) {
+    checkpoint.readSection(
+        section,
+        reader -> {
+          for (int remaining = reader.readInt(); remaining > 0; remaining--) {
+            countersByTenant
+                .computeIfAbsent(reader.readString(), unused -> new ActiveProducerCounter())
+                .restoreFrom(reader);
+          }
+        });
   }
 
   void writeTo(BinaryWriter writer) {

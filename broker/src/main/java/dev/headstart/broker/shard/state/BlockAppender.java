@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -114,7 +115,19 @@ final class BlockAppender {
         : Registration.Outcome.INCOMPLETE;
   }
 
-  void putRow(Row row) {
+  /** Returns the row of the producer's latest block, whether or not that is complete. */
+  Optional<ProducerTable.Row> findLatestRow(String producer) throws IOException {
+    Row incomplete = rowsByProducer.get(producer);
+    return incomplete == null
+        ? completeBatches.readLatestRow(producer)
+        : Optional.of(incomplete.block());
+  }
+
+  void restoreRows(BinaryReader reader) {
+    reader.readList(Row::readFrom).forEach(this::putRow);
+  }
+
+  private void putRow(Row row) {
     rowsByProducer.remove(row.block().batch().producer());
     rowsByProducer.put(row.block().batch().producer(), row);
   }

@@ -4,6 +4,7 @@ import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.Registration;
 import dev.headstart.broker.shard.Registration.Outcome;
+import dev.headstart.broker.shard.RequestIds;
 import dev.headstart.broker.shard.ShardBlock;
 import java.io.IOException;
 import java.util.EnumSet;
@@ -66,6 +67,7 @@ final class CombinedApplier {
   private boolean canShareOneResult(ShardCommand.CombinedAppend command) {
     Set<String> producerIds = new HashSet<>(2 * command.members().size());
     long messageCount = 0;
+    int requestCount = 0;
     for (CombinedMember member : command.members()) {
       BatchAttempt attempt = member.attempt();
       boolean wasRefused =
@@ -76,8 +78,11 @@ final class CombinedApplier {
         return false;
       }
       messageCount += member.messageCount();
+      requestCount += RequestIds.isRequest(member.batch().producer()) ? 1 : 0;
     }
-    return messageCount == ShardBlock.countMessages(command.chunks());
+    // A receipt describes the evictions of one table.
+    return (requestCount == 0 || requestCount == command.members().size())
+        && messageCount == ShardBlock.countMessages(command.chunks());
   }
 
   private static boolean isSameRegistration(Registration first, Registration second) {

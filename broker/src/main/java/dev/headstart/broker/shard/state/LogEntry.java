@@ -37,7 +37,7 @@ public record LogEntry(
   public static final int FORMAT_VERSION = 6;
 
   private static final int MIN_FORMAT_VERSION = 2;
-  private static final int HEADER_BYTES = 2 * Byte.BYTES + 7 * Long.BYTES + 4 * Integer.BYTES;
+  private static final int HEADER_BYTES = 2 * Byte.BYTES + 8 * Long.BYTES + 5 * Integer.BYTES;
 
   /** The leader's values of the {@link StorageConfig} keys that affect replicated state. */
   public record Settings(
@@ -46,8 +46,29 @@ public record LogEntry(
       int segmentBytes,
       int maxProducers,
       int maxResidentProducers,
-      long seriesRetentionMs) {
+      long seriesRetentionMs,
+      long idempotencyWindowMs,
+      int maxIdempotencyKeys) {
     private static final int MAX_RESIDENT_PRODUCERS = 1 << 15;
+
+    /** Creates settings that allow no idempotency key, as those of releases before 0.5. */
+    public Settings(
+        long retentionMs,
+        long minStateRetentionMs,
+        int segmentBytes,
+        int maxProducers,
+        int maxResidentProducers,
+        long seriesRetentionMs) {
+      this(
+          retentionMs,
+          minStateRetentionMs,
+          segmentBytes,
+          maxProducers,
+          maxResidentProducers,
+          seriesRetentionMs,
+          0,
+          0);
+    }
 
     public static Settings from(StorageConfig config) {
       return new Settings(
@@ -56,7 +77,9 @@ public record LogEntry(
           (int) config.segmentSize().bytes(),
           config.maxProducersPerShard(),
           MAX_RESIDENT_PRODUCERS,
-          config.seriesRetention().toMillis());
+          config.seriesRetention().toMillis(),
+          config.idempotencyWindow().toMillis(),
+          config.maxIdempotencyKeysPerShard());
     }
   }
 
@@ -122,7 +145,9 @@ public record LogEntry(
             reader.readInt(),
             reader.readInt(),
             version == 2 ? Integer.MAX_VALUE : reader.readInt(),
-            version < 4 ? 0 : reader.readLong()),
+            version < 4 ? 0 : reader.readLong(),
+            version < 6 ? 0 : reader.readLong(),
+            version < 6 ? 0 : reader.readInt()),
         reader.readList(ShardCommand::readFrom));
   }
 
@@ -155,6 +180,8 @@ public record LogEntry(
     writer.writeInt(settings.maxProducers());
     writer.writeInt(settings.maxResidentProducers());
     writer.writeLong(settings.seriesRetentionMs());
+    writer.writeLong(settings.idempotencyWindowMs());
+    writer.writeInt(settings.maxIdempotencyKeys());
     writer.writeList(commands, ShardCommand::writeTo);
     return writer.toByteArray();
   }

@@ -3,6 +3,7 @@ package dev.headstart.broker.shard.state;
 import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.RequestIds;
 import dev.headstart.core.codec.BinaryReader;
 import dev.headstart.core.codec.BinaryWriter;
 import dev.headstart.core.control.Refusal;
@@ -119,6 +120,7 @@ public final class ProducerActivity {
   }
 
   private final IngressLog log;
+  private final RequestActivity requests;
 
   // Both are in order of seenMs. A producer moves to the second when its silence is recorded.
   private final Map<String, Row> activeRows = new LinkedHashMap<>();
@@ -131,10 +133,14 @@ public final class ProducerActivity {
 
   ProducerActivity(IngressLog log) {
     this.log = log;
+    requests = new RequestActivity(log);
   }
 
   /** Returns when the messages of {@code batch} got their first 429, or 0. */
   public synchronized long findRefusalMs(BatchId batch) {
+    if (RequestIds.isRequest(batch.producer())) {
+      return requests.findRefusalMs(batch);
+    }
     Row row = findRow(batch.producer());
     return row != null && row.isRefused(batch) ? row.refusedMs : 0;
   }
@@ -142,7 +148,8 @@ public final class ProducerActivity {
   /**
    * Records the silences that have begun, and forgets producers after {@code retentionMs} at most.
    */
-  synchronized void advanceTime(long nowMs, long retentionMs) {
+  synchronized void advanceTime(long nowMs, long retentionMs, long idempotencyWindowMs) {
+    requests.expireRefusals(nowMs - idempotencyWindowMs);
     for (Iterator<Map.Entry<String, Row>> rows = activeRows.entrySet().iterator();
         rows.hasNext(); ) {
       Map.Entry<String, Row> entry = rows.next();
@@ -175,6 +182,10 @@ public final class ProducerActivity {
   /** Records an accepted registration. */
   synchronized void addRegistration(BatchAttempt attempt, long nowMs) {
     BatchId batch = attempt.id();
+    if (RequestIds.isRequest(batch.producer())) {
+      requests.addRegistration(attempt, nowMs);
+      return;
+    }
     boolean isNew = findRow(batch.producer()) == null;
     Row row = recordAttempt(attempt, nowMs);
     if (row.sequence != batch.sequence()) {
@@ -211,6 +222,9 @@ public final class ProducerActivity {
   synchronized Registration.Outcome addRefusal(ShardCommand.Refuse refusal, long nowMs) {
     BatchAttempt attempt = refusal.attempt();
     BatchId batch = attempt.id();
+    if (RequestIds.isRequest(batch.producer())) {
+      return countRefusal(refusal, requests.addRefusal(attempt, refusal.reason(), nowMs));
+    }
     Row known = findRow(batch.producer());
     if (known != null
         && (batch.sequence() <= known.sequence || batch.sequence() < known.refusedSequence)) {
@@ -222,27 +236,36 @@ public final class ProducerActivity {
       row.setRefusal(batch, nowMs);
       row.waitStartMs = 0;
     }
-    refusal
-        .countsByMatch()
-        .forEach(
-            (match, count) ->
-                log.addRefusal(
-                    match, refusal.tenantPrefixes(), refusal.reason(), isFirst ? count : 0));
+    Registration.Outcome outcome = countRefusal(refusal, isFirst);
     // A tenant above its quota may have to wait, and a wait's mask can match any tenant's matches.
     if (refusal.reason() == Refusal.Reason.QUOTA) {
       row.waitStartMs = 0;
-      return isFirst ? Registration.Outcome.NEW : Registration.Outcome.RETRY;
+      return outcome;
     }
     recordBlockage(attempt, row, nowMs);
     // Above a ceiling a producer may have to wait, so only the time since then counts.
     if (row.waitStartMs == 0 || refusal.reason() == Refusal.Reason.CEILING) {
       row.waitStartMs = nowMs;
     }
+    return outcome;
+  }
+
+  private Registration.Outcome countRefusal(ShardCommand.Refuse refusal, boolean isFirst) {
+    refusal
+        .countsByMatch()
+        .forEach(
+            (match, count) ->
+                log.addRefusal(
+                    match, refusal.tenantPrefixes(), refusal.reason(), isFirst ? count : 0));
     return isFirst ? Registration.Outcome.NEW : Registration.Outcome.RETRY;
   }
 
   /** Records a slow acknowledgement, until the producer's next batch if that came first. */
   synchronized void addAcknowledgement(ShardCommand.RecordWait wait, long nowMs) {
+    if (RequestIds.isRequest(wait.batch().producer())) {
+      requests.addAcknowledgement(wait, nowMs);
+      return;
+    }
     Row row = findRow(wait.batch().producer());
     long sequence = wait.batch().sequence();
     if (row != null && (sequence == row.sequence || sequence == row.previousSequence)) {
@@ -316,6 +339,7 @@ public final class ProducerActivity {
   }
 
   synchronized void captureState(Checkpoint.Builder checkpoint) {
+    requests.captureState(checkpoint);
     checkpoint.addSection(
         CheckpointSection.PRODUCER_ACTIVITY,
         writer -> {
@@ -331,6 +355,7 @@ public final class ProducerActivity {
   }
 
   synchronized void restoreState(Checkpoint checkpoint) {
+    requests.restoreState(checkpoint);
     checkpoint.readSection(
         CheckpointSection.PRODUCER_ACTIVITY,
         reader -> {

@@ -62,30 +62,13 @@ final class ProducerShares {
   }
 
   void captureState(Checkpoint.Builder checkpoint) {
-    if (!countersByTenant.isEmpty()) {
-      checkpoint.addSection(
-          CheckpointSection.TENANT_PRODUCERS,
-          writer -> {
-            writer.writeInt(countersByTenant.size());
-            countersByTenant.forEach(
-                (tenant, counter) -> {
-                  writer.writeString(tenant);
-                  counter.writeTo(writer);
-                });
-          });
-    }
+    ActiveProducerCounter.captureCounters(
+        countersByTenant, CheckpointSection.TENANT_PRODUCERS, checkpoint);
   }
 
   void restoreState(Checkpoint checkpoint) {
-    checkpoint.readSection(
-        CheckpointSection.TENANT_PRODUCERS,
-        reader -> {
-          for (int count = reader.readInt(); count > 0; count--) {
-            countersByTenant
-                .computeIfAbsent(reader.readString(), unused -> new ActiveProducerCounter())
-                .restoreFrom(reader);
-          }
-        });
+    ActiveProducerCounter.restoreCounters(
+        countersByTenant, CheckpointSection.TENANT_PRODUCERS, checkpoint);
   }
 
   private static int countActive(ActiveProducerCounter counter, long idleClockMs) {

@@ -6,6 +6,7 @@ import dev.headstart.broker.shard.BatchAttempt;
 import dev.headstart.broker.shard.BatchId;
 import dev.headstart.broker.shard.Receipt;
 import dev.headstart.broker.shard.Registration;
+import dev.headstart.broker.shard.RequestIds;
 import dev.headstart.broker.shard.ShardBlock;
 import dev.headstart.broker.shard.segment.SegmentLog;
 import java.io.IOException;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * are thread-safe.
  *
  * <p>A producer's rows never expire. A full table evicts its oldest row, if that has been idle for
- * the state retention, and an attempt that such a row may have recorded is {@code EVICTED}.
+ * the state retention, and an attempt that such a row may have recorded is {@code EVICTED}. The ids
+ * of {@link RequestIds} go to the {@link RequestTable} instead.
  */
 public final class ProducerState {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerState.class);
@@ -41,6 +43,7 @@ public final class ProducerState {
   private final ActiveProducerCounter activeProducers = new ActiveProducerCounter();
   private final ProducerShares shares = new ProducerShares(activeProducers);
   private final BlockAppender appender;
+  private final RequestTable requests;
   private final SegmentLog messages;
   private final ShardClocks clocks;
   private final ShardRetention retention;
@@ -53,9 +56,21 @@ public final class ProducerState {
     registeredBatches = new ProducerTable(new ProducerArchive(logs.registered(), repairer));
     appendedBatches = new ProducerTable(new ProducerArchive(logs.appended(), repairer));
     appender = new BlockAppender(appendedBatches);
+    requests = new RequestTable(logs, repairer, clocks);
     messages = logs.messages();
     this.clocks = clocks;
     this.retention = retention;
+  }
+
+  public RequestTable getRequests() {
+    return requests;
+  }
+
+  /** Returns the producer's latest batch, unless it is archived. */
+  public Optional<BatchId> findResidentBatch(String producer) {
+    return RequestIds.isRequest(producer)
+        ? requests.findResidentRequest(producer)
+        : registeredBatches.findResidentBatch(producer);
   }
 
   public ProducerTable getRegisteredBatches() {
@@ -80,6 +95,9 @@ public final class ProducerState {
    */
   public CompletableFuture<Boolean> mayBeRegistered(
       String producer, long sequence, long ageMs, Executor diskExecutor) {
+    if (RequestIds.isRequest(producer)) {
+      return requests.mayBeRegistered(producer, sequence, ageMs, diskExecutor);
+    }
     return registeredBatches
         .findLatestBatch(producer, diskExecutor)
         .thenApply(
@@ -95,8 +113,16 @@ public final class ProducerState {
         && Math.max(0, clocks.getClockMs() - ageMs) <= forgottenThroughMs;
   }
 
+  /** Releases before 0.5 accepted any producer id. */
+  private static boolean isRequest(BatchId batch, LogEntry entry) {
+    return entry.version() >= 6 && RequestIds.isRequest(batch.producer());
+  }
+
   Registration registerBatch(BatchAttempt attempt, LogEntry entry) throws IOException {
     BatchId batch = attempt.id();
+    if (isRequest(batch, entry)) {
+      return requests.registerRequest(attempt, entry);
+    }
     Optional<ProducerTable.Row> latestRow = registeredBatches.readLatestRow(batch.producer());
     Optional<BatchId> latest = latestRow.map(ProducerTable.Row::batch);
     if (!latest.equals(Optional.of(batch)) && mayBeForgotten(latest, attempt.ageMs())) {
@@ -179,13 +205,26 @@ public final class ProducerState {
 
   /** See {@link BlockAppender#predictAppend}. */
   Registration.Outcome predictAppend(ShardCommand.Append append) throws IOException {
-    return appender.predictAppend(append.batch(), append.receipt());
+    return RequestIds.isRequest(append.batch().producer())
+        ? requests.predictAppend(append)
+        : appender.predictAppend(append.batch(), append.receipt());
   }
 
   Registration appendPart(ShardCommand.AppendPart part, LogEntry entry) throws IOException {
     LogEntry.Settings settings = entry.settings();
     SegmentLog.RollPolicy policy =
         ShardRetention.createRollPolicy(settings, retention.getRecordRetentionMs(settings));
+    BlockAppender.ChunkSink sink =
+        chunk ->
+            messages.append(
+                chunk.messageCount(),
+                clocks.getClockMs(),
+                clocks.getTimeMs(),
+                chunk.compressedMessages(),
+                policy);
+    if (isRequest(part.batch(), entry)) {
+      return requests.appendPart(part, entry, sink);
+    }
     long idleClockMs = clocks.getProducerClockMs() - retention.getStateRetentionMs(settings);
     return appender.appendPart(
         part,
@@ -195,13 +234,7 @@ public final class ProducerState {
                 ? row.timeMs() <= part.receipt().evictedThroughMs()
                 : entry.version() == 5 && row.clockMs() <= idleClockMs,
         entry.version(),
-        chunk ->
-            messages.append(
-                chunk.messageCount(),
-                clocks.getClockMs(),
-                clocks.getTimeMs(),
-                chunk.compressedMessages(),
-                policy));
+        sink);
   }
 
   /**
@@ -226,12 +259,13 @@ public final class ProducerState {
     }
     appender.removeRows(
         settings.maxResidentProducers(), idleClockMs, appendedBatches::recordEviction);
+    SegmentLog.RollPolicy policy =
+        new SegmentLog.RollPolicy(settings.segmentBytes(), MAX_ARCHIVE_SPAN_MS);
     for (ProducerTable producers : List.of(registeredBatches, appendedBatches)) {
       producers.compactAndArchiveRows(
-          settings.maxResidentProducers(),
-          clocks.getProducerClockMs(),
-          new SegmentLog.RollPolicy(settings.segmentBytes(), MAX_ARCHIVE_SPAN_MS));
+          settings.maxResidentProducers(), clocks.getProducerClockMs(), policy);
     }
+    requests.boundTables(settings, policy);
   }
 
   /** Expires rows by time, as the release that wrote an entry before version 6 did. */
@@ -271,18 +305,13 @@ public final class ProducerState {
     checkpoint.addSection(CheckpointSection.APPENDED_EVICTIONS, appendedBatches::writeEvictions);
     checkpoint.addSection(CheckpointSection.ACTIVE_PRODUCERS, activeProducers::writeTo);
     shares.captureState(checkpoint);
+    requests.captureState(checkpoint);
   }
 
   void restoreState(Checkpoint checkpoint) {
-    checkpoint.readSection(
-        CheckpointSection.REGISTERED_BATCHES,
-        reader -> reader.readList(ProducerTable.Row::readFrom).forEach(registeredBatches::putRow));
-    checkpoint.readSection(
-        CheckpointSection.APPENDED_BATCHES,
-        reader -> reader.readList(ProducerTable.Row::readFrom).forEach(appendedBatches::putRow));
-    checkpoint.readSection(
-        CheckpointSection.INCOMPLETE_BLOCKS,
-        reader -> reader.readList(BlockAppender.Row::readFrom).forEach(appender::putRow));
+    checkpoint.readSection(CheckpointSection.REGISTERED_BATCHES, registeredBatches::restoreRows);
+    checkpoint.readSection(CheckpointSection.APPENDED_BATCHES, appendedBatches::restoreRows);
+    checkpoint.readSection(CheckpointSection.INCOMPLETE_BLOCKS, appender::restoreRows);
     checkpoint.readSection(
         CheckpointSection.PRODUCER_EXPIRY, reader -> forgottenThroughMs = reader.readLong());
     checkpoint.readSection(
@@ -290,5 +319,6 @@ public final class ProducerState {
     checkpoint.readSection(CheckpointSection.APPENDED_EVICTIONS, appendedBatches::restoreEvictions);
     checkpoint.readSection(CheckpointSection.ACTIVE_PRODUCERS, activeProducers::restoreFrom);
     shares.restoreState(checkpoint);
+    requests.restoreState(checkpoint);
   }
 }

@@ -103,7 +103,7 @@ public final class ProducerTable {
     return findResidentRow(producer).map(Row::batch);
   }
 
-  private synchronized Optional<Row> findResidentRow(String producer) {
+  synchronized Optional<Row> findResidentRow(String producer) {
     return Optional.ofNullable(residentRows.get(producer));
   }
 
@@ -181,13 +181,25 @@ public final class ProducerTable {
     if (latest != null && isRetry && entryVersion >= 6) {
       return createResult(Registration.Outcome.RETRY, latest);
     }
-    synchronized (this) {
-      residentRows.remove(batch.producer());
-      residentRows.put(batch.producer(), row);
-      archived.ifPresent(
-          located -> archivedOffsetsByProducer.put(batch.producer(), located.offset()));
-    }
+    storeRow(row, archived);
     return createResult(isRetry ? Registration.Outcome.RETRY : Registration.Outcome.NEW, row);
+  }
+
+  /** Stores {@code row} as a new batch, whatever its producer's latest is. */
+  Registration replaceRow(Row row) throws IOException {
+    String producer = row.batch().producer();
+    findArchivedOffsets();
+    storeRow(
+        row,
+        findResidentRow(producer).isPresent() ? Optional.empty() : archive.locateRow(producer));
+    return createResult(Registration.Outcome.NEW, row);
+  }
+
+  private synchronized void storeRow(Row row, Optional<ProducerArchive.LocatedRow> archived) {
+    String producer = row.batch().producer();
+    residentRows.remove(producer);
+    residentRows.put(producer, row);
+    archived.ifPresent(located -> archivedOffsetsByProducer.put(producer, located.offset()));
   }
 
   private Registration createResult(Registration.Outcome outcome, Row row) {
@@ -251,6 +263,10 @@ public final class ProducerTable {
   void restoreEvictions(BinaryReader reader) {
     evictedThroughMs = reader.readLong();
     archive.restoreOffsets(reader);
+  }
+
+  void restoreRows(BinaryReader reader) {
+    reader.readList(Row::readFrom).forEach(this::putRow);
   }
 
   /** Restores a row of a checkpoint. */

@@ -60,7 +60,11 @@ public sealed interface ShardCommand {
       case Scores.TYPE -> Scores.readFields(reader);
       case Refuse.TYPE -> Refuse.readFields(reader);
       case RecordWait.TYPE ->
-          new RecordWait(BatchCodec.readBatch(reader), reader.readLong(), reader.readLong());
+          new RecordWait(
+              BatchCodec.readBatch(reader),
+              reader.readLong(),
+              reader.readLong(),
+              reader.readLong());
       case AddScoreTimes.TYPE -> new AddScoreTimes(reader.readList(ScoreTimes::readFrom));
       case AddLateCommits.TYPE -> new AddLateCommits(reader.readList(LateCommits::readRow));
       case AddNotes.TYPE -> new AddNotes(reader.readBytes());
@@ -393,7 +397,8 @@ public sealed interface ShardCommand {
   }
 
   /** Records, on its producer's home shard, the Unix times between which a batch was unanswered. */
-  record RecordWait(BatchId batch, long startMs, long endMs) implements ShardCommand {
+  record RecordWait(BatchId batch, long startMs, long endMs, long matchMask)
+      implements ShardCommand {
     private static final int TYPE = 37;
 
     @Override
@@ -402,11 +407,12 @@ public sealed interface ShardCommand {
       BatchCodec.writeBatch(batch, writer);
       writer.writeLong(startMs);
       writer.writeLong(endMs);
+      writer.writeLong(matchMask);
     }
 
     @Override
     public int getEncodedBytes() {
-      return Byte.BYTES + BatchCodec.getEncodedBytes(batch) + 2 * Long.BYTES;
+      return Byte.BYTES + BatchCodec.getEncodedBytes(batch) + 3 * Long.BYTES;
     }
   }
 

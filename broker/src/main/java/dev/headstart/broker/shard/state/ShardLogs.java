@@ -15,7 +15,9 @@ record ShardLogs(
     SegmentLog series,
     SegmentLog history,
     SegmentLog ingress,
-    SegmentLog corrections) {
+    SegmentLog corrections,
+    SegmentLog requests,
+    SegmentLog requestBlocks) {
   private static final int SCORE_CACHE_DIVISOR = 8;
   private static final int PRODUCER_CACHE_BYTES = 1 << 20;
   private static final int SERIES_CACHE_BYTES = 4 << 20;
@@ -31,12 +33,24 @@ record ShardLogs(
         new SegmentLog(directory, "series", SERIES_CACHE_BYTES),
         new SegmentLog(directory, "history", SERIES_CACHE_BYTES),
         new SegmentLog(directory, "ingress", PRODUCER_CACHE_BYTES),
-        new SegmentLog(directory, "corrections", CORRECTION_CACHE_BYTES));
+        new SegmentLog(directory, "corrections", CORRECTION_CACHE_BYTES),
+        new SegmentLog(directory, "requests", PRODUCER_CACHE_BYTES),
+        new SegmentLog(directory, "blocks", PRODUCER_CACHE_BYTES));
   }
 
   /** Checkpoints store the indexes in this order, so a new log goes last. */
   List<SegmentLog> listLogs() {
-    return List.of(messages, scores, registered, appended, series, history, ingress, corrections);
+    return List.of(
+        messages,
+        scores,
+        registered,
+        appended,
+        series,
+        history,
+        ingress,
+        corrections,
+        requests,
+        requestBlocks);
   }
 
   List<StateSnapshot.FilePrefix> listFilesForSnapshot() {

@@ -89,7 +89,11 @@ public final class ShardState {
           getTimeMs(),
           getClockMs(),
           ShardRetention.createRollPolicy(entry.settings(), seriesRetentionMs));
-      activity.advanceTime(getTimeMs(), retention.getStateRetentionMs(entry.settings()));
+      activity.advanceTime(
+          getTimeMs(),
+          retention.getStateRetentionMs(entry.settings()),
+          entry.settings().idempotencyWindowMs());
+      producers.getRequests().beginEntry(entry);
     }
     List<Registration> results = new ArrayList<>(entry.commands().size());
     for (ShardCommand command : entry.commands()) {
@@ -202,7 +206,11 @@ public final class ShardState {
     } else if (command instanceof ShardCommand.AddScoreTimes added) {
       arrivalTimes.addScoreTimes(added.times());
     } else if (command instanceof ShardCommand.Refuse refusal) {
-      return new Registration(activity.addRefusal(refusal, getTimeMs()), -1);
+      return new Registration(
+          producers.getRequests().isRegistered(refusal.attempt().id())
+              ? Registration.Outcome.CONFLICT
+              : activity.addRefusal(refusal, getTimeMs()),
+          -1);
     } else if (command instanceof ShardCommand.RecordWait wait) {
       activity.addAcknowledgement(wait, getTimeMs());
     } else if (command instanceof ShardCommand.AddLateCommits late) {

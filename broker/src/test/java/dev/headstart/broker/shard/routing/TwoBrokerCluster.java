@@ -15,17 +15,22 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 
 /** A broker that leads every shard, and one without replicas that reaches it over loopback. */
-final class TwoBrokerCluster implements AutoCloseable {
+public final class TwoBrokerCluster implements AutoCloseable {
   static final String CLUSTER_ID = "cluster";
 
   private final ResourceStack resources = new ResourceStack();
   private final InMemoryReplication replication;
   final TextHashDispatcher dispatcher = new TextHashDispatcher();
-  final ShardService leader;
-  final ShardService remote;
+  public final ShardService leader;
+  public final ShardService remote;
   final PeerRpc leaderRpc;
 
-  TwoBrokerCluster(Path directory, HeadstartConfig leaderConfig) {
+  TwoBrokerCluster(Path directory, HeadstartConfig config) {
+    this(directory, config, "30s");
+  }
+
+  public TwoBrokerCluster(Path directory, HeadstartConfig config, String operationTimeout) {
+    HeadstartConfig leaderConfig = config.with("storage.operation_timeout", operationTimeout);
     BrokerContext leaderContext = createContext(0, directory, leaderConfig);
     leaderRpc = leaderContext.rpc();
     RpcFixtures.joinCluster(leaderRpc, CLUSTER_ID);
@@ -45,7 +50,7 @@ final class TwoBrokerCluster implements AutoCloseable {
                 dispatcher));
   }
 
-  InMemoryGroup getGroup(int shard) {
+  public InMemoryGroup getGroup(int shard) {
     return replication.getGroup(GroupId.ofShard(shard));
   }
 
@@ -55,10 +60,7 @@ final class TwoBrokerCluster implements AutoCloseable {
   }
 
   private BrokerContext createContext(int brokerId, Path directory, HeadstartConfig baseConfig) {
-    HeadstartConfig config =
-        baseConfig
-            .with("node.data_directory", directory.toString())
-            .with("storage.operation_timeout", "30s");
+    HeadstartConfig config = baseConfig.with("node.data_directory", directory.toString());
     return new BrokerContext(
         config, resources.add(RpcFixtures.startRpc(config, brokerId)), new SimpleMeterRegistry());
   }
