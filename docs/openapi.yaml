@@ -634,6 +634,18 @@ paths:
         "200": {$ref: "#/components/responses/Layout"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/admin/progress:
+    get:
+      operationId: getProgress
+      summary: Get the moves that remain after a change of brokers, zones or replicas
+      responses:
+        "200":
+          description: The remaining work. Nothing remains once all counts are 0.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Progress"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/admin/brokers/{id}:
     put:
       operationId: putBroker
@@ -1290,6 +1302,7 @@ components:
         url: {type: string}
         pid: {type: integer}
         healthy: {type: boolean}
+        zone: {type: string, description: Its node.zone.}
     Brokers:
       type: object
       required: [brokers]
@@ -1511,6 +1524,8 @@ components:
               host: {type: string}
               port: {type: integer}
               machine_id: {type: string}
+              zone: {type: string, description: "Its latest node.zone, also while it is unreachable."}
+              configured_replicas: {type: integer, description: Its cluster.replicas.}
               draining: {type: boolean}
               reachable: {type: boolean}
               stable_ms: {type: integer}
@@ -1541,6 +1556,18 @@ components:
                     broker_id: {type: integer}
                     applied_index: {type: integer}
                     problem: {type: string}
+    Progress:
+      type: object
+      required: [replica_moves, bytes_to_copy, leader_moves, lanes_to_add, lanes_to_seal, unsettled_groups, remaining_ms, waits_for_burst]
+      properties:
+        replica_moves: {type: integer}
+        bytes_to_copy: {type: integer}
+        leader_moves: {type: integer}
+        lanes_to_add: {type: integer}
+        lanes_to_seal: {type: integer}
+        unsettled_groups: {type: integer, description: "The groups without a leader, or with a reachable replica that is behind."}
+        remaining_ms: {type: integer, description: "An estimate, which excludes the wait for a burst."}
+        waits_for_burst: {type: boolean, description: Whether the remaining steps start only after the expected burst.}
     Recovery:
       type: object
       required: [groups]

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -63,16 +64,21 @@ final class BrokerMonitor implements AutoCloseable {
             : Request.ofGet(Role.CONSUME, "/v1/status");
     Response response = requestFromAnyBroker(request);
     List<URI> urls = new ArrayList<>();
+    Set<URI> zoneUrls = new HashSet<>();
     for (JsonNode broker : response.getField("brokers")) {
       try {
-        urls.add(ClientConfig.normalizeUrl(URI.create(broker.path("url").asText())));
+        URI url = ClientConfig.normalizeUrl(URI.create(broker.path("url").asText()));
+        urls.add(url);
+        if (config.zone() != null && config.zone().equals(broker.path("zone").textValue())) {
+          zoneUrls.add(url);
+        }
       } catch (IllegalArgumentException e) {
         LOG.warn("Ignoring a listed broker: {}", e.getMessage());
       }
     }
     urls.removeIf(url -> config.urls().stream().noneMatch(seed -> isUsableFrom(seed, url)));
     if (!urls.isEmpty()) {
-      transport.endpoints.setMembers(urls);
+      transport.endpoints.setMembers(urls, zoneUrls);
     }
   }
 

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  *     bytes, and is off because it costs CPU on both sides; turn it on when the link is the limit.
  *     A consumer that keeps falling behind requests Zstandard by itself. See
  *     journal/replay-audit.md.
+ * @param zone the {@code node.zone} of the brokers to use while one of them is healthy; null for
+ *     all
  */
 public record ClientConfig(
     List<URI> urls,
@@ -39,7 +41,8 @@ public record ClientConfig(
     @Nullable SSLContext sslContext,
     Duration attemptTimeout,
     Duration retryTimeout,
-    boolean compression) {
+    boolean compression,
+    @Nullable String zone) {
 
   public ClientConfig {
     if (urls.isEmpty()) {
@@ -52,6 +55,17 @@ public record ClientConfig(
     tokens = Map.copyOf(tokens);
   }
 
+  public ClientConfig(
+      List<URI> urls,
+      boolean discovery,
+      Map<Role, String> tokens,
+      @Nullable SSLContext sslContext,
+      Duration attemptTimeout,
+      Duration retryTimeout,
+      boolean compression) {
+    this(urls, discovery, tokens, sslContext, attemptTimeout, retryTimeout, compression, null);
+  }
+
   /** Returns the defaults: an attempt timeout of 600 ms and a retry timeout of 2 minutes. */
   public static ClientConfig of(List<URI> urls) {
     return new ClientConfig(
@@ -60,27 +74,35 @@ public record ClientConfig(
 
   public ClientConfig withBrokers(List<URI> newUrls, boolean newDiscovery) {
     return new ClientConfig(
-        newUrls, newDiscovery, tokens, sslContext, attemptTimeout, retryTimeout, compression);
+        newUrls, newDiscovery, tokens, sslContext, attemptTimeout, retryTimeout, compression, zone);
   }
 
   public ClientConfig withCredentials(Map<Role, String> newTokens, @Nullable SSLContext context) {
     return new ClientConfig(
-        urls, discovery, newTokens, context, attemptTimeout, retryTimeout, compression);
+        urls, discovery, newTokens, context, attemptTimeout, retryTimeout, compression, zone);
   }
 
   public ClientConfig withAttemptTimeout(Duration timeout) {
     return new ClientConfig(
-        urls, discovery, tokens, sslContext, timeout, retryTimeout, compression);
+        urls, discovery, tokens, sslContext, timeout, retryTimeout, compression, zone);
   }
 
   public ClientConfig withRetryTimeout(Duration timeout) {
     return new ClientConfig(
-        urls, discovery, tokens, sslContext, attemptTimeout, timeout, compression);
+        urls, discovery, tokens, sslContext, attemptTimeout, timeout, compression, zone);
   }
 
   public ClientConfig withCompression(boolean enabled) {
     return new ClientConfig(
-        urls, discovery, tokens, sslContext, attemptTimeout, retryTimeout, enabled);
+        urls, discovery, tokens, sslContext, attemptTimeout, retryTimeout, enabled, zone);
+  }
+
+  /**
+   * Prefers the brokers in {@code newZone}, which saves traffic between zones. It needs discovery.
+   */
+  public ClientConfig withZone(@Nullable String newZone) {
+    return new ClientConfig(
+        urls, discovery, tokens, sslContext, attemptTimeout, retryTimeout, compression, newZone);
   }
 
   /** Returns a context that trusts only the certificate authorities in {@code pem}. */

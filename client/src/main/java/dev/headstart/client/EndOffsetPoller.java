@@ -42,7 +42,8 @@ final class EndOffsetPoller implements AutoCloseable {
     if (System.nanoTime() - activeUntilNs > 0) {
       return;
     }
-    Endpoint endpoint = transport.endpoints.selectEndpoint(new Affinity(pollCount++, List.of()));
+    Endpoint endpoint =
+        transport.endpoints.selectEndpointInAnyZone(new Affinity(pollCount++, List.of()));
     if (endpoint.isRateLimited(System.nanoTime())) {
       return;
     }

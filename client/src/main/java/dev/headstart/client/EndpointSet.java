@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The known brokers, and the choice among them. Thread-safe. */
@@ -13,16 +14,20 @@ final class EndpointSet {
   private final List<Endpoint> seeds;
   private volatile List<Endpoint> members;
 
+  /** The members in the zone of {@link ClientConfig#zone}. */
+  private volatile List<Endpoint> zoneMembers = List.of();
+
   EndpointSet(List<URI> seedUrls) {
     seeds = seedUrls.stream().map(Endpoint::new).toList();
     members = seeds;
   }
 
   /** Replaces the member list. The seeds remain as a fallback, since one may be a proxy. */
-  synchronized void setMembers(List<URI> urls) {
+  synchronized void setMembers(List<URI> urls, Set<URI> zoneUrls) {
     Map<URI, Endpoint> known = new HashMap<>();
     listEndpoints().forEach(endpoint -> known.put(endpoint.getUrl(), endpoint));
     members = urls.stream().map(url -> known.computeIfAbsent(url, Endpoint::new)).toList();
+    zoneMembers = members.stream().filter(member -> zoneUrls.contains(member.getUrl())).toList();
   }
 
   List<URI> listMemberUrls() {
@@ -39,10 +44,18 @@ final class EndpointSet {
   }
 
   /**
-   * Applies {@code affinity} to the brokers that are not suspected. If all are suspected, returns
-   * the one whose last failure is the oldest.
+   * Applies {@code affinity} to the brokers that are not suspected, first to those in the client's
+   * zone. If all are suspected, returns the one whose last failure is the oldest.
    */
   Endpoint selectEndpoint(Affinity affinity) {
+    return selectEndpoint(affinity, zoneMembers);
+  }
+
+  Endpoint selectEndpointInAnyZone(Affinity affinity) {
+    return selectEndpoint(affinity, List.of());
+  }
+
+  private Endpoint selectEndpoint(Affinity affinity, List<Endpoint> nearMembers) {
     for (URI url : affinity.preferredUrls()) {
       for (Endpoint endpoint : members) {
         if (endpoint.getUrl().equals(url) && !endpoint.isSuspected()) {
@@ -50,7 +63,7 @@ final class EndpointSet {
         }
       }
     }
-    for (List<Endpoint> group : List.of(members, seeds)) {
+    for (List<Endpoint> group : List.of(nearMembers, members, seeds)) {
       List<Endpoint> healthy = group.stream().filter(endpoint -> !endpoint.isSuspected()).toList();
       if (!healthy.isEmpty()) {
         return healthy.get(Math.floorMod(affinity.index(), healthy.size()));

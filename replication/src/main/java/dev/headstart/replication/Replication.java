@@ -20,4 +20,9 @@ public interface Replication {
 
   /** True if the broker is this one or has answered within the last second. */
   boolean isReachable(int brokerId);
+
+  /** Returns the broker's latest {@code node.zone}, also while it is unreachable. */
+  default Optional<String> findZone(int brokerId) {
+    return Optional.empty();
+  }
 }

@@ -2,6 +2,7 @@ package dev.headstart.broker.backup;
 
 import dev.headstart.broker.cluster.ClusterService;
 import dev.headstart.broker.cluster.topology.RestoreState;
+import dev.headstart.broker.cluster.topology.Site;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.http.ApiException;
 import dev.headstart.broker.rpc.PeerRpc;
@@ -82,8 +83,8 @@ record BackupCalls(PeerRpc rpc, ClusterService cluster) implements RestoreCalls 
   }
 
   @Override
-  public Optional<String> findMachineId(int brokerId) {
-    return cluster.getView().findMachineId(brokerId);
+  public Optional<Site> findSite(int brokerId) {
+    return cluster.getView().findSite(brokerId);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.headstart.broker.backup;
 
 import dev.headstart.broker.cluster.topology.RestoreState;
+import dev.headstart.broker.cluster.topology.Site;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.replication.GroupId;
@@ -18,7 +19,7 @@ interface RestoreCalls {
 
   int getLeaderId(GroupId group);
 
-  Optional<String> findMachineId(int brokerId);
+  Optional<Site> findSite(int brokerId);
 
   /** Merges {@code changed}, or returns false if the restore is no longer at {@code expected}. */
   CompletableFuture<Boolean> changeRestore(RestoreState expected, Topology changed);

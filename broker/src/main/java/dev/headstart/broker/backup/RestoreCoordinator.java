@@ -9,6 +9,7 @@ import dev.headstart.broker.cluster.topology.InitialPlacement;
 import dev.headstart.broker.cluster.topology.Lane;
 import dev.headstart.broker.cluster.topology.RestoreState;
 import dev.headstart.broker.cluster.topology.RestoreState.Phase;
+import dev.headstart.broker.cluster.topology.Site;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.control.SavedSettings;
 import dev.headstart.broker.http.ApiException;
@@ -230,7 +231,10 @@ record RestoreCoordinator(
               .orElseGet(
                   () ->
                       InitialPlacement.placeGroups(
-                              listMachineIds(topology), next.shardCount(), id + 1)
+                              listSites(topology),
+                              topology.getReplicaCount(),
+                              next.shardCount(),
+                              id + 1)
                           .get(next.shardCount() + id + 1)
                           .replicaIds());
       changed = changed.withLane(new Lane(id, LaneStatus.ACTIVE, replicaIds));
@@ -253,24 +257,26 @@ record RestoreCoordinator(
     if (next.shardCount() <= topology.getShardCount()) {
       return List.of();
     }
-    return InitialPlacement.placeGroups(listMachineIds(topology), next.shardCount(), 0).stream()
+    return InitialPlacement.placeGroups(
+            listSites(topology), topology.getReplicaCount(), next.shardCount(), 0)
+        .stream()
         .filter(placement -> placement.group().index() >= topology.getShardCount())
         .toList();
   }
 
-  private Map<Integer, String> listMachineIds(Topology topology) {
-    Map<Integer, String> machineIds = new TreeMap<>();
+  private Map<Integer, Site> listSites(Topology topology) {
+    Map<Integer, Site> sites = new TreeMap<>();
     for (Topology.Member member : topology.members()) {
       int id = member.address().id();
       if (member.state() == Topology.MemberState.ACTIVE) {
-        machineIds.put(
+        sites.put(
             id,
             calls
-                .findMachineId(id)
+                .findSite(id)
                 .orElseThrow(() -> ApiException.ofUnavailable("broker " + id + " is unreachable")));
       }
     }
-    return machineIds;
+    return sites;
   }
 
   private RestoreState getState() {

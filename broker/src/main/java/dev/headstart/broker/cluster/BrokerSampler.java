@@ -5,7 +5,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.headstart.broker.cluster.core.BrokerHealth;
 import dev.headstart.broker.cluster.core.BrokerSample;
 import dev.headstart.broker.cluster.core.ClusterView;
+import dev.headstart.broker.cluster.core.GroupTargets;
+import dev.headstart.broker.cluster.topology.Site;
 import dev.headstart.broker.shard.ShardStatistics;
+import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.replication.GroupId;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -23,6 +26,7 @@ public final class BrokerSampler {
   private static final Duration SLOW_BROKER_PERIOD = Duration.ofMinutes(5);
 
   private final Supplier<String> machineId;
+  private final HeadstartConfig config;
   private final ReplicaHost replicas;
   private final BrokerDisk disk;
   private final InternalPortProbe probe;
@@ -35,6 +39,7 @@ public final class BrokerSampler {
 
   BrokerSampler(
       Supplier<String> machineId,
+      HeadstartConfig config,
       ReplicaHost replicas,
       BrokerDisk disk,
       InternalPortProbe probe,
@@ -42,6 +47,7 @@ public final class BrokerSampler {
     this.probe = probe;
     this.view = view;
     this.machineId = machineId;
+    this.config = config;
     this.replicas = replicas;
     this.disk = disk;
   }
@@ -92,6 +98,11 @@ public final class BrokerSampler {
             probe.listSilentIds(),
             disk.getLostDataNames());
     return new BrokerSample(
-        machineId.get(), health, replicas.createReports(), shardStatistics.get());
+        new Site(machineId.get(), config.node().zone().orElse(null)),
+        new GroupTargets(
+            config.cluster().replicas(), config.cluster().getLaneCount(view.get().countBrokers())),
+        health,
+        replicas.createReports(),
+        shardStatistics.get());
   }
 }

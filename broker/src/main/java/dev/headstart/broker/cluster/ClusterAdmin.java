@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.headstart.broker.cluster.core.ClusterEvent;
 import dev.headstart.broker.cluster.core.ClusterView;
 import dev.headstart.broker.cluster.core.Move;
+import dev.headstart.broker.cluster.core.MoveForecast;
 import dev.headstart.broker.cluster.core.MovePlanner;
 import dev.headstart.broker.cluster.core.RecoveryScope;
 import dev.headstart.broker.cluster.topology.RestoreState;
@@ -17,6 +18,7 @@ import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.core.membership.ClusterLayout;
+import dev.headstart.core.membership.MoveProgress;
 import dev.headstart.core.membership.RecoveryResult;
 import java.io.IOException;
 import java.time.Duration;
@@ -58,6 +60,19 @@ public final class ClusterAdmin {
             new IOException(
                 "this broker has not joined a cluster: " + current.findProblem().orElseThrow()))
         : completedFuture(current.describeLayout());
+  }
+
+  public CompletableFuture<MoveProgress> describeProgress() {
+    return describeLayout()
+        .thenCompose(layout -> measureDisks(view.get()))
+        .thenApplyAsync(
+            usageById ->
+                new MoveForecast(view.get(), config)
+                    .computeProgress(
+                        (group, id) ->
+                            Optional.ofNullable(usageById.get(id))
+                                .map(usage -> usage.bytesByGroup().get(group.toString()))
+                                .orElse(0L)));
   }
 
   /** Adds a broker, or ends its drain. */
@@ -135,9 +150,15 @@ public final class ClusterAdmin {
     if (topology == null || topology.lanes().isEmpty()) {
       return CompletableFuture.allOf();
     }
+    return measureDisks(current)
+        .thenAccept(usageById -> DrainCheck.requireSpace(topology, drainedId, usageById));
+  }
+
+  /** Omits the brokers that do not answer in time. */
+  private CompletableFuture<Map<Integer, DrainCheck.DiskUsage>> measureDisks(ClusterView current) {
     Map<Integer, DrainCheck.DiskUsage> usageById = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
-            topology.getCurrentMembers().stream()
+            current.findTopology().orElseThrow().getCurrentMembers().stream()
                 .map(member -> member.address().id())
                 .filter(current::isReachable)
                 .map(
@@ -147,7 +168,7 @@ public final class ClusterAdmin {
                             .thenAccept(usage -> usageById.put(id, usage))
                             .exceptionally(failure -> null))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenRun(() -> DrainCheck.requireSpace(topology, drainedId, usageById));
+        .thenApply(unused -> usageById);
   }
 
   private CompletableFuture<ClusterLayout> changeMember(

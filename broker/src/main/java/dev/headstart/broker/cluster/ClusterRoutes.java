@@ -30,6 +30,7 @@ public final class ClusterRoutes {
 
   public static void registerRoutes(HttpRouter router, ClusterAdmin admin, boolean usesTls) {
     addRoute(router, "GET", "/v1/admin/cluster", request -> admin.describeLayout());
+    addRoute(router, "GET", "/v1/admin/progress", request -> admin.describeProgress());
     addRoute(
         router,
         "PUT",

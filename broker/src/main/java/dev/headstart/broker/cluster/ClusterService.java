@@ -106,7 +106,8 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
                 meters));
     rpc.registerHandler(ClusterMethods.MEASURE_DISK, (sender, unused) -> disk.measureUsage());
     portProbe = resources.add(new InternalPortProbe(rpc));
-    sampler = new BrokerSampler(rpc::getMachineId, replicas, disk, portProbe, this::getView);
+    sampler =
+        new BrokerSampler(rpc::getMachineId, config, replicas, disk, portProbe, this::getView);
     loop =
         resources.add(
             new ClusterLoop(core, view, rpc, replicas, sampler, disk, runtime.getPromises()));
@@ -184,6 +185,11 @@ public final class ClusterService implements Replication, ShardReports, AutoClos
   @Override
   public boolean isReachable(int brokerId) {
     return brokerId == getView().getSelfId() || getView().isReachable(brokerId);
+  }
+
+  @Override
+  public Optional<String> findZone(int brokerId) {
+    return getView().findZone(brokerId);
   }
 
   /** True once the cluster has formed and every local replica is caught up and voting. */

@@ -3,10 +3,16 @@ package dev.headstart.broker.cluster;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ByteSize;
+import dev.headstart.core.membership.ZoneSpread;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a drain whose replicas would not fit on the other brokers. With lanes each broker holds a
@@ -23,41 +29,65 @@ final class DrainCheck {
 
   private DrainCheck() {}
 
-  /** Throws {@link InvalidInputException}. {@code usageById} has the reachable brokers. */
+  /**
+   * Throws {@link InvalidInputException}. The replicas that other drains have yet to move count
+   * too. {@code usageById} has the reachable brokers.
+   */
   static void requireSpace(Topology topology, int drainedId, Map<Integer, DiskUsage> usageById) {
     Map<Integer, Long> spareBytesById = new TreeMap<>();
+    Set<Integer> leavingIds = new TreeSet<>(Set.of(drainedId));
     for (Topology.Member member : topology.members()) {
       int id = member.address().id();
       DiskUsage usage = usageById.get(id);
-      if (id != drainedId && usage != null && member.state() == Topology.MemberState.ACTIVE) {
+      if (member.state() != Topology.MemberState.ACTIVE) {
+        leavingIds.add(id);
+      } else if (id != drainedId && usage != null) {
         spareBytesById.put(id, usage.spareBytes());
       }
     }
     List<Topology.Placement> largestFirst =
         topology.placements().stream()
-            .filter(placement -> placement.replicaIds().contains(drainedId))
             .sorted(Comparator.comparingLong(placement -> -getBytes(placement, usageById)))
             .toList();
     for (Topology.Placement placement : largestFirst) {
-      // Without another broker, the replica stays where it is.
-      Map.Entry<Integer, Long> target =
-          spareBytesById.entrySet().stream()
-              .filter(spare -> !placement.replicaIds().contains(spare.getKey()))
-              .max(Map.Entry.comparingByValue())
-              .orElse(null);
+      List<Integer> replicaIds = new ArrayList<>(placement.replicaIds());
       long bytes = getBytes(placement, usageById);
-      if (target != null && target.getValue() < bytes) {
-        throw new InvalidInputException(
-            "the replicas of broker %d do not fit on the others: %s needs %s, and %s would be left above storage.min_free_disk. Add a broker or disk space, or lower the retention"
-                .formatted(
-                    drainedId,
-                    placement.group(),
-                    new ByteSize(bytes),
-                    new ByteSize(Math.max(0, target.getValue()))));
-      } else if (target != null) {
-        spareBytesById.put(target.getKey(), target.getValue() - bytes);
+      for (int leavingId : placement.replicaIds().stream().filter(leavingIds::contains).toList()) {
+        // Without another broker, the replica stays where it is.
+        Map.Entry<Integer, Long> target =
+            spareBytesById.entrySet().stream()
+                .filter(spare -> !replicaIds.contains(spare.getKey()))
+                .filter(spare -> keepsZonesSpread(topology, replicaIds, leavingId, spare.getKey()))
+                .max(Map.Entry.comparingByValue())
+                .orElse(null);
+        if (target != null && target.getValue() < bytes) {
+          throw new InvalidInputException(
+              "the replicas of broker %d do not fit on the others: %s needs %s, and %s would be left above storage.min_free_disk. Add a broker or disk space, or lower the retention"
+                  .formatted(
+                      drainedId,
+                      placement.group(),
+                      new ByteSize(bytes),
+                      new ByteSize(Math.max(0, target.getValue()))));
+        } else if (target != null) {
+          target.setValue(target.getValue() - bytes);
+          replicaIds.set(replicaIds.indexOf(leavingId), target.getKey());
+        }
       }
     }
+  }
+
+  private static boolean keepsZonesSpread(
+      Topology topology, List<Integer> replicaIds, int fromId, int toId) {
+    return computeZoneExcess(topology, replicaIds.stream()) > 0
+        || computeZoneExcess(topology, replicaIds.stream().map(id -> id == fromId ? toId : id))
+            == 0;
+  }
+
+  private static int computeZoneExcess(Topology topology, Stream<Integer> replicaIds) {
+    List<@Nullable String> zones = new ArrayList<>();
+    replicaIds.forEach(
+        id -> zones.add(topology.findMember(id).map(Topology.Member::zone).orElse(null)));
+    return ZoneSpread.computeExcess(zones);
   }
 
   private static long getBytes(Topology.Placement placement, Map<Integer, DiskUsage> usageById) {

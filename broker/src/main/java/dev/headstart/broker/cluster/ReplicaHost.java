@@ -163,14 +163,12 @@ final class ReplicaHost implements GroupDirectory, AutoCloseable {
     }
     List<Integer> currentIds =
         node.getCommittedMembers().map(GroupMembers::brokerIds).orElse(List.of());
-    if (!currentIds.contains(move.fromId()) || currentIds.contains(move.toId())) {
+    Optional<List<Integer>> newIds = move.applyTo(currentIds);
+    if (newIds.isEmpty()) {
       return CompletableFuture.failedFuture(
           new IOException("the replicas are now on brokers " + currentIds));
     }
-    return node.getLeaderOperations()
-        .changeMembers(
-            currentIds,
-            currentIds.stream().map(id -> id == move.fromId() ? move.toId() : id).toList());
+    return node.getLeaderOperations().changeMembers(currentIds, newIds.get());
   }
 
   @Override

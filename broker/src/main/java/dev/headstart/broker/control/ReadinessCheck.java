@@ -193,6 +193,7 @@ final class ReadinessCheck {
 
   void checkLayout(ClusterLayout layout) {
     checkSharedKernels(layout);
+    reasons.addAll(PlacementReadiness.listReasons(layout));
     layout.groups().forEach(group -> checkLane(group, layout));
     for (ClusterLayout.BrokerView broker : layout.brokers()) {
       if (!broker.reachable()) {

@@ -139,7 +139,8 @@ final class StatusSource {
                     broker.id(),
                     broker.getUrl(config.security()),
                     pidsByBroker.get(broker.id()),
-                    replication.isReachable(broker.id())))
+                    replication.isReachable(broker.id()),
+                    replication.findZone(broker.id()).orElse(null)))
         .toList();
   }
 

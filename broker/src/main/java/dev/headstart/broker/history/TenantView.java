@@ -86,7 +86,10 @@ public record TenantView(TenantScope scope, Tenants tenants) {
 
   public static List<ClusterStatus.Broker> confineBrokers(List<ClusterStatus.Broker> brokers) {
     return brokers.stream()
-        .map(broker -> new ClusterStatus.Broker(broker.id(), broker.url(), null, broker.healthy()))
+        .map(
+            broker ->
+                new ClusterStatus.Broker(
+                    broker.id(), broker.url(), null, broker.healthy(), broker.zone()))
         .toList();
   }
 

@@ -10,6 +10,6 @@ public enum PeerScope {
    * majorities.
    */
   LATEST_INCARNATION,
-  /** The two ends also have different machine ids. */
+  /** The two ends also have different machine ids, and neither counts the other as uninformed. */
   OTHER_MACHINE
 }

@@ -38,7 +38,9 @@ record PeerSession(
               && membership.isLatest(local.incarnation())
               && membership.isLatest(remote.incarnation());
       case OTHER_MACHINE ->
-          !isOnOneMachine() && isInScope(PeerScope.LATEST_INCARNATION, membership);
+          !isOnOneMachine()
+              && !membership.uninformedIds().contains(remote.getBrokerId())
+              && isInScope(PeerScope.LATEST_INCARNATION, membership);
     };
   }
 

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.headstart.broker.cluster.topology.BackupLanes;
-import dev.headstart.broker.cluster.topology.InitialPlacement;
 import dev.headstart.broker.cluster.topology.RestoreState;
 import dev.headstart.broker.cluster.topology.RestoreState.Phase;
+import dev.headstart.broker.cluster.topology.Site;
+import dev.headstart.broker.cluster.topology.TestSites;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.core.config.HeadstartConfig;
@@ -42,7 +43,7 @@ class RestoreCoordinatorTest {
       return new Topology(
           "target",
           List.of(),
-          InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), LOADING.shardCount(), 0),
+          TestSites.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), LOADING.shardCount(), 0),
           List.of(),
           List.of(),
           remainingReadCount-- > 0 ? LOADING : LOADING.enterPhase(Phase.SERVING),
@@ -61,7 +62,7 @@ class RestoreCoordinatorTest {
     }
 
     @Override
-    public Optional<String> findMachineId(int brokerId) {
+    public Optional<Site> findSite(int brokerId) {
       return Optional.empty();
     }
 

@@ -3,7 +3,7 @@ package dev.headstart.broker.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.headstart.broker.cluster.topology.InitialPlacement;
+import dev.headstart.broker.cluster.topology.TestSites;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.ClusterConfig;
@@ -20,7 +20,7 @@ class DrainCheckTest {
           ClusterConfig.createLoopbackBrokers(1000, 5).stream()
               .map(address -> new Topology.Member(address, Topology.MemberState.ACTIVE, 0))
               .toList(),
-          InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), 1, 2),
+          TestSites.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), 1, 2),
           List.of());
 
   @ParameterizedTest

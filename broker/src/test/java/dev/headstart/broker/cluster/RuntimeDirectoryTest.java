@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.headstart.broker.cluster.disk.DiskRecord;
 import dev.headstart.broker.cluster.disk.PromiseTable;
-import dev.headstart.broker.cluster.topology.InitialPlacement;
+import dev.headstart.broker.cluster.topology.TestSites;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.HeadstartConfig;
@@ -127,7 +127,7 @@ class RuntimeDirectoryTest {
     return new Topology(
         clusterId,
         List.of(),
-        InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), 1, 0),
+        TestSites.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), 1, 0),
         List.of());
   }
 }

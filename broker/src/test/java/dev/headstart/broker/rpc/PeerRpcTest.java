@@ -148,7 +148,8 @@ class PeerRpcTest {
             List.of(),
             List.of(),
             true,
-            ClusterVersion.UNKNOWN));
+            ClusterVersion.UNKNOWN,
+            Set.of()));
     assertThat(caller.getMachineId()).endsWith("/" + bootId);
     assertThat(MachineIds.removeHostName(caller.getMachineId())).isEqualTo(bootId);
   }

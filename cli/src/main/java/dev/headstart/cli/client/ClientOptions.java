@@ -46,6 +46,12 @@ public final class ClientOptions {
   boolean noDiscovery;
 
   @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "Prefers the brokers with this node.zone while one of them is healthy.")
+  @Nullable String zone;
+
+  @Option(
       names = "--retry-timeout",
       paramLabel = "DURATION",
       description =
@@ -54,7 +60,7 @@ public final class ClientOptions {
 
   public ClientConfig createConfig() {
     try {
-      ClientConfig config = ClientConfig.of(urls).withBrokers(urls, !noDiscovery);
+      ClientConfig config = ClientConfig.of(urls).withBrokers(urls, !noDiscovery).withZone(zone);
       if (retryTimeout != null) {
         config = config.withRetryTimeout(retryTimeout);
       }

@@ -39,6 +39,14 @@ public final class LocalCluster implements AutoCloseable {
    * Linux.
    */
   public LocalCluster(HeadstartConfig config, boolean hasResidentHeaps) throws IOException {
+    this(config, hasResidentHeaps, /* zoneCount= */ 0);
+  }
+
+  /**
+   * A positive {@code zoneCount} puts each broker into the zone that {@link #getZoneName} returns.
+   */
+  public LocalCluster(HeadstartConfig config, boolean hasResidentHeaps, int zoneCount)
+      throws IOException {
     this.config = config;
     Path directory = config.node().dataDirectory().toAbsolutePath();
     lock = DirectoryLock.acquire(directory);
@@ -46,11 +54,16 @@ public final class LocalCluster implements AutoCloseable {
         Files.writeString(directory.resolve("generated.yaml"), ConfigWriter.toYaml(config));
     String configOption = "--config=" + configFile;
     for (BrokerAddress broker : config.cluster().brokers()) {
+      List<String> arguments =
+          new ArrayList<>(List.of("broker", configOption, "--id=" + broker.id()));
+      if (zoneCount > 0) {
+        arguments.add("--set=node.zone=" + getZoneName(broker.id(), zoneCount));
+      }
       brokers.add(
           new NodeProcess(
               "broker-" + broker.id(),
               directory,
-              List.of("broker", configOption, "--id=" + broker.id()),
+              arguments,
               hasResidentHeaps ? List.of("broker", "resident-heap", "linux") : List.of("broker")));
     }
     List<String> agentArguments = new ArrayList<>(List.of("agent", configOption));
@@ -77,6 +90,10 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns {@code config} with {@code brokerCount} brokers on unused loopback ports. */
   public static HeadstartConfig configureFreePorts(HeadstartConfig config, int brokerCount) {
     return configureLoopback(config, LoopbackPorts.findFirstPort(brokerCount), brokerCount);
+  }
+
+  public static String getZoneName(int nodeIndex, int zoneCount) {
+    return "zone-" + (char) ('a' + nodeIndex % zoneCount);
   }
 
   /** Starts and returns the nodes that are not running. A closed cluster starts none. */

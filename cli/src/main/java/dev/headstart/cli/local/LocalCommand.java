@@ -38,6 +38,12 @@ public final class LocalCommand implements Callable<Integer> {
   int brokerCount = ClusterConfig.REPLICA_COUNT;
 
   @Option(
+      names = "--zones",
+      paramLabel = "COUNT",
+      description = "Puts the brokers into zone-a, zone-b and so on, in turn (default: no zones).")
+  int zoneCount;
+
+  @Option(
       names = "--profile",
       paramLabel = "NAME",
       description = {
@@ -55,8 +61,20 @@ public final class LocalCommand implements Callable<Integer> {
     }
     HeadstartConfig config =
         nodeOptions.loadConfig(profile.createConfig(Runtime.getRuntime().availableProcessors()));
+    if (zoneCount < 0 || zoneCount > brokerCount) {
+      throw new InvalidInputException(
+          "--zones must be between 0 and --brokers, found " + zoneCount);
+    }
+    if (brokerCount < config.cluster().replicas()) {
+      throw new InvalidInputException(
+          "--brokers must be at least cluster.replicas, which is %d, found %d"
+              .formatted(config.cluster().replicas(), brokerCount));
+    }
     LocalCluster cluster =
-        new LocalCluster(LocalCluster.configureLoopback(config, port, brokerCount));
+        new LocalCluster(
+            LocalCluster.configureLoopback(config, port, brokerCount),
+            /* hasResidentHeaps= */ false,
+            zoneCount);
     NodeLifecycle.closeOnExit(cluster);
     ClusterLauncher.launchCluster(cluster);
     System.out.println("Press Ctrl-C to stop.");

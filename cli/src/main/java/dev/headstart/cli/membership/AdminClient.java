@@ -1,11 +1,16 @@
 package dev.headstart.cli.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.headstart.cli.client.ClientOptions;
 import dev.headstart.client.Role;
 import dev.headstart.core.membership.ClusterLayout;
+import dev.headstart.core.membership.MoveProgress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -27,6 +32,26 @@ final class AdminClient {
 
   ClusterLayout getLayout() throws IOException {
     return sendCommand("GET", "cluster", null);
+  }
+
+  MoveProgress getProgress() throws IOException {
+    return clientOptions.requestJson(
+        Role.ADMIN, "GET", "/v1/admin/progress", null, ATTEMPT_TIMEOUT, MoveProgress.class);
+  }
+
+  /** Like {@link #waitUntilDone}, and also prints the time that remains. */
+  ClusterLayout waitForMoves(BiFunction<ClusterLayout, MoveProgress, List<String>> findPending)
+      throws IOException, InterruptedException {
+    ProgressPrinter printer = new ProgressPrinter();
+    AtomicReference<MoveProgress> progress = new AtomicReference<>();
+    return waitUntilDone(
+        () -> {
+          MoveProgress latest = getProgress();
+          progress.set(latest);
+          printer.printProgress(latest, System.nanoTime() / 1_000_000);
+          return getLayout();
+        },
+        layout -> findPending.apply(layout, requireNonNull(progress.get())));
   }
 
   ClusterLayout sendCommand(String method, String path, @Nullable Object body) throws IOException {

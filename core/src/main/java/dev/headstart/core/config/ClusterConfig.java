@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
  * @param configuredShards the shard count, fixed when the cluster is created; if it is empty, a
  *     broker takes that of its cluster
  * @param lanes the count of active lanes; see {@link #getLaneCount}
+ * @param replicas the number of voters of every group
  * @param singleMachine lets replicas share a machine, which gives up the two-machine promise; only
  *     {@code headstart local} should set it
  * @param shadow whether the cluster only observes mirrored traffic, with a simulated fleet, and
@@ -23,10 +24,15 @@ public record ClusterConfig(
     List<BrokerAddress> brokers,
     @ConfigKey("shards") Optional<Integer> configuredShards,
     Optional<Integer> lanes,
+    int replicas,
     boolean singleMachine,
     boolean shadow) {
   public static final int DEFAULT_PORT = 7400;
+
+  /** The default and the minimum of {@code replicas}. */
   public static final int REPLICA_COUNT = 3;
+
+  private static final int MAX_REPLICA_COUNT = 5;
   private static final int MAX_SHARDS = 16;
 
   /** Each shard pays for its own log entries; see journal/shard-count.md. */
@@ -45,6 +51,7 @@ public record ClusterConfig(
           createLoopbackBrokers(DEFAULT_PORT, REPLICA_COUNT),
           Optional.empty(),
           Optional.empty(),
+          REPLICA_COUNT,
           false,
           false);
 
@@ -67,11 +74,16 @@ public record ClusterConfig(
         shards >= 1 && shards <= MAX_SHARDS,
         "shards",
         "must be between 1 and " + MAX_SHARDS + ", found " + shards);
+    require(isReplicaCount(replicas), "replicas", "must be 3 or 5, found " + replicas);
     int laneCount = lanes.orElse(0);
     require(
         laneCount >= 0 && laneCount <= MAX_LANES,
         "lanes",
         "must be between 0 and " + MAX_LANES + ", found " + laneCount);
+  }
+
+  public static boolean isReplicaCount(int count) {
+    return count == REPLICA_COUNT || count == MAX_REPLICA_COUNT;
   }
 
   /** Returns the configured shard count, or else that of a new cluster. */

@@ -75,8 +75,10 @@ public record ClusterStatus(
    *
    * @param pid the last known process id; null if the broker has never reported
    * @param healthy whether the broker has reported recently
+   * @param zone its {@code node.zone}; null if it has none
    */
-  public record Broker(int id, String url, @Nullable Long pid, boolean healthy) {}
+  public record Broker(
+      int id, String url, @Nullable Long pid, boolean healthy, @Nullable String zone) {}
 
   /** Worker counts. {@code starting} includes resuming workers, and {@code hot} draining ones. */
   public record Workers(int hot, int starting, int warm) {}

@@ -46,6 +46,8 @@ public record Readiness(Verdict verdict, List<Reason> reasons) {
     BROKER_UNFIT(Verdict.DEGRADED),
     REPLICA_BEHIND(Verdict.DEGRADED),
     SHARED_MACHINE(Verdict.DEGRADED),
+    ZONE_MAJORITY(Verdict.DEGRADED),
+    REPLICA_COUNT(Verdict.DEGRADED),
     DATA_LOST(Verdict.DEGRADED),
     LAUNCHES_FAILING(Verdict.DEGRADED),
     SCORERS_FAILING(Verdict.DEGRADED),

@@ -1,6 +1,9 @@
 package dev.headstart.core.membership;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,8 @@ public record ClusterLayout(List<BrokerView> brokers, List<GroupView> groups) {
    * One broker.
    *
    * @param machineId null while the broker is unreachable
+   * @param zone its latest {@code node.zone}, also while it is unreachable; null if it has none
+   * @param configuredReplicas its {@code cluster.replicas}; null while it is unreachable
    * @param stableMs how long {@code reachable} has had its present value
    * @param acceptsLeadership false while the broker has a {@code problem}, and after it was found
    *     slow
@@ -31,7 +36,9 @@ public record ClusterLayout(List<BrokerView> brokers, List<GroupView> groups) {
       long stableMs,
       boolean acceptsLeadership,
       @Nullable String problem,
-      List<String> lostDataDirectories) {
+      List<String> lostDataDirectories,
+      @Nullable String zone,
+      @Nullable Integer configuredReplicas) {
     public BrokerView(
         int id,
         String host,
@@ -52,7 +59,25 @@ public record ClusterLayout(List<BrokerView> brokers, List<GroupView> groups) {
           stableMs,
           acceptsLeadership,
           problem,
-          List.of());
+          List.of(),
+          null,
+          null);
+    }
+
+    public BrokerView withStableMs(long newStableMs) {
+      return new BrokerView(
+          id,
+          host,
+          port,
+          machineId,
+          draining,
+          reachable,
+          newStableMs,
+          acceptsLeadership,
+          problem,
+          lostDataDirectories,
+          zone,
+          configuredReplicas);
     }
   }
 
@@ -60,7 +85,7 @@ public record ClusterLayout(List<BrokerView> brokers, List<GroupView> groups) {
    * One group.
    *
    * @param name {@code control}, {@code shard-N} or {@code lane-N}
-   * @param incomingId the broker to which a replica is being copied
+   * @param incomingId the broker to which a replica is being copied; the first, if there are two
    * @param sealed whether it is a lane that takes no new chunks
    */
   public record GroupView(
@@ -97,6 +122,28 @@ public record ClusterLayout(List<BrokerView> brokers, List<GroupView> groups) {
 
   public Optional<GroupView> findGroup(String name) {
     return groups.stream().filter(group -> group.name().equals(name)).findFirst();
+  }
+
+  /** Returns the zone of each of {@code brokerIds}, or null for a broker without one. */
+  public List<@Nullable String> listZones(Collection<Integer> brokerIds) {
+    List<@Nullable String> zones = new ArrayList<>();
+    brokerIds.forEach(id -> zones.add(findBroker(id).map(BrokerView::zone).orElse(null)));
+    return zones;
+  }
+
+  /** See {@link ZoneSpread#computeExcess}. */
+  public int computeZoneExcess(Collection<Integer> replicaIds) {
+    return ZoneSpread.computeExcess(listZones(replicaIds));
+  }
+
+  /** Returns the distinct values of {@code cluster.replicas} on the reachable brokers. */
+  public List<Integer> listConfiguredReplicaCounts() {
+    return brokers.stream()
+        .map(BrokerView::configuredReplicas)
+        .filter(Objects::nonNull)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Returns the groups that have a replica on the broker. */

@@ -3,6 +3,7 @@ package dev.headstart.replication.ratis;
 import dev.headstart.replication.EntryPosition;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -89,7 +90,13 @@ final class HealthMonitor {
     long timeoutNs = context.getElectionTimeoutNs();
     long commitIndex = log.getLastCommittedIndex();
     Collection<Long> matchIndexes = quorum.getMatchIndexes(division.getRaftConf()).values();
-    long slowestIndex = matchIndexes.stream().min(Long::compare).orElse(-1L);
+    // The slowest of the followers that would form a majority without the leader.
+    long slowestIndex =
+        matchIndexes.stream()
+            .sorted(Comparator.reverseOrder())
+            .limit(matchIndexes.size() / 2 + 1)
+            .min(Long::compare)
+            .orElse(-1L);
     syncLag.recordIndexes(slowestIndex, log.getFlushIndex(), nowNs);
     followerLag.recordIndexes(log.getNextIndex() - 1, slowestIndex, nowNs);
     // Equally slow disks finish their syncs up to one sync apart, and a new leader gains nothing.

@@ -8,7 +8,9 @@ import dev.headstart.replication.GroupId;
 import dev.headstart.replication.ReplicaMessage;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -22,20 +24,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts an election as soon as both followers suspect their leader: its connections have closed,
- * or it has been silent for 1.5 election timeouts.
+ * Starts an election as soon as a majority of the voters suspects the leader: its connections have
+ * closed, or it has been silent for 1.5 election timeouts.
  *
- * <p>The followers exchange their last entries, and only the better one campaigns, so no random
- * delay is needed against a split vote. The election itself is Ratis's, through the rejoin guard,
- * so safety does not depend on this class. Ratis's slower timers cover every case that it leaves
- * out, such as a change of voters. Thread-safe.
+ * <p>The followers exchange their last entries, and only the best one campaigns, so no random delay
+ * is needed against a split vote. The election itself is Ratis's, through the rejoin guard, so
+ * safety does not depend on this class. Ratis's slower timers cover every case that it leaves out,
+ * such as a change of voters. Thread-safe.
  */
 final class LeaderFailureDetector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderFailureDetector.class);
 
   /** Says that {@code brokerId} suspects the leader of the term of {@code lastEntry}. */
   record Suspicion(GroupId group, int brokerId, EntryPosition lastEntry, boolean isFit) {
-    /** Of two followers, the greater one campaigns. Ties alternate from group to group. */
+    /** The greatest follower campaigns. Ties alternate from group to group. */
     static final Comparator<Suspicion> ORDER =
         Comparator.comparing(Suspicion::lastEntry)
             .thenComparing(Suspicion::isFit)
@@ -60,6 +62,13 @@ final class LeaderFailureDetector implements AutoCloseable {
   private final long silenceTimeoutNs;
   private final long retryIntervalNs;
   private final Runnable removeDisconnectListener;
+
+  /**
+   * The other followers' suspicions of {@link #sharedContact}. Both are confined to the executor.
+   */
+  private final Map<Integer, Suspicion> remoteSuspicions = new HashMap<>();
+
+  private @Nullable Contact sharedContact;
   private @Nullable Contact contact;
   private @Nullable Future<?> nextCheck;
   private boolean isClosed;
@@ -163,7 +172,7 @@ final class LeaderFailureDetector implements AutoCloseable {
   /** Returns this replica's suspicion, or null if it does not share {@code remote}. */
   private @Nullable Suspicion campaignIfPreferred(Suspicion remote) throws IOException {
     Contact suspected = findSuspectedLeader();
-    if (suspected == null || !listOtherFollowers(suspected).equals(List.of(remote.brokerId()))) {
+    if (suspected == null || !listOtherFollowers(suspected).contains(remote.brokerId())) {
       return null;
     }
     Suspicion own = createSuspicion();
@@ -172,11 +181,29 @@ final class LeaderFailureDetector implements AutoCloseable {
         || !context.guard().hasRejoined()) {
       return null;
     }
-    if (Suspicion.ORDER.compare(own, remote) > 0 && outboundRpc.mayCampaign()) {
+    if (!suspected.equals(sharedContact)) {
+      sharedContact = suspected;
+      remoteSuspicions.clear();
+    }
+    remoteSuspicions.put(remote.brokerId(), remote);
+    if (hasEnoughSuspicions(suspected)
+        && remoteSuspicions.values().stream()
+            .allMatch(other -> Suspicion.ORDER.compare(own, other) > 0)
+        && outboundRpc.mayCampaign()) {
       startElection(suspected.leaderId(), own.lastEntry());
       return null;
     }
     return own;
+  }
+
+  /**
+   * Of five voters, a second may have failed. It gets one retry interval, since it may be the best.
+   */
+  private boolean hasEnoughSuspicions(Contact suspected) {
+    int otherCount = listOtherFollowers(suspected).size();
+    return remoteSuspicions.size() >= otherCount
+        || (2 * remoteSuspicions.size() > otherCount
+            && System.nanoTime() - suspected.suspectAtNs() >= retryIntervalNs);
   }
 
   /** Ratis refuses this request once the term has changed. */
@@ -193,7 +220,7 @@ final class LeaderFailureDetector implements AutoCloseable {
             .build();
     if (division.getRaftServer().startLeaderElection(request).getServerReply().getSuccess()) {
       LOG.info(
-          "Broker {} starts an election in {}: both followers have lost broker {}",
+          "Broker {} starts an election in {}: most voters have lost broker {}",
           context.brokerId(),
           context.group(),
           leaderId);

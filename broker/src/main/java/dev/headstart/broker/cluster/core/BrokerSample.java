@@ -1,5 +1,6 @@
 package dev.headstart.broker.cluster.core;
 
+import dev.headstart.broker.cluster.topology.Site;
 import dev.headstart.broker.shard.ShardStatistics;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.replica.ReplicaReport;
@@ -12,10 +13,15 @@ import java.util.Optional;
  * @param shards the statistics of the shards that it leads
  */
 public record BrokerSample(
-    String machineId,
+    Site site,
+    GroupTargets targets,
     BrokerHealth health,
     List<ReplicaReport> replicas,
     List<ShardStatistics> shards) {
+  String machineId() {
+    return site.machineId();
+  }
+
   Optional<ReplicaReport> findReplica(GroupId group) {
     for (ReplicaReport replica : replicas) {
       if (replica.group().equals(group)) {

@@ -321,7 +321,9 @@ public final class ClusterCore {
         topology.updateTopology(known -> known.withVoters(report.group(), members));
       }
     }
-    BrokerSample own = new BrokerSample(taken.machineId(), taken.health(), reports, taken.shards());
+    recordZone(taken.site().zone());
+    BrokerSample own =
+        new BrokerSample(taken.site(), taken.targets(), taken.health(), reports, taken.shards());
     shards = shards.withStatistics(own.shards(), nowNs);
     Topology current = topology.getCurrent();
     List<DiskReport.ReplicaDisk> replicaDisks =
@@ -339,6 +341,16 @@ public final class ClusterCore {
           new ClusterAction.Reply<>(
               poll.reply(),
               createResponse(own, poll.topologySaved(), poll.conflictingAddress(), disk)));
+    }
+  }
+
+  /** Only the process that holds the id may, or two with one id would overwrite each other. */
+  private void recordZone(@Nullable String zone) {
+    Topology current = topology.getCurrent();
+    if (current != null
+        && incarnation.isClaimed()
+        && incarnation.equals(current.getIncarnation(selfId))) {
+      topology.updateTopology(known -> known.withZone(selfId, zone));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.headstart.broker.cluster.topology.InitialPlacement;
 import dev.headstart.broker.cluster.topology.Lane;
 import dev.headstart.broker.cluster.topology.RestoreState;
+import dev.headstart.broker.cluster.topology.Site;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.InvalidInputException;
 import dev.headstart.core.config.BrokerAddress;
@@ -33,7 +34,7 @@ final class ClusterFormation {
   /** Throws {@link InvalidInputException} if the brokers run on too few machines. */
   static Optional<Topology> formCluster(
       ClusterConfig config, ClusterView view, RandomGenerator random) {
-    Map<Integer, String> machineIds = new TreeMap<>();
+    Map<Integer, Site> sites = new TreeMap<>();
     for (BrokerAddress broker : config.brokers()) {
       PeerState peer = view.peers.get(broker.id());
       if (view.topology != null
@@ -43,17 +44,24 @@ final class ClusterFormation {
           || peer.response().topology() != null) {
         return Optional.empty();
       }
-      machineIds.put(broker.id(), peer.response().sample().machineId());
+      sites.put(broker.id(), peer.response().sample().site());
     }
     List<Topology.Placement> placements =
         InitialPlacement.placeGroups(
-            machineIds, config.shards(), config.getLaneCount(machineIds.size()));
+            sites, config.replicas(), config.shards(), config.getLaneCount(sites.size()));
     Topology topology =
         new Topology(
             (config.shadow() ? TopologyTracker.SHADOW_ID_PREFIX : "")
                 + new UUID(random.nextLong(), random.nextLong()).toString(),
             config.brokers().stream()
-                .map(address -> new Topology.Member(address, Topology.MemberState.ACTIVE, 0))
+                .map(
+                    address ->
+                        new Topology.Member(
+                            address,
+                            Topology.MemberState.ACTIVE,
+                            0,
+                            requireNonNull(sites.get(address.id())).zone(),
+                            0))
                 .toList(),
             placements,
             List.of(),
@@ -64,7 +72,7 @@ final class ClusterFormation {
             RestoreState.NONE,
             /* legacyMachineIds= */ false,
             ClusterVersion.of(findCommonVersion(config, view)));
-    LOG.info("Formed a new cluster of brokers {}", machineIds.keySet());
+    LOG.info("Formed a new cluster of brokers {}", sites.keySet());
     return Optional.of(topology);
   }
 

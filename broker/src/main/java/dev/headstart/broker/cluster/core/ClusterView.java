@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.headstart.broker.cluster.topology.Recovery;
 import dev.headstart.broker.cluster.topology.RestoreState;
+import dev.headstart.broker.cluster.topology.Site;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.rpc.PeerMembership;
 import dev.headstart.core.config.BrokerAddress;
+import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.core.membership.LaneStatus;
 import dev.headstart.core.net.Incarnation;
@@ -16,9 +18,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What one broker knew at {@code nowNs}. Immutable, so any thread reads a consistent state. */
@@ -43,6 +46,9 @@ public final class ClusterView {
 
   /** Every batch asks for it, so it is computed once. */
   private volatile @Nullable Boolean isDiskFull;
+
+  /** Likewise for every Raft message. */
+  private volatile @Nullable Set<Integer> uninformedIds;
 
   ClusterView(
       Incarnation incarnation,
@@ -89,8 +95,20 @@ public final class ClusterView {
   }
 
   /** Returns empty while the broker is unreachable. */
-  public Optional<String> findMachineId(int brokerId) {
-    return findSample(brokerId).map(BrokerSample::machineId);
+  public Optional<Site> findSite(int brokerId) {
+    return findSample(brokerId).map(BrokerSample::site);
+  }
+
+  /** Returns the broker's latest {@code node.zone}, also while it is unreachable. */
+  public Optional<String> findZone(int brokerId) {
+    Optional<Site> site = findSite(brokerId);
+    return site.isPresent()
+        ? site.map(Site::zone)
+        : findTopology().flatMap(known -> known.findMember(brokerId)).map(Topology.Member::zone);
+  }
+
+  public int countBrokers() {
+    return brokers.size();
   }
 
   public ShardTable getShards() {
@@ -107,7 +125,38 @@ public final class ClusterView {
             topology.incarnations(),
             brokers,
             topology.legacyMachineIds(),
-            topology.version());
+            topology.version(),
+            findUninformedIds());
+  }
+
+  /**
+   * Returns the unreachable brokers that may not have heard of another broker's latest claim. Five
+   * voters let a replica rejoin without one of them, which could then still count the process that
+   * was replaced. So Raft messages do not pass until it has answered a poll.
+   */
+  Set<Integer> findUninformedIds() {
+    Set<Integer> known = uninformedIds;
+    if (known == null) {
+      known =
+          findTopology().stream()
+              .flatMap(current -> current.placements().stream())
+              .map(Topology.Placement::replicaIds)
+              .filter(ids -> ids.size() > ClusterConfig.REPLICA_COUNT)
+              .flatMap(List::stream)
+              .filter(id -> id != getSelfId() && !isReachable(id) && !hasHeardOfClaims(id))
+              .collect(Collectors.toUnmodifiableSet());
+      uninformedIds = known;
+    }
+    return known;
+  }
+
+  private boolean hasHeardOfClaims(int brokerId) {
+    PeerState peer = peers.get(brokerId);
+    Topology reported = peer == null ? null : peer.response().topology();
+    return reported != null
+        && requireNonNull(topology).incarnations().stream()
+            .allMatch(
+                claim -> claim.brokerId() == brokerId || reported.incarnations().contains(claim));
   }
 
   /** Returns what the run may do. One that the core has ended may do nothing. */
@@ -206,7 +255,7 @@ public final class ClusterView {
   /** True if the log on {@code reporterId} names {@code brokerId}, or its leader is adding it. */
   boolean isNamedBy(int reporterId, GroupId group, int brokerId) {
     PollResponse response = requireNonNull(peers.get(reporterId)).response();
-    return Objects.equals(response.findIncomingId(group), brokerId)
+    return response.listIncomingIds(group).contains(brokerId)
         || findReplica(reporterId, group)
             .map(ReplicaReport::log)
             .filter(log -> log.memberIds().contains(brokerId))

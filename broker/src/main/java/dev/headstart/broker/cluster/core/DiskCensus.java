@@ -1,6 +1,8 @@
 package dev.headstart.broker.cluster.core;
 
 import dev.headstart.broker.cluster.disk.DiskStatus;
+import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.core.membership.ZoneSpread;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.LogState;
 import java.util.Collections;
@@ -12,7 +14,7 @@ import java.util.TreeSet;
 
 /**
  * Decides whether a group's disks, taken together, surely hold every committed entry. A majority
- * holds each one, so they do while at most one disk is lost or doubtful.
+ * holds each one, so they do while at most a minority is lost or doubtful.
  */
 final class DiskCensus {
   /** What the group needs before it may continue. */
@@ -26,8 +28,25 @@ final class DiskCensus {
 
   private final Map<Integer, LogState> suspectLogs = new TreeMap<>();
   private final Set<Integer> lostIds = new TreeSet<>();
+  private final int faultLimit;
   private EntryPosition lastEntry = EntryPosition.NONE;
   private EntryPosition latestCommit = EntryPosition.NONE;
+
+  /**
+   * During a resize, the smaller of the sets of voters in {@code placement} and {@code newest}
+   * counts.
+   */
+  DiskCensus(Topology.Placement placement, LogState newest) {
+    int voterCount =
+        Math.min(
+            placement.replicaIds().size(),
+            newest.memberIds().isEmpty() ? Integer.MAX_VALUE : newest.memberIds().size());
+    faultLimit = Math.max(1, ZoneSpread.getFaultLimit(voterCount));
+  }
+
+  int getFaultLimit() {
+    return faultLimit;
+  }
 
   void addDisk(int brokerId, LogState log, DiskStatus status) {
     lastEntry = Collections.max(List.of(lastEntry, log.lastEntry()));
@@ -46,21 +65,21 @@ final class DiskCensus {
   /** Accepts the disks that took part in the recovery of {@code term}, if that is needed. */
   boolean acceptRecoveredDisks(long term) {
     boolean isChanged =
-        suspectLogs.size() > 1 && suspectLogs.values().removeIf(log -> log.term() >= term);
+        suspectLogs.size() > faultLimit && suspectLogs.values().removeIf(log -> log.term() >= term);
     lostIds.retainAll(suspectLogs.keySet());
     return isChanged;
   }
 
   Verdict getVerdict() {
-    if (lostIds.size() > 1 || lacksCommit()) {
+    if (lostIds.size() > faultLimit || lacksCommit()) {
       return Verdict.LOST;
     }
-    return suspectLogs.size() > 1 ? Verdict.DOUBTFUL : Verdict.INTACT;
+    return suspectLogs.size() > faultLimit ? Verdict.DOUBTFUL : Verdict.INTACT;
   }
 
   /** Requires a verdict other than {@link Verdict#INTACT}. */
   String describeVerdict() {
-    if (lostIds.size() > 1) {
+    if (lostIds.size() > faultLimit) {
       return lostIds.size() + " replicas have lost their disks";
     }
     return lacksCommit()

@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.headstart.broker.cluster.topology.InitialPlacement;
 import dev.headstart.broker.cluster.topology.Lane;
+import dev.headstart.broker.cluster.topology.Site;
 import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.membership.ClusterLayout;
 import dev.headstart.core.membership.LaneStatus;
+import dev.headstart.core.membership.ZoneSpread;
 import dev.headstart.replication.GroupId;
 import java.time.Duration;
 import java.util.List;
@@ -46,6 +50,11 @@ final class LanePlanner {
       return Optional.empty();
     }
     if (active.size() > targetCount) {
+      // Adding a lane copies nothing, and helps in a burst. Sealing one would lower the capacity.
+      if (memberIds.stream()
+          .anyMatch(id -> view.findSample(id).orElseThrow().health().burstExpected())) {
+        return Optional.empty();
+      }
       Lane last = active.get(active.size() - 1);
       LOG.info("Sealing {}: the cluster needs {} lanes", last.getGroup(), targetCount);
       return Optional.of(topology.withLane(last.withStatus(LaneStatus.SEALED)));
@@ -68,27 +77,62 @@ final class LanePlanner {
     return Optional.of(topology.withLane(lane.withStatus(LaneStatus.ACTIVE)));
   }
 
+  /**
+   * Returns how many lanes will be added, or if negative sealed, once the brokers have been stable.
+   * It is 0 while something else prevents that.
+   */
+  static int countPendingLanes(ClusterView view) {
+    Topology topology = view.topology;
+    if (topology == null
+        || !topology.restore().isServing()
+        || !topology.getCurrentMembers().stream()
+            .allMatch(member -> isSettled(view, member, Duration.ZERO))) {
+      return 0;
+    }
+    List<Integer> memberIds = view.brokers.stream().map(BrokerAddress::id).toList();
+    int count =
+        view.findSample(memberIds.get(0)).orElseThrow().targets().laneCount()
+            - topology.listLanes(LaneStatus.ACTIVE).size();
+    return count > 0 && proposeLane(view, topology, memberIds).isEmpty() ? 0 : count;
+  }
+
   /** A replacement first adds a broker and then drains one, which must not change the lanes. */
   private static boolean isSettled(
       ClusterView view, Topology.Member member, Duration minStableTime) {
     int brokerId = member.address().id();
     return member.state() == Topology.MemberState.ACTIVE
-        && view.findSample(brokerId).filter(sample -> !sample.health().burstExpected()).isPresent()
+        && view.isReachable(brokerId)
         && view.nowNs - requireNonNull(view.peers.get(brokerId)).reachableSinceNs()
             >= minStableTime.toNanos();
   }
 
   private static Optional<Lane> proposeLane(
       ClusterView view, Topology topology, List<Integer> memberIds) {
-    Map<Integer, String> machineIds = new TreeMap<>();
+    Map<Integer, Site> sites = new TreeMap<>();
     for (int brokerId : memberIds) {
       view.findSample(brokerId)
           .filter(sample -> sample.health().disk() == BrokerHealth.DiskState.WRITABLE)
-          .ifPresent(sample -> machineIds.put(brokerId, sample.machineId()));
+          .ifPresent(sample -> sites.put(brokerId, sample.site()));
     }
-    List<Integer> replicaIds = InitialPlacement.chooseReplicas(machineIds, topology.placements());
+    List<Topology.Placement> unsealed =
+        topology.placements().stream()
+            .filter(placement -> !view.isSealed(placement.group()))
+            .toList();
+    int replicaCount = topology.getReplicaCount();
+    List<Integer> replicaIds =
+        InitialPlacement.chooseReplicas(
+            sites,
+            List.of(),
+            replicaCount,
+            brokerId -> InitialPlacement.countReplicas(unsealed, brokerId));
+    ClusterLayout layout = view.describeLayout();
+    if (layout.computeZoneExcess(replicaIds) > 0
+        && ZoneSpread.canSpread(layout.brokers(), replicaCount)) {
+      // A zone's disks are full or have failed.
+      return Optional.empty();
+    }
     int id = topology.lanes().stream().mapToInt(Lane::id).max().orElse(-1) + 1;
-    return replicaIds.size() == ClusterConfig.REPLICA_COUNT && id < GroupId.LANE_ID_LIMIT
+    return replicaIds.size() == replicaCount && id < GroupId.LANE_ID_LIMIT
         ? Optional.of(new Lane(id, LaneStatus.PROPOSED, replicaIds))
         : Optional.empty();
   }

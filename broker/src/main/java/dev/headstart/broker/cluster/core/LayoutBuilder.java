@@ -76,7 +76,9 @@ final class LayoutBuilder {
             .map(BrokerSample::health)
             .flatMap(BrokerHealth::findIneligibilityReason)
             .orElse(null),
-        sample.map(own -> own.health().lostDataDirectories()).orElse(List.of()));
+        sample.map(own -> own.health().lostDataDirectories()).orElse(List.of()),
+        view.findZone(address.id()).orElse(null),
+        sample.map(own -> own.targets().replicaCount()).orElse(null));
   }
 
   private GroupView describeGroup(Topology.Placement placement) {
@@ -96,7 +98,7 @@ final class LayoutBuilder {
         leader.map(report -> report.getValue().leaderAgeMs()).orElse(0L),
         leader
             .map(report -> view.peers.get(report.getKey()))
-            .map(peer -> peer.response().findIncomingId(group))
+            .flatMap(peer -> peer.response().listIncomingIds(group).stream().findFirst())
             .orElse(null),
         placement.replicaIds().stream()
             .map(id -> describeReplica(placement, leaderId, id))

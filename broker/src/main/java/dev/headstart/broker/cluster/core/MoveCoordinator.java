@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.replica.ReplicaCommand;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,11 @@ final class MoveCoordinator {
   /** How long other brokers are then preferred as targets. */
   private static final long STALL_PENALTY_NS = SECONDS.toNanos(600);
 
+  /**
+   * Lets a command mark all the brokers that it drains, so that none of them receives a replica.
+   */
+  private static final long DELAY_AFTER_DRAIN_NS = SECONDS.toNanos(2);
+
   /** The highest counters that a move's target has reported, and when one last rose. */
   private record Progress(long lastIndex, long appliedIndex, long fetchedBytes, long risenAtNs) {}
 
@@ -57,9 +64,10 @@ final class MoveCoordinator {
   private final Map<GroupId, RunningMove> runningMoves = new LinkedHashMap<>();
   private final Map<Move, Long> followUpTimesNs = new LinkedHashMap<>();
   private final Map<GroupId.Kind, Long> resignationTimesNs = new EnumMap<>(GroupId.Kind.class);
-  private final Map<GroupId, Progress> progressByGroup = new HashMap<>();
+  private final Map<GroupId, Map<Integer, Progress>> progressByGroup = new HashMap<>();
   private final Map<Integer, Long> stallTimesNs = new HashMap<>();
   private Map<GroupId, Long> handoverTimesNs = Map.of();
+  private Set<Integer> drainingIds = Set.of();
   private long idleAtNs;
 
   MoveCoordinator(ReplicationConfig config, Consumer<ClusterAction> actions, long nowNs) {
@@ -94,6 +102,7 @@ final class MoveCoordinator {
         startMove(view, move, null);
       }
     }
+    delayAfterDrain(view);
     if (own.replicas().stream().noneMatch(ReplicaReport::leader)) {
       handoverTimesNs = Map.of();
       return;
@@ -107,7 +116,7 @@ final class MoveCoordinator {
     // Ratis gives up on a silent incoming replica only while the group is idle, or with its
     // leadership.
     for (Move move : listMoves()) {
-      if (move.kind() == Move.Kind.REPLICA
+      if (move.changesVoters()
           && (detectStall(view, move) || planner.isTargetUnavailable(move))
           && !burstExpected) {
         actions.accept(new ClusterAction.CommandReplica(move.group(), new ReplicaCommand.Resign()));
@@ -145,6 +154,19 @@ final class MoveCoordinator {
     }
   }
 
+  private void delayAfterDrain(ClusterView view) {
+    Set<Integer> previousIds = drainingIds;
+    drainingIds =
+        view.findTopology().stream()
+            .flatMap(topology -> topology.members().stream())
+            .filter(member -> member.state() == Topology.MemberState.DRAINING)
+            .map(member -> member.address().id())
+            .collect(Collectors.toSet());
+    if (!previousIds.containsAll(drainingIds)) {
+      idleAtNs = view.nowNs + Math.max(idleAtNs - view.nowNs, DELAY_AFTER_DRAIN_NS);
+    }
+  }
+
   /** Rebalancing would take the replica away from a broker that is about to lead it. */
   private boolean isFollowUpDue(ClusterView view) {
     return followUpTimesNs.keySet().stream()
@@ -156,9 +178,15 @@ final class MoveCoordinator {
   }
 
   private boolean detectStall(ClusterView view, Move move) {
+    return move.toIds().stream().anyMatch(toId -> detectStall(view, move.group(), toId));
+  }
+
+  private boolean detectStall(ClusterView view, GroupId group, int toId) {
+    Map<Integer, Progress> progressById =
+        progressByGroup.computeIfAbsent(group, unused -> new HashMap<>());
     Progress progress =
-        progressByGroup.computeIfAbsent(move.group(), group -> new Progress(-1, -1, 0, view.nowNs));
-    ReplicaReport target = view.findReplica(move.toId(), move.group()).orElse(null);
+        progressById.computeIfAbsent(toId, unused -> new Progress(-1, -1, 0, view.nowNs));
+    ReplicaReport target = view.findReplica(toId, group).orElse(null);
     if (target != null) {
       Progress next =
           new Progress(
@@ -169,12 +197,12 @@ final class MoveCoordinator {
       if (!next.equals(progress)) {
         progress =
             new Progress(next.lastIndex(), next.appliedIndex(), next.fetchedBytes(), view.nowNs);
-        progressByGroup.put(move.group(), progress);
+        progressById.put(toId, progress);
       }
     }
     boolean isStalled = view.nowNs - progress.risenAtNs() > STALL_TIMEOUT_NS;
-    if (isStalled && stallTimesNs.put(move.toId(), view.nowNs) == null) {
-      LOG.warn("Abandoning the move of {}: broker {} makes no progress", move.group(), move.toId());
+    if (isStalled && stallTimesNs.put(toId, view.nowNs) == null) {
+      LOG.warn("Abandoning the move of {}: broker {} makes no progress", group, toId);
     }
     return isStalled;
   }
@@ -188,7 +216,7 @@ final class MoveCoordinator {
       RunningMove running = runningMoves.get(move.group());
       if (view.nowNs - dueAtNs < 0) {
         handoverTimesNs.put(move.group(), dueAtNs);
-      } else if (running != null && running.move().kind() == Move.Kind.REPLICA) {
+      } else if (running != null && running.move().changesVoters()) {
         actions.accept(new ClusterAction.CommandReplica(move.group(), new ReplicaCommand.Resign()));
       } else if (startMove(view, move, null)) {
         resignationTimesNs.put(move.group().kind(), view.nowNs);

@@ -1,5 +1,6 @@
 package dev.headstart.broker.cluster.core;
 
+import static dev.headstart.broker.cluster.core.ReplicaPlacer.isCaughtUp;
 import static java.util.Objects.requireNonNull;
 
 import dev.headstart.core.InvalidInputException;
@@ -12,9 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -28,12 +27,18 @@ import java.util.stream.Stream;
 public final class MovePlanner {
   private final ClusterView view;
   private final ClusterLayout layout;
-  private final Map<Integer, Integer> replicaCountsById = new HashMap<>();
+  private final ReplicaPlacer placer;
   private final ReplicationConfig config;
 
   public MovePlanner(ClusterView view, ReplicationConfig config) {
+    this(view, view.describeLayout(), config);
+  }
+
+  /** Plans for a {@code layout} that may lie in the future. */
+  MovePlanner(ClusterView view, ClusterLayout layout, ReplicationConfig config) {
     this.view = view;
-    this.layout = view.describeLayout();
+    this.layout = layout;
+    placer = new ReplicaPlacer(view, layout);
     this.config = config;
   }
 
@@ -42,7 +47,8 @@ public final class MovePlanner {
     int selfId = view.getSelfId();
     List<Move> handovers = new ArrayList<>();
     for (GroupView group : getLedGroups().filter(led -> led.isLedBy(selfId)).toList()) {
-      getHosts(group)
+      placer
+          .getHosts(group)
           .filter(host -> canTakeOver(group, host) && isBestCandidate(group, host))
           .sorted(
               Comparator.comparing(
@@ -73,12 +79,15 @@ public final class MovePlanner {
         .isPresent();
   }
 
-  /** True if the broker that {@code move} copies a replica to cannot receive it. */
+  /** True if a broker that {@code move} copies a replica to cannot receive it. */
   boolean isTargetUnavailable(Move move) {
-    return layout
-        .findBroker(move.toId())
-        .map(target -> isUnavailableFor(target, config.rebalanceAfter()))
-        .orElse(true);
+    return move.toIds().stream()
+        .anyMatch(
+            toId ->
+                layout
+                    .findBroker(toId)
+                    .map(target -> isUnavailableFor(target, config.rebalanceAfter()))
+                    .orElse(true));
   }
 
   /**
@@ -98,7 +107,9 @@ public final class MovePlanner {
       return repair.or(() -> planLeaderBalance(GroupId.Kind.LANE));
     }
     return planLeaderDrain()
+        .or(this::planResize)
         .or(() -> planEvacuation((group, host) -> host.draining(), "its broker is draining"))
+        .or(this::planZoneRepair)
         .or(this::planReplicaBalance)
         .or(() -> planLeaderBalance(GroupId.Kind.SHARD))
         .or(() -> planLeaderBalance(GroupId.Kind.LANE));
@@ -134,9 +145,24 @@ public final class MovePlanner {
     if (canLead(group, target)) {
       return createMove(group, Move.Kind.LEADERSHIP, leaderId, target.id(), reason);
     }
-    return getHosts(group)
-        .filter(from -> from.id() != leaderId && canHost(group, from.id(), target))
-        .max(Comparator.comparingInt(this::countReplicas))
+    BrokerView leader = layout.findBroker(leaderId).orElseThrow();
+    if (placer.canHost(group, leader, target)
+        && placer
+            .getHosts(group)
+            .noneMatch(from -> from.id() != leaderId && placer.canHost(group, from, target))) {
+      // Only the leader's replica can go to the target's zone or machine, so it first hands over.
+      Optional<Move> handover = planHandover(group, leader, reason);
+      if (handover.isPresent()) {
+        return handover.get();
+      }
+    }
+    return placer
+        .getHosts(group)
+        .filter(from -> from.id() != leaderId && placer.canHost(group, from, target))
+        .max(
+            Comparator.comparingInt(
+                    (BrokerView from) -> -placer.computeExcessChange(group, from, target))
+                .thenComparingInt(placer::countReplicas))
         .map(from -> createMove(group, Move.Kind.REPLICA, from.id(), target.id(), reason))
         .orElseThrow(
             () ->
@@ -145,25 +171,7 @@ public final class MovePlanner {
                         + group.name()
                         + " to broker "
                         + target.id()
-                        + ": the broker must reach the other replicas, have free disk space and not be draining, and the resulting replicas must be caught up and on different machines"));
-  }
-
-  /**
-   * True if {@code target} can take over the replica on {@code fromId} without sharing a machine.
-   */
-  private boolean canHost(GroupView group, int fromId, BrokerView target) {
-    return findHealth(target.id())
-            .filter(health -> health.disk() == BrokerHealth.DiskState.WRITABLE)
-            .isPresent()
-        && !target.draining()
-        && !group.getReplicaIds().contains(target.id())
-        && getHosts(group)
-            .filter(host -> host.id() != fromId)
-            .allMatch(
-                host ->
-                    isCaughtUp(group, host)
-                        && getResponse(target).reachableIds().contains(host.id())
-                        && !Objects.equals(host.machineId(), target.machineId()));
+                        + ": the broker must reach the other replicas, have free disk space and not be draining, and the resulting replicas must be caught up, on different machines and without a majority in one zone"));
   }
 
   /** True if {@code target} has a caught-up replica and is not draining. */
@@ -191,7 +199,8 @@ public final class MovePlanner {
 
   /** True if {@code candidate} would keep the leadership, because no other replica is fitter. */
   private boolean isBestCandidate(GroupView group, BrokerView candidate) {
-    return getHosts(group)
+    return placer
+        .getHosts(group)
         .filter(host -> canTakeOver(group, host))
         .allMatch(host -> findHandoverReason(group, candidate.id(), host.id()).isEmpty());
   }
@@ -210,13 +219,6 @@ public final class MovePlanner {
     return requireNonNull(view.peers.get(reachable.id())).response();
   }
 
-  private boolean hasStalled(BrokerView target) {
-    return view.peers.values().stream()
-        .anyMatch(
-            peer ->
-                peer.isReachable(view.nowNs) && peer.response().stalledIds().contains(target.id()));
-  }
-
   private Optional<BrokerHealth> findHealth(int brokerId) {
     return view.findSample(brokerId).map(BrokerSample::health);
   }
@@ -226,11 +228,13 @@ public final class MovePlanner {
     return getLedGroups()
         .flatMap(
             group ->
-                getHosts(group)
+                placer
+                    .getHosts(group)
                     .filter(host -> isLeaving.test(group, host))
                     .flatMap(
                         from ->
-                            findHost(group, from)
+                            placer
+                                .findHost(group, from)
                                 .flatMap(to -> planReplicaMove(group, from, to, reason))
                                 .stream()))
         .findFirst();
@@ -240,31 +244,98 @@ public final class MovePlanner {
     return getLedGroups()
         .flatMap(
             group ->
-                getHosts(group)
+                placer
+                    .getHosts(group)
                     .filter(host -> host.draining() && group.isLedBy(host.id()))
                     .flatMap(from -> planHandover(group, from, "its broker is draining").stream()))
         .findFirst();
   }
 
-  private Optional<Move> planReplicaBalance() {
-    int minCount = layout.brokers().stream().mapToInt(this::countReplicas).min().orElse(0);
+  /**
+   * Follows {@code cluster.replicas} once every broker has the same value, except those that are
+   * lost, so a rolling restart changes each group once.
+   */
+  private Optional<Move> planResize() {
+    List<Integer> counts = layout.listConfiguredReplicaCounts();
+    if (counts.size() != 1
+        || !layout.brokers().stream().allMatch(broker -> broker.reachable() || isLost(broker))) {
+      return Optional.empty();
+    }
+    int count = counts.get(0);
     return getLedGroups()
+        .filter(group -> group.replicas().size() != count)
+        .map(
+            group ->
+                new Move(
+                    GroupId.parseName(group.name()),
+                    group.term(),
+                    Move.Kind.RESIZE,
+                    group.replicas().size() > count
+                        ? placer.chooseRemovedIds(group, count)
+                        : List.of(),
+                    group.replicas().size() < count
+                        ? placer.chooseAddedIds(group, count)
+                        : List.of(),
+                    "cluster.replicas is " + count))
+        .filter(move -> !move.fromIds().isEmpty() || !move.toIds().isEmpty())
+        .findFirst();
+  }
+
+  /** A group with a broker that has no zone yet stays, because it may turn out to be spread. */
+  private Optional<Move> planZoneRepair() {
+    return getLedGroups()
+        .filter(
+            group ->
+                placer.getHosts(group).allMatch(host -> host.zone() != null)
+                    && layout.computeZoneExcess(group.getReplicaIds()) > 0)
         .flatMap(
             group ->
-                getHosts(group)
-                    .filter(host -> host.reachable() && countReplicas(host) - minCount > 1)
+                placer
+                    .getHosts(group)
                     .sorted(
-                        Comparator.comparingInt(this::countReplicas)
+                        Comparator.comparing((BrokerView host) -> group.isLedBy(host.id()))
+                            .thenComparingInt(host -> -placer.countReplicas(host)))
+                    .flatMap(
+                        from ->
+                            placer
+                                .findHost(group, from)
+                                .filter(to -> placer.computeExcessChange(group, from, to) < 0)
+                                .flatMap(
+                                    to ->
+                                        planReplicaMove(
+                                            group, from, to, "one zone holds a majority"))
+                                .stream()))
+        .findFirst();
+  }
+
+  /** New lanes fill the brokers that have just joined, without a copy, so they come first. */
+  private Optional<Move> planReplicaBalance() {
+    if (LanePlanner.countPendingLanes(view) > 0) {
+      return Optional.empty();
+    }
+    int minCount = layout.brokers().stream().mapToInt(placer::countReplicas).min().orElse(0);
+    return getLedGroups()
+        .filter(group -> !group.sealed())
+        .flatMap(
+            group ->
+                placer
+                    .getHosts(group)
+                    .filter(host -> host.reachable() && placer.countReplicas(host) - minCount > 1)
+                    .sorted(
+                        Comparator.comparingInt(placer::countReplicas)
                             .reversed()
                             .thenComparing(host -> group.isLedBy(host.id())))
                     .flatMap(
                         from ->
-                            findHost(group, from)
+                            placer
+                                .findHost(group, from)
                                 .filter(
                                     to ->
                                         isStable(to.stableMs())
-                                            && !hasStalled(to)
-                                            && countReplicas(from) - countReplicas(to) > 1)
+                                            && !placer.hasStalled(to)
+                                            && placer.computeExcessChange(group, from, to) <= 0
+                                            && placer.countReplicas(from) - placer.countReplicas(to)
+                                                > 1)
                                 .flatMap(
                                     to ->
                                         planReplicaMove(group, from, to, "replicas are unbalanced"))
@@ -278,7 +349,8 @@ public final class MovePlanner {
         .filter(group -> getKind(group) == kind && !group.sealed() && isStable(group.leaderAgeMs()))
         .flatMap(
             group ->
-                getHosts(group)
+                placer
+                    .getHosts(group)
                     .filter(host -> group.isLedBy(host.id()))
                     .flatMap(from -> planHandover(group, from, "leaders are unbalanced").stream()))
         .filter(
@@ -299,7 +371,8 @@ public final class MovePlanner {
   }
 
   private Optional<Move> planHandover(GroupView group, BrokerView from, String reason) {
-    return getHosts(group)
+    return placer
+        .getHosts(group)
         .filter(host -> host.id() != from.id() && host.acceptsLeadership() && canLead(group, host))
         .filter(
             host ->
@@ -309,27 +382,12 @@ public final class MovePlanner {
         .map(to -> createMove(group, Move.Kind.LEADERSHIP, from.id(), to.id(), reason));
   }
 
-  private Optional<BrokerView> findHost(GroupView group, BrokerView from) {
-    return layout.brokers().stream()
-        .filter(broker -> canHost(group, from.id(), broker))
-        .min(Comparator.comparing(this::hasStalled).thenComparingInt(this::countReplicas));
-  }
-
   private Stream<GroupView> getLedGroups() {
     return layout.groups().stream().filter(group -> group.leaderId() != null);
   }
 
-  private Stream<BrokerView> getHosts(GroupView group) {
-    return group.getReplicaIds().stream().flatMap(id -> layout.findBroker(id).stream());
-  }
-
   private boolean isStable(long ageMs) {
     return ageMs >= config.rebalanceAfter().toMillis();
-  }
-
-  private int countReplicas(BrokerView broker) {
-    return replicaCountsById.computeIfAbsent(
-        broker.id(), unused -> layout.getGroupsOn(broker.id()).size());
   }
 
   /** Lanes are spread by themselves, and the other groups by the shards' leaders. */
@@ -344,11 +402,6 @@ public final class MovePlanner {
   private static Move createMove(
       GroupView group, Move.Kind kind, int fromId, int toId, String reason) {
     return new Move(GroupId.parseName(group.name()), group.term(), kind, fromId, toId, reason);
-  }
-
-  private static boolean isCaughtUp(GroupView group, BrokerView broker) {
-    return group.replicas().stream()
-        .anyMatch(replica -> replica.brokerId() == broker.id() && replica.problem() == null);
   }
 
   private static GroupId.Kind getKind(GroupView group) {

@@ -55,13 +55,16 @@ public record PollResponse(
         supportedVersions);
   }
 
-  /** Returns the broker that is being added to {@code group}. Reporting it starts its replica. */
-  @Nullable Integer findIncomingId(GroupId group) {
+  /**
+   * Returns the brokers that are being added to {@code group}. Reporting them starts their
+   * replicas.
+   */
+  List<Integer> listIncomingIds(GroupId group) {
     for (Move move : moves) {
-      if (move.group().equals(group) && move.kind() == Move.Kind.REPLICA) {
-        return move.toId();
+      if (move.group().equals(group) && move.changesVoters()) {
+        return move.toIds();
       }
     }
-    return null;
+    return List.of();
   }
 }

@@ -132,7 +132,7 @@ final class RecoveryPlanner {
 
   private static DiskCensus takeCensus(
       ClusterView view, Topology.Placement placement, Map<Integer, ReplicaReport> replicas) {
-    DiskCensus census = new DiskCensus();
+    DiskCensus census = new DiskCensus(placement, findNewestLog(replicas).orElseThrow());
     replicas.forEach(
         (id, replica) -> {
           DiskReport.ReplicaDisk disk =

@@ -30,12 +30,13 @@ import org.jspecify.annotations.Nullable;
  * included, whose log ends before the floor. An uninitialized replica does not vote at all until
  * its log has reached the floor.
  *
- * <p>This is safe while at most one member has lost data and not yet caught up. The {@link
+ * <p>This is safe while at most a minority has lost data and not yet caught up. The {@link
  * DiskCensus} blocks the group if more may have.
  *
  * <p>A replica with a {@linkplain DiskStatus#PROVEN proof} has forgotten nothing, and needs only a
  * majority. The others in it must have rejoined, because two that start together could be the ones
- * that a recovery has given up.
+ * that a recovery has given up. Among five voters, a commit can replace one report: see {@link
+ * CommitObserver}.
  */
 public final class RejoinGuard {
   /**
@@ -57,6 +58,8 @@ public final class RejoinGuard {
   private final int selfId;
   private final ReplicationConfig.Rejoin mode;
   private final Map<Integer, Report> reports = new TreeMap<>();
+  private List<Incarnation> requiredClaims = List.of();
+  private CommitObserver observer = new CommitObserver();
   private String waitReason = "waiting for the other replicas";
   private boolean outsideGroup;
   private boolean startsRecovery;
@@ -96,6 +99,27 @@ public final class RejoinGuard {
                 : next);
   }
 
+  /**
+   * Sets the claims that a peer must have saved for its report to count. Where two voters may have
+   * lost their disks, a peer that has heard of only one can still complete a majority for the two
+   * previous processes. So a new claim voids the earlier reports.
+   */
+  void requireClaims(List<Incarnation> claims) {
+    if (!claims.equals(requiredClaims)) {
+      requiredClaims = claims;
+      reports.clear();
+      observer = new CommitObserver();
+    }
+  }
+
+  boolean hasRequiredClaims(Topology savedByPeer) {
+    return savedByPeer.incarnations().containsAll(requiredClaims);
+  }
+
+  CommitObserver getObserver() {
+    return observer;
+  }
+
   void discardReports(Predicate<Incarnation> isObsolete) {
     reports.values().removeIf(report -> isObsolete.test(report.sender()));
   }
@@ -117,7 +141,7 @@ public final class RejoinGuard {
     outsideGroup = !otherIds.remove(selfId);
 
     List<Integer> missingIds = new ArrayList<>();
-    DiskCensus census = new DiskCensus();
+    DiskCensus census = new DiskCensus(placement, newest);
     if (!outsideGroup) {
       census.addDisk(selfId, own, ownStatus);
     }
@@ -152,7 +176,18 @@ public final class RejoinGuard {
             ? missingIds.size() + census.listSuspectIds().size() > (otherIds.size() - 1) / 2
             : !missingIds.isEmpty()
                 && !(isCurrent(own, ownStatus)
-                    && otherIds.size() - vouchingCount <= (placement.replicaIds().size() - 1) / 2);
+                    && otherIds.size() - vouchingCount <= census.getFaultLimit());
+    EntryPosition commit = observer.findCommit().orElse(null);
+    if (lacksReports
+        && commit != null
+        && !outsideGroup
+        && census.getFaultLimit() > 1
+        && missingIds.size() == 1
+        && otherIds.size() < placement.replicaIds().size()) {
+      lacksReports = false;
+      term = Math.max(term, commit.term());
+      entry = Collections.max(List.of(entry, commit));
+    }
     startsRecovery = false;
     if (recovery == null && lacksReports) {
       if (outsideGroup || outsideFloor == null) {

@@ -7,6 +7,7 @@ import dev.headstart.broker.cluster.disk.DiskReport;
 import dev.headstart.broker.cluster.disk.DiskStatus;
 import dev.headstart.broker.cluster.topology.Recovery;
 import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.core.config.ReplicationConfig;
 import dev.headstart.core.net.Incarnation;
 import dev.headstart.replication.EntryPosition;
@@ -331,10 +332,17 @@ final class ReplicaLifecycle {
 
   private void updateGuard(
       ClusterView view, LogState log, Topology.Placement placement, Topology.Placement saved) {
+    guard.requireClaims(
+        placement.replicaIds().size() > ClusterConfig.REPLICA_COUNT
+            ? placement.replicaIds().stream()
+                .map(requireNonNull(view.topology)::getIncarnation)
+                .filter(Incarnation::isClaimed)
+                .toList()
+            : List.of());
     view.peers.forEach(
         (brokerId, peer) -> {
           if (brokerId != selfId && peer.requestedAtNs() - sinceNs > 0) {
-            recordGuardReport(view.incarnation, peer, placement.replicaIds().contains(brokerId));
+            recordGuardReport(view, peer, placement.replicaIds());
           }
         });
     // A replaced process lacks the promises that were made to its replacement.
@@ -365,20 +373,30 @@ final class ReplicaLifecycle {
     }
   }
 
-  private void recordGuardReport(Incarnation own, PeerState peer, boolean isPlaced) {
+  private void recordGuardReport(ClusterView view, PeerState peer, List<Integer> placedIds) {
     Incarnation sender = peer.response().incarnation();
+    boolean isPlaced = placedIds.contains(sender.brokerId());
     Optional<ReplicaReport> replica = peer.response().sample().findReplica(group);
     Topology savedByPeer = peer.savedTopology();
     if (replica.isEmpty() && !isPlaced) {
       // An incoming replica does not restart if only its own log names it, and nobody could reach
       // the floor that it had reported.
       guard.discardReports(sender::equals);
-    } else if (savedByPeer != null && savedByPeer.incarnations().contains(own)) {
+    } else if (savedByPeer != null
+        && savedByPeer.incarnations().contains(view.incarnation)
+        && guard.hasRequiredClaims(savedByPeer)) {
       // The peer refuses this process's predecessors for good, so the report covers all they did.
       replica
           .map(ReplicaReport::log)
           .ifPresent(
               log -> guard.recordReport(sender, log, disks.judgePeerDisk(group, peer.response())));
+      if (isPlaced && floor == null && placedIds.size() > ClusterConfig.REPLICA_COUNT) {
+        replica
+            .filter(running -> running.log() != null)
+            .ifPresent(
+                running ->
+                    guard.getObserver().recordReport(peer, running, placedIds.size(), view.nowNs));
+      }
     }
   }
 

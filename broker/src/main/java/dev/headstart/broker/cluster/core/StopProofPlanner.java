@@ -4,6 +4,7 @@ import dev.headstart.broker.cluster.disk.PromiseTable;
 import dev.headstart.broker.cluster.disk.StopNotice;
 import dev.headstart.broker.cluster.disk.StopProof;
 import dev.headstart.broker.cluster.topology.Topology;
+import dev.headstart.core.config.ClusterConfig;
 import dev.headstart.replication.GroupId;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,8 @@ public final class StopProofPlanner {
           placement.replicaIds().stream()
               .filter(id -> id != view.getSelfId() && view.findReplica(id, group).isPresent())
               .toList();
-      if (peerIds.size() == 1) {
+      // Among five voters, a successor can rejoin without the holder, which would miss its claim.
+      if (peerIds.size() == 1 && placement.replicaIds().size() == ClusterConfig.REPLICA_COUNT) {
         promises
             .revokePromise(group)
             .ifPresent(

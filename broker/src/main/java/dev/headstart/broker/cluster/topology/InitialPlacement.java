@@ -1,35 +1,40 @@
 package dev.headstart.broker.cluster.topology;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.headstart.core.InvalidInputException;
-import dev.headstart.core.config.ClusterConfig;
+import dev.headstart.core.membership.ZoneSpread;
 import dev.headstart.replication.EntryPosition;
 import dev.headstart.replication.GroupId;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Places the groups of a new cluster. Pure. */
+/** Places new groups and added replicas. Pure. */
 public final class InitialPlacement {
   private InitialPlacement() {}
 
   /**
-   * Gives each group the three least loaded brokers that are on different machines.
+   * Places the groups of a new cluster with {@link #chooseReplicas}.
    *
-   * @param machineIds each broker's machine, by broker id
-   * @throws InvalidInputException if there are fewer than three machines
+   * @param sites by broker id
+   * @throws InvalidInputException if there are fewer machines than {@code replicaCount}
    */
   public static List<Topology.Placement> placeGroups(
-      Map<Integer, String> machineIds, int shardCount, int laneCount) {
-    if (Set.copyOf(machineIds.values()).size() < ClusterConfig.REPLICA_COUNT) {
+      Map<Integer, Site> sites, int replicaCount, int shardCount, int laneCount) {
+    if (sites.values().stream().map(Site::machineId).distinct().count() < replicaCount) {
+      Map<Integer, String> machineIds = new TreeMap<>();
+      sites.forEach((id, site) -> machineIds.put(id, site.machineId()));
       throw new InvalidInputException(
-          "the brokers must run on at least 3 machines, found "
-              + machineIds
-              + ". Containers on one host are one machine. Move the brokers, correct node.machine_id, or set cluster.single_machine to true for a test");
+          "the brokers must run on at least %d machines, found %s. Containers on one host are one machine. Move the brokers, correct node.machine_id or cluster.replicas, or set cluster.single_machine to true for a test"
+              .formatted(replicaCount, machineIds));
     }
     List<Topology.Placement> placements = new ArrayList<>();
     Stream.of(
@@ -42,29 +47,60 @@ public final class InitialPlacement {
                 placements.add(
                     new Topology.Placement(
                         group,
-                        chooseReplicas(machineIds, placements),
+                        chooseReplicas(
+                            sites, List.of(), replicaCount, id -> countReplicas(placements, id)),
                         EntryPosition.NONE,
                         List.of())));
     return placements;
   }
 
-  /** Returns up to three brokers on different machines that have the fewest of {@code placed}. */
+  /**
+   * Extends {@code keptIds} to at most {@code replicaCount} brokers on different machines. It
+   * prefers the zones that would still hold a minority, and then the brokers with the lowest {@code
+   * load}.
+   *
+   * @param sites the candidates and {@code keptIds}
+   */
   public static List<Integer> chooseReplicas(
-      Map<Integer, String> machineIds, List<Topology.Placement> placed) {
-    Comparator<Integer> byLoad =
-        Comparator.comparingLong(
-                (Integer id) ->
-                    placed.stream()
-                        .filter(placement -> placement.replicaIds().contains(id))
-                        .count())
-            .thenComparingInt(id -> id);
-    Set<String> usedMachines = new HashSet<>();
-    List<Integer> replicaIds = new ArrayList<>();
-    for (int id : machineIds.keySet().stream().sorted(byLoad).toList()) {
-      if (replicaIds.size() < ClusterConfig.REPLICA_COUNT && usedMachines.add(machineIds.get(id))) {
-        replicaIds.add(id);
+      Map<Integer, Site> sites,
+      List<Integer> keptIds,
+      int replicaCount,
+      ToIntFunction<Integer> load) {
+    List<Integer> replicaIds = new ArrayList<>(keptIds);
+    while (replicaIds.size() < replicaCount) {
+      List<Site> usedSites = replicaIds.stream().map(id -> requireNonNull(sites.get(id))).toList();
+      Optional<Integer> next =
+          sites.entrySet().stream()
+              .filter(
+                  entry ->
+                      usedSites.stream()
+                          .noneMatch(used -> used.machineId().equals(entry.getValue().machineId())))
+              .min(
+                  Comparator.comparingLong(
+                          (Map.Entry<Integer, Site> entry) ->
+                              rankZone(entry.getValue().zone(), usedSites, replicaCount))
+                      .thenComparingInt(entry -> load.applyAsInt(entry.getKey()))
+                      .thenComparing(Map.Entry::getKey))
+              .map(Map.Entry::getKey);
+      if (next.isEmpty()) {
+        break;
       }
+      replicaIds.add(next.get());
     }
     return replicaIds.stream().sorted().toList();
+  }
+
+  public static int countReplicas(List<Topology.Placement> placements, int brokerId) {
+    return (int)
+        placements.stream().filter(placement -> placement.replicaIds().contains(brokerId)).count();
+  }
+
+  /** A broker without a zone may give one a majority, so it ranks just before those that do. */
+  private static long rankZone(@Nullable String zone, List<Site> usedSites, int replicaCount) {
+    if (zone == null) {
+      return 1;
+    }
+    long usedCount = usedSites.stream().filter(site -> zone.equals(site.zone())).count();
+    return usedCount < ZoneSpread.getFaultLimit(replicaCount) ? 0 : 1 + usedCount;
   }
 }

@@ -19,6 +19,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's brokers and the placement of its groups. Every broker stores a copy, and copies
@@ -50,8 +51,33 @@ public record Topology(
     REMOVED
   }
 
-  /** One broker. The higher {@code version} wins a merge. */
-  public record Member(BrokerAddress address, MemberState state, long version) {}
+  /**
+   * One broker. The higher {@code version} wins a merge. The zone has its own {@code zoneVersion},
+   * because the broker writes it, and the operator the rest.
+   */
+  public record Member(
+      BrokerAddress address,
+      MemberState state,
+      long version,
+      @Nullable String zone,
+      long zoneVersion) {
+    private static final Comparator<Member> ORDER =
+        Comparator.comparingLong(Member::version)
+            .thenComparing(member -> member.address + ", " + member.state);
+    private static final Comparator<Member> ZONE_ORDER =
+        Comparator.comparingLong(Member::zoneVersion)
+            .thenComparing(member -> Objects.toString(member.zone, ""));
+
+    public Member(BrokerAddress address, MemberState state, long version) {
+      this(address, state, version, null, 0);
+    }
+
+    private Member merge(Member other) {
+      Member newer = BinaryOperator.maxBy(ORDER).apply(this, other);
+      Member zoned = BinaryOperator.maxBy(ZONE_ORDER).apply(this, other);
+      return new Member(newer.address, newer.state, newer.version, zoned.zone, zoned.zoneVersion);
+    }
+  }
 
   /**
    * One group's committed voters, as of the configuration entry at {@code version}.
@@ -171,12 +197,10 @@ public record Topology(
   }
 
   public Topology merge(Topology other) {
-    BinaryOperator<Member> pickMember =
-        BinaryOperator.maxBy(
-            Comparator.comparingLong(Member::version).thenComparing(Member::toString));
+
     return new Topology(
         clusterId,
-        mergeByKey(members, other.members, member -> member.address().id(), pickMember),
+        mergeByKey(members, other.members, member -> member.address().id(), Member::merge),
         mergeByKey(placements, other.placements, Placement::group, Placement::merge),
         mergeByKey(
             incarnations,
@@ -221,6 +245,27 @@ public record Topology(
     return merge(
         new Topology(
             clusterId, List.of(new Member(address, state, version)), List.of(), List.of()));
+  }
+
+  /** Changes nothing unless {@code brokerId} is a member. */
+  public Topology withZone(int brokerId, @Nullable String zone) {
+    return findMember(brokerId)
+        .filter(member -> !Objects.equals(member.zone(), zone))
+        .map(
+            member ->
+                new Member(
+                    member.address(),
+                    member.state(),
+                    member.version(),
+                    zone,
+                    member.zoneVersion() + 1))
+        .map(member -> merge(new Topology(clusterId, List.of(member), List.of(), List.of())))
+        .orElse(this);
+  }
+
+  /** Returns the number of voters with which a new group starts. */
+  public int getReplicaCount() {
+    return getPlacement(GroupId.CONTROL).replicaIds().size();
   }
 
   /** Records the voters that a replica of {@code group} has committed. */

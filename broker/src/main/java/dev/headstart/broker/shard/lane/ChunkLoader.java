@@ -55,19 +55,21 @@ final class ChunkLoader implements ChunkSource {
 
   @Override
   public List<Integer> listHolderIds(ChunkReference reference) {
-    return sortHolders(reference, reference.writerId());
+    return sortHolders(reference, reference.writerId(), /* prefersOwnZone= */ false);
   }
 
-  private List<Integer> sortHolders(ChunkReference reference, int preferredId) {
+  private List<Integer> sortHolders(
+      ChunkReference reference, int preferredId, boolean prefersOwnZone) {
     List<Integer> holderIds = new ArrayList<>(network.getReplicaIds(reference.lane()));
     // The ranks can change at any time, and a sort needs fixed ones.
     Map<Integer, Integer> ranks = new HashMap<>();
     for (int id : holderIds) {
       ranks.put(
           id,
-          (network.isReachable(id) ? 0 : 8)
-              + (slowBrokers.isSlow(id) ? 4 : 0)
-              + (id == preferredId ? 0 : 2)
+          (network.isReachable(id) ? 0 : 16)
+              + (slowBrokers.isSlow(id) ? 8 : 0)
+              + (id == preferredId ? 0 : 4)
+              + (prefersOwnZone && !network.sharesZone(id) ? 2 : 0)
               + (id == reference.writerId() ? 0 : 1));
     }
     holderIds.sort(Comparator.comparingInt(id -> ranks.getOrDefault(id, 0)));
@@ -106,7 +108,9 @@ final class ChunkLoader implements ChunkSource {
 
     /** Schedules the next round if this one has asked every holder. */
     private synchronized Optional<Integer> claimHolder() {
-      for (int id : sortHolders(request.references().get(0), network.getSelfId())) {
+      for (int id :
+          sortHolders(
+              request.references().get(0), network.getSelfId(), /* prefersOwnZone= */ true)) {
         if (!pendingIds.contains(id) && askedIds.add(id)) {
           pendingIds.add(id);
           return Optional.of(id);
@@ -144,6 +148,7 @@ final class ChunkLoader implements ChunkSource {
           call.whenComplete(
               (response, failure) -> {
                 if (failure == null && isUsable(response)) {
+                  countFetchedBytes(holderId, response);
                   result.complete(response.frames());
                   return;
                 }
@@ -158,6 +163,17 @@ final class ChunkLoader implements ChunkSource {
                 }
                 tryNextHolder();
               });
+    }
+
+    private void countFetchedBytes(int holderId, LaneMethods.FetchResponse response) {
+      if (holderId != network.getSelfId()) {
+        (network.sharesZone(holderId) ? meters.sameZoneBytes() : meters.crossZoneBytes())
+            .increment(
+                response.frames().stream()
+                    .flatMap(Optional::stream)
+                    .mapToInt(frame -> frame.length)
+                    .sum());
+      }
     }
 
     private boolean isUsable(LaneMethods.FetchResponse response) {

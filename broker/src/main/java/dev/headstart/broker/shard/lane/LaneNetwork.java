@@ -19,6 +19,9 @@ interface LaneNetwork {
 
   boolean isReachable(int brokerId);
 
+  /** True unless both this broker and {@code brokerId} have a zone, and the two differ. */
+  boolean sharesZone(int brokerId);
+
   LaneDirectory getDirectory();
 
   Optional<Integer> findLeaderId(int lane);

@@ -37,6 +37,14 @@ record RpcLaneNetwork(
   }
 
   @Override
+  public boolean sharesZone(int brokerId) {
+    return replication
+        .findZone(getSelfId())
+        .flatMap(own -> replication.findZone(brokerId).map(own::equals))
+        .orElse(true);
+  }
+
+  @Override
   public LaneDirectory getDirectory() {
     return directory;
   }

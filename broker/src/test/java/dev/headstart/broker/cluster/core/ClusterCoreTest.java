@@ -22,7 +22,7 @@ class ClusterCoreTest {
       topology.members().stream().map(Topology.Member::address).toList();
   private final ClusterCore core =
       new ClusterCore(
-          new ClusterConfig(addresses, Optional.of(1), Optional.empty(), false, false),
+          new ClusterConfig(addresses, Optional.of(1), Optional.empty(), 3, false, false),
           ReplicationConfig.DEFAULTS,
           addresses.get(0),
           VersionRange.getSupported(),

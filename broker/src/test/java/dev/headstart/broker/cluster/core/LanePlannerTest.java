@@ -68,6 +68,15 @@ class LanePlannerTest {
   }
 
   @Test
+  void addsLanesButSealsNoneDuringABurst() {
+    cluster.brokers.get(5).burstExpected = true;
+    applyChanges(2);
+
+    assertThat(cluster.topology.listLanes(LaneStatus.ACTIVE)).hasSize(2);
+    assertThat(planChange(0, 1)).isEmpty();
+  }
+
+  @Test
   void skipsAProposalThatNamesARemovedBroker() {
     cluster.topology = planChange(0, 1).orElseThrow();
     cluster.setMemberState(5, Topology.MemberState.REMOVED);

@@ -3,7 +3,8 @@ package dev.headstart.broker.cluster.core;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.headstart.broker.cluster.disk.DiskReport;
-import dev.headstart.broker.cluster.topology.InitialPlacement;
+import dev.headstart.broker.cluster.topology.Site;
+import dev.headstart.broker.cluster.topology.TestSites;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.core.config.BrokerAddress;
 import dev.headstart.core.net.Incarnation;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -33,6 +35,14 @@ final class ViewBuilder {
     final Map<GroupId, ReplicaReport> replicas = new HashMap<>();
     final Map<GroupId.Kind, Integer> reachableCounts = new HashMap<>();
     String machineId;
+    String zone;
+
+    /** Null for the current one. */
+    Topology reportedTopology;
+
+    int replicaCount = 3;
+    int laneCount;
+    boolean burstExpected;
     BrokerHealth.DiskState disk = BrokerHealth.DiskState.WRITABLE;
     long diskStateAgeMs;
     String leadershipVeto;
@@ -59,7 +69,7 @@ final class ViewBuilder {
         new Topology(
             "cluster",
             List.of(),
-            InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), shardCount, 0),
+            TestSites.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), shardCount, 0),
             List.of());
     for (int id = 0; id < brokerCount; id++) {
       brokers.add(new Broker());
@@ -113,16 +123,20 @@ final class ViewBuilder {
               broker.slow,
               broker.reachableCounts,
               broker.highestEpoch,
-              false,
+              broker.burstExpected,
               Set.of(),
               List.of());
       BrokerSample sample =
           new BrokerSample(
-              broker.machineId, health, List.copyOf(broker.replicas.values()), List.of());
+              new Site(broker.machineId, broker.zone),
+              new GroupTargets(broker.replicaCount, broker.laneCount),
+              health,
+              List.copyOf(broker.replicas.values()),
+              List.of());
       PollResponse response =
           new PollResponse(
               new Incarnation(peers.size(), 1, 0),
-              topology,
+              Objects.requireNonNullElse(broker.reportedTopology, topology),
               true,
               null,
               sample,

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,9 +37,9 @@ import java.util.stream.Stream;
 
 /**
  * Three to five brokers with two groups, under moves, partitions, crashes, orderly stops, reboots,
- * old and empty disks, duplicate broker ids and {@code recover}. One broker at a time loses data,
- * except in a disaster, after which the operator must recover. A violation names its invariant and
- * the seed.
+ * old and empty disks, duplicate broker ids and {@code recover}. A {@link Deployment} can add
+ * zones, brokers and replicas. A minority at a time loses data, except in a disaster, after which
+ * the operator must recover. A violation names its invariant and the seed.
  */
 final class CoreSimulation {
   static final ReplicationConfig REPLICATION =
@@ -49,6 +50,7 @@ final class CoreSimulation {
           .replication();
 
   final PlantedBug bug;
+  final Deployment deployment;
   final int meanLeaderStepCount;
   final SimulatedNetwork network;
   final Map<GroupId, GroupHistory> histories = new LinkedHashMap<>();
@@ -66,10 +68,12 @@ final class CoreSimulation {
   private final boolean hasLanes;
   private final Map<GroupId, List<Integer>> firstVotersByLane = new HashMap<>();
   private SimulatedBroker replacedProcess;
-  private int downId = -1;
+  private final Set<Integer> downIds = new TreeSet<>();
+  private final MembershipOperator operator;
+  private int replicaCount;
 
-  /** The broker that has lost data and not yet caught up, or -1. */
-  private int dataLossId = -1;
+  /** The brokers that have lost data, and may not have caught up. */
+  private final Set<Integer> dataLossIds = new TreeSet<>();
 
   private Topology forgottenTopology;
   private int settledRecoveryCount;
@@ -86,15 +90,22 @@ final class CoreSimulation {
 
   /** With {@code hasLanes}, a lane is a third group. Without {@code recover}, lanes also change. */
   CoreSimulation(long seed, PlantedBug bug, boolean hasLanes) {
-    this.hasLanes = hasLanes;
+    this(seed, bug, Deployment.ofThreeReplicas(seed, hasLanes));
+  }
+
+  CoreSimulation(long seed, PlantedBug bug, Deployment deployment) {
+    this.deployment = deployment;
+    hasLanes = deployment.hasLanes();
+    replicaCount = deployment.replicaCount();
     this.seed = seed;
     this.bug = bug;
     // The first values of Random are similar for consecutive seeds.
     random = new Random(new SplittableRandom(seed).nextLong());
     mix = new FaultMix(random);
     network = new SimulatedNetwork(random);
-    brokers = new SimulatedBroker[3 + (int) (seed % 3)];
-    usesRecover = seed % 2 == 1;
+    brokers = new SimulatedBroker[deployment.brokerCount()];
+    operator = new MembershipOperator(addresses, isGrowing() ? 3 : brokers.length);
+    usesRecover = seed % 2 == 1 && !isGrowing();
     meanLeaderStepCount = 2 << (2 * random.nextInt(4));
     histories.put(GroupId.CONTROL, new GroupHistory(this::checkInvariant));
     histories.put(GroupId.ofShard(0), new GroupHistory(this::checkInvariant));
@@ -113,26 +124,138 @@ final class CoreSimulation {
   CoreSimulation run() {
     network.runFor(random.nextInt(3000));
     int maxFaultGapMs = 200 << random.nextInt(4);
-    while (network.getNowNs() < SECONDS.toNanos(60)) {
+    if (isGrowing()) {
+      operator.targetCount = brokers.length;
+      runFaults(maxFaultGapMs);
+      checkZoneLoss();
+      operator.targetCount = 3;
+      network.resumeFaults();
+    }
+    runFaults(maxFaultGapMs);
+    if (deployment.hasZones()) {
+      checkZoneLoss();
+    } else if (replicaCount > 3) {
+      checkTwoFailures();
+    } else {
+      checkRestartsWithoutPeer();
+    }
+    return this;
+  }
+
+  private void runFaults(int maxFaultGapMs) {
+    long endNs = (network.getNowNs() / SECONDS.toNanos(60) + 1) * SECONDS.toNanos(60);
+    while (network.getNowNs() < endNs) {
       injectFault(random.nextInt(brokers.length));
       if (hasLanes) {
         retireSealedLane();
       }
+      changeDeployment();
       network.runFor(random.nextInt(maxFaultGapMs));
     }
     network.endFaults();
     endDuplicate();
     endOutage();
-    for (int second = 1; second < 4 || !isSettled(); second++) {
+    waitUntilSettled();
+  }
+
+  private void waitUntilSettled() {
+    for (int second = 1; second < 4 || !isSettled() || !isDeployed(); second++) {
       checkInvariant(
           usesRecover ? "RecoverRestoresService" : "RecoversWithoutOperator", second < 120);
       if ((usesRecover || addedLaneBesideDuplicate) && second % 10 == 0) {
         requestRecovery(random.nextInt(brokers.length));
       }
+      operator.sendCommand(brokers[0], network.getNowNs());
       network.runFor(1000);
     }
-    checkRestartsWithoutPeer();
-    return this;
+  }
+
+  private boolean isGrowing() {
+    return deployment.change() == Deployment.Change.GROWTH;
+  }
+
+  private void changeDeployment() {
+    if (isGrowing()) {
+      int id = random.nextInt(3);
+      if (!downIds.contains(id)) {
+        operator.sendCommand(brokers[id], network.getNowNs());
+      }
+    } else if (deployment.change() == Deployment.Change.RESIZE && random.nextInt(12) == 0) {
+      replicaCount = replicaCount == 3 ? 5 : 3;
+      for (int id = 0; id < brokers.length; id++) {
+        crashBroker(id);
+        network.runFor(random.nextInt(500));
+      }
+    }
+  }
+
+  /** True once the groups and the brokers are as the operator has asked. */
+  private boolean isDeployed() {
+    return deployment.change() == Deployment.Change.NONE
+        || (operator.isComplete(brokers[0])
+            && (!isGrowing()
+                || countLanes(LaneStatus.ACTIVE)
+                    == (operator.targetCount > 3 ? operator.targetCount : 0))
+            && listLiveHistories().stream()
+                .allMatch(
+                    history ->
+                        history.getLatestCommit().voters.getAllIds().size() == replicaCount));
+  }
+
+  private List<GroupHistory> listLiveHistories() {
+    return histories.keySet().stream()
+        .filter(group -> !isRetired(group))
+        .map(histories::get)
+        .toList();
+  }
+
+  /** The outage outlasts {@code replace_after}, and then a broker of another zone crashes. */
+  private void checkZoneLoss() {
+    network.runFor(3000);
+    int zoneIndex = random.nextInt(Deployment.ZONE_COUNT);
+    IntStream.range(0, brokers.length)
+        .filter(id -> id % Deployment.ZONE_COUNT == zoneIndex)
+        .forEach(this::startOutage);
+    checkAllGroupsCommit("ContinuesWithoutAZone");
+    network.runFor(8000);
+    int id = (zoneIndex + 1) % Deployment.ZONE_COUNT;
+    restartBroker(id, brokers[id].readStorage());
+    checkAllGroupsCommit("ContinuesAfterASecondRestart");
+    endOutage();
+    waitUntilSettled();
+  }
+
+  /** Two voters fail. One returns with an empty disk, and must vote again when a third fails. */
+  private void checkTwoFailures() {
+    network.runFor(3000);
+    List<Integer> ids = drawVoterIds();
+    ids.subList(0, 2).forEach(this::startOutage);
+    checkAllGroupsCommit("ContinuesWithoutTwoBrokers");
+    int id = ids.get(0);
+    downIds.remove(id);
+    restartBroker(id, Storage.EMPTY);
+    network.runFor(30_000);
+    startOutage(ids.get(2));
+    checkAllGroupsCommit("RejoinsWhileAnotherVoterIsDown");
+  }
+
+  private void restartBroker(int id, Storage storage) {
+    network.processes.remove(brokers[id]);
+    startBroker(id, brokers[id].host, storage);
+  }
+
+  private void checkAllGroupsCommit(String invariant) {
+    // Acknowledgements of a stopped process may be in flight.
+    network.runFor(1000);
+    Map<GroupHistory, SimulatedEntry> commits = new HashMap<>();
+    listLiveHistories().forEach(history -> commits.put(history, history.getLatestCommit()));
+    for (int waitMs = 0;
+        listLiveHistories().stream()
+            .anyMatch(history -> history.getLatestCommit() == commits.get(history));
+        waitMs += 100) {
+      checkInvariant(invariant, waitMs < 30_000);
+      network.runFor(100);
+    }
   }
 
   /** Must be called with each topology that a broker saves, before it starts a replica of it. */
@@ -159,7 +282,7 @@ final class CoreSimulation {
   private void retireSealedLane() {
     SimulatedBroker broker = brokers[random.nextInt(brokers.length)];
     Topology topology = broker.getView().findTopology().orElse(null);
-    if (topology != null && broker.id != downId && random.nextInt(4) == 0) {
+    if (topology != null && !downIds.contains(broker.id) && random.nextInt(4) == 0) {
       for (Lane lane : topology.listLanes(LaneStatus.SEALED)) {
         broker.handleEvent(
             new ClusterEvent.RestoreChangeRequested(
@@ -281,8 +404,11 @@ final class CoreSimulation {
       return;
     }
     inDisaster = true;
-    List<Integer> restoredIds = List.of(id, (id + 1) % brokers.length);
-    network.blockLinks(brokers[(id + 2) % brokers.length], network.processes);
+    List<Integer> restoredIds =
+        IntStream.rangeClosed(id, id + deployment.getFaultLimit())
+            .mapToObj(each -> each % brokers.length)
+            .toList();
+    network.blockLinks(brokers[(id + restoredIds.size()) % brokers.length], network.processes);
     restoredIds.forEach(each -> backups.get(each).add(brokers[each].readStorage()));
     network.runFor(random.nextInt(1500));
     network.unblockLinks();
@@ -336,6 +462,10 @@ final class CoreSimulation {
     if (ids.isEmpty()) {
       return;
     }
+    if (ids.size() == 5 && deployment.getFaultLimit() == 2 && random.nextBoolean()) {
+      loseTwoOfThreeCopies(ids);
+      return;
+    }
     SimulatedBroker lagging = brokers[ids.get(0)];
     SimulatedBroker intact = brokers[ids.get(1)];
     SimulatedBroker losing = brokers[ids.get(2)];
@@ -369,6 +499,26 @@ final class CoreSimulation {
     network.unblockLinks();
   }
 
+  /**
+   * Only three of five hold the latest entries, two of them lose their data, and the third is cut
+   * off.
+   */
+  private void loseTwoOfThreeCopies(List<Integer> ids) {
+    List<Integer> losingIds = ids.subList(0, 1 + random.nextInt(2));
+    losingIds.forEach(id -> backups.get(id).add(brokers[id].readStorage()));
+    ids.subList(3, 5).forEach(id -> network.blockLinks(brokers[id], network.processes));
+    network.runFor(random.nextInt(1500));
+    losingIds.forEach(this::restoreBackup);
+    network.unblockLinks();
+    network.blockLinks(
+        brokers[ids.get(2)],
+        mix.drawVariant(Variant.RECOVERS_WITHOUT_INTACT_COPY)
+            ? network.processes
+            : List.of(brokers[ids.get(3)], brokers[ids.get(4)]));
+    network.runFor(random.nextInt(8000));
+    network.unblockLinks();
+  }
+
   private void restoreBackup(int id) {
     if (beginDataLoss(id)) {
       Storage backup = chooseBackup(id);
@@ -395,7 +545,7 @@ final class CoreSimulation {
   private void toggleDuplicate(int id) {
     if (replacedProcess != null) {
       endDuplicate();
-    } else if (id != downId && beginDataLoss(id)) {
+    } else if (!downIds.contains(id) && beginDataLoss(id)) {
       replacedProcess = brokers[id];
       int port = addresses.get(id).port();
       // Ports 1000 and 1001 alternate.
@@ -426,20 +576,26 @@ final class CoreSimulation {
   }
 
   private void toggleOutage(int id) {
-    if (downId >= 0) {
+    if (downIds.size() >= deployment.getFaultLimit()) {
       endOutage();
+    } else if (deployment.hasZones() && random.nextBoolean()) {
+      IntStream.range(0, brokers.length)
+          .filter(each -> deployment.getZone(each).equals(deployment.getZone(id)))
+          .forEach(this::startOutage);
     } else {
-      downId = id;
-      crashBroker(id);
+      startOutage(id);
     }
   }
 
+  private void startOutage(int id) {
+    downIds.add(id);
+    crashBroker(id);
+  }
+
   private void endOutage() {
-    int id = downId;
-    downId = -1;
-    if (id >= 0) {
-      crashBroker(id);
-    }
+    List<Integer> ids = List.copyOf(downIds);
+    downIds.clear();
+    ids.forEach(this::crashBroker);
   }
 
   /** Only a backup of one broker is left. The lost disks can return later, like other backups. */
@@ -468,7 +624,7 @@ final class CoreSimulation {
   }
 
   private void requestRecovery(int id) {
-    if (id != downId) {
+    if (!downIds.contains(id)) {
       Set<Integer> lostIds =
           Set.copyOf(brokers[id].getView().describeLayout().listUnreachableIds());
       brokers[id].handleEvent(
@@ -487,13 +643,23 @@ final class CoreSimulation {
         List<Integer> voterIds = replica.getVoters().newIds();
         Move.Kind kind = voterIds.contains(toId) ? Move.Kind.LEADERSHIP : Move.Kind.REPLICA;
         Move move =
-            new Move(group, replica.term, kind, voterIds.get(random.nextInt(3)), toId, "test");
-        process.handleEvent(new ClusterEvent.MoveRequested(move, new CompletableFuture<>()));
+            new Move(
+                group,
+                replica.term,
+                kind,
+                voterIds.get(random.nextInt(voterIds.size())),
+                toId,
+                "test");
+        // These moves bypass the planner, which checks the zones and the membership.
+        if (!isGrowing()
+            && move.applyTo(voterIds).filter(deployment::hasMajorityInOneZone).isEmpty()) {
+          process.handleEvent(new ClusterEvent.MoveRequested(move, new CompletableFuture<>()));
+        }
       }
     }
   }
 
-  /** Returns false if another broker has lost data and not caught up, which is the stated limit. */
+  /** Returns false if a minority has lost data and not caught up, which is the stated limit. */
   private boolean beginDataLoss(int id) {
     if (inDisaster || countRecoveries() > settledRecoveryCount) {
       if (replacedProcess != null || !isSettled()) {
@@ -503,9 +669,14 @@ final class CoreSimulation {
       settledRecoveryCount = countRecoveries();
     }
     for (GroupId group : histories.keySet()) {
-      if ((dataLossId >= 0 && dataLossId != id && !hasCaughtUp(brokers[dataLossId], group))
-          || Stream.of(brokers)
-              .anyMatch(other -> other.id != id && isUninitializedVoter(other, group))) {
+      if (Stream.of(brokers)
+              .filter(other -> other.id != id)
+              .filter(
+                  other ->
+                      (dataLossIds.contains(other.id) && !hasCaughtUp(other, group))
+                          || isUninitializedVoter(other, group))
+              .count()
+          >= deployment.getFaultLimit()) {
         return false;
       }
     }
@@ -516,8 +687,12 @@ final class CoreSimulation {
             known ->
                 forgottenTopology =
                     forgottenTopology == null ? known : known.merge(forgottenTopology));
-    dataLossId = forgottenTopology == null ? -1 : id;
-    return dataLossId == id;
+    dataLossIds.removeIf(
+        other -> histories.keySet().stream().allMatch(group -> hasCaughtUp(brokers[other], group)));
+    if (forgottenTopology != null) {
+      dataLossIds.add(id);
+    }
+    return forgottenTopology != null;
   }
 
   /** A new voter, like a wiped one, counts as a lost disk until it has caught up. */
@@ -557,13 +732,15 @@ final class CoreSimulation {
     for (GroupId group : histories.keySet()) {
       List<Integer> voterIds =
           isRetired(group) ? List.of() : histories.get(group).getLatestCommit().voters.getAllIds();
-      for (SimulatedBroker broker : brokers) {
+      for (SimulatedBroker broker : List.of(brokers).subList(0, operator.targetCount)) {
         SimulatedReplica replica = broker.replicas.get(group);
         boolean isAsExpected =
             voterIds.contains(broker.id)
                 ? replica != null && replica.createReport().isCaughtUp()
                 : !broker.readStorage().disks().containsKey(group);
-        if (!isAsExpected || broker.id == downId || broker.getView().findProblem().isPresent()) {
+        if (!isAsExpected
+            || downIds.contains(broker.id)
+            || broker.getView().findProblem().isPresent()) {
           return false;
         }
       }
@@ -595,9 +772,21 @@ final class CoreSimulation {
   private void startBroker(int id, int host, Storage storage) {
     ClusterConfig config =
         new ClusterConfig(
-            List.copyOf(addresses), Optional.of(1), Optional.of(drawLaneCount()), false, false);
+            addresses.stream()
+                .filter(
+                    address ->
+                        !isGrowing()
+                            || address.id() < 3
+                            || address.id() == id
+                            || storage.topology() != null)
+                .toList(),
+            Optional.of(1),
+            isGrowing() ? Optional.empty() : Optional.of(drawLaneCount()),
+            replicaCount,
+            false,
+            false);
     brokers[id] = new SimulatedBroker(this, config, addresses.get(id), host, storage);
-    if (id != downId) {
+    if (!downIds.contains(id)) {
       network.processes.add(brokers[id]);
     }
   }

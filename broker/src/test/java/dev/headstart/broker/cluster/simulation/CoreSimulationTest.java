@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import dev.headstart.broker.cluster.core.ClusterCore;
+import dev.headstart.broker.cluster.simulation.Deployment.Change;
 import dev.headstart.core.membership.LaneStatus;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,11 +70,53 @@ class CoreSimulationTest {
     assertThat(retiredCount).as("retired lanes").isGreaterThan(SEED_COUNT / 40);
   }
 
+  @Test
+  void keepsEveryZoneInAMinorityAndSurvivesItsLoss() {
+    assertThat(
+            sumMoves(
+                seed -> new Deployment(3 + (int) (seed % 5), seed % 4 < 2, true, 3, Change.NONE)))
+        .isGreaterThan(SEED_COUNT / 8);
+  }
+
+  @Test
+  void growsToSixBrokersAndShrinksToThree() {
+    assertThat(sumMoves(seed -> new Deployment(6, true, true, 3, Change.GROWTH)))
+        .isGreaterThan(SEED_COUNT / 4);
+  }
+
+  @Test
+  void fiveReplicasSurviveTwoFaults() {
+    assertThat(
+            sumMoves(
+                seed -> new Deployment(5 + (int) (seed % 3), false, seed % 8 < 2, 5, Change.NONE)))
+        .isGreaterThan(SEED_COUNT / 8);
+  }
+
+  @Test
+  void changesBetweenThreeAndFiveReplicas() {
+    assertThat(
+            sumMoves(
+                seed ->
+                    new Deployment(5 + (int) (seed % 3), false, seed % 8 < 4, 3, Change.RESIZE)))
+        .isGreaterThan(SEED_COUNT / 4);
+  }
+
   @ParameterizedTest
   @EnumSource(value = PlantedBug.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void findsPlantedBug(PlantedBug bug) {
     assertThat(LongStream.range(0, 2000).parallel().anyMatch(seed -> isViolated(seed, bug)))
         .isTrue();
+  }
+
+  private static int sumMoves(LongFunction<Deployment> createDeployment) {
+    return LongStream.range(0, SEED_COUNT / 4)
+        .parallel()
+        .mapToInt(
+            seed ->
+                new CoreSimulation(seed, PlantedBug.NONE, createDeployment.apply(seed))
+                    .run()
+                    .countCompletedMoves())
+        .sum();
   }
 
   private static boolean isViolated(long seed, PlantedBug bug) {

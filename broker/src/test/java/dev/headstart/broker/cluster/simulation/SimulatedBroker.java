@@ -8,6 +8,7 @@ import dev.headstart.broker.cluster.core.ClusterAction;
 import dev.headstart.broker.cluster.core.ClusterCore;
 import dev.headstart.broker.cluster.core.ClusterEvent;
 import dev.headstart.broker.cluster.core.ClusterView;
+import dev.headstart.broker.cluster.core.GroupTargets;
 import dev.headstart.broker.cluster.core.Move;
 import dev.headstart.broker.cluster.core.PollResponse;
 import dev.headstart.broker.cluster.core.StopProofPlanner;
@@ -15,6 +16,7 @@ import dev.headstart.broker.cluster.disk.DiskRecord;
 import dev.headstart.broker.cluster.disk.PromiseTable;
 import dev.headstart.broker.cluster.disk.StopNotice;
 import dev.headstart.broker.cluster.disk.StopProof;
+import dev.headstart.broker.cluster.topology.Site;
 import dev.headstart.broker.cluster.topology.Topology;
 import dev.headstart.broker.rpc.PeerMembership;
 import dev.headstart.core.config.BrokerAddress;
@@ -87,6 +89,7 @@ final class SimulatedBroker {
   private final Queue<ClusterAction.ReplicaAction> replicaActions = new ArrayDeque<>();
   private final Map<Integer, StopNotice> receivedNotices = new HashMap<>();
   private final ByteBuffer promiseRows;
+  private final ClusterConfig config;
   private Topology savedTopology;
   private Topology rememberedTopology;
   private DiskRecord savedRecord;
@@ -101,6 +104,7 @@ final class SimulatedBroker {
     this.address = address;
     this.host = host;
     id = address.id();
+    this.config = config;
     network = simulation.network;
     savedTopology = storage.topology();
     stoppedDisks = new HashMap<>(storage.disks());
@@ -163,6 +167,7 @@ final class SimulatedBroker {
     PeerMembership membership = getMembership();
     return simulation.bug == PlantedBug.IGNORES_INCARNATIONS
         || (own.equals(membership.ownIncarnation())
+            && !membership.uninformedIds().contains(remote.brokerId())
             && membership.latestIncarnations().containsAll(List.of(own, remote)));
   }
 
@@ -225,6 +230,8 @@ final class SimulatedBroker {
       runLater(() -> startMove(start.move()));
     } else if (action instanceof ClusterAction.Reply<?> reply) {
       reply.completeReply();
+    } else if (action instanceof ClusterAction.Reject rejection) {
+      rejection.reply().completeExceptionally(rejection.failure());
     } else if (action instanceof ClusterAction.ReplicaAction replicaAction) {
       replicaActions.add(replicaAction);
       runLater(() -> changeReplica(replicaActions.remove()));
@@ -262,7 +269,13 @@ final class SimulatedBroker {
     List<ReplicaReport> reports =
         replicas.values().stream().map(SimulatedReplica::createReport).toList();
     submitEvent(
-        new ClusterEvent.SampleTaken(new BrokerSample("host-" + host, HEALTH, reports, List.of())));
+        new ClusterEvent.SampleTaken(
+            new BrokerSample(
+                new Site("host-" + host, simulation.deployment.getZone(id)),
+                new GroupTargets(config.replicas(), config.getLaneCount(getView().countBrokers())),
+                HEALTH,
+                reports,
+                List.of())));
   }
 
   private void saveTopology(Topology topology) {

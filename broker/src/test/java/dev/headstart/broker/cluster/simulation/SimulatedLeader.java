@@ -19,8 +19,9 @@ final class SimulatedLeader {
   /** A follower that is added again gets a new value, which its earlier replies do not change. */
   private final Map<Integer, AtomicLong> matchIndexes = new TreeMap<>();
 
-  private int incomingId = -1;
-  private int outgoingId;
+  /** Null unless a change of voters waits for the incoming replicas. */
+  private Move stagedMove;
+
   private Consumer<String> moveCompletion;
 
   SimulatedLeader(SimulatedReplica replica) {
@@ -52,14 +53,12 @@ final class SimulatedLeader {
     } else if (moveCompletion != null
         || !isConfigurationCommitted()
         || replica.getVoters().isJoint()
-        || move.fromId() == replica.id
-        || !voterIds.contains(move.fromId())
-        || voterIds.contains(move.toId())) {
+        || move.fromIds().contains(replica.id)
+        || move.applyTo(voterIds).isEmpty()) {
       completion.accept("the voters have changed");
     } else {
-      outgoingId = move.fromId();
-      incomingId = move.toId();
-      matchIndexes.put(incomingId, new AtomicLong(-1));
+      stagedMove = move;
+      move.toIds().forEach(id -> matchIndexes.put(id, new AtomicLong(-1)));
       moveCompletion = completion;
     }
   }
@@ -74,13 +73,16 @@ final class SimulatedLeader {
   /** Returns the joint configuration or the final one, once its precondition holds. */
   private Voters chooseVoters() {
     Voters voters = replica.getVoters();
-    if (incomingId >= 0) {
-      long matchIndex = matchIndexes.get(incomingId).get();
+    if (stagedMove != null) {
+      long matchIndex =
+          stagedMove.toIds().stream()
+              .mapToLong(id -> matchIndexes.get(id).get())
+              .min()
+              .orElse(replica.log.getIndex());
       if (matchIndex + CATCH_UP_GAP > replica.applied.getIndex()
           && matchIndex >= replica.log.configurationPosition.index()) {
-        List<Integer> newIds =
-            voters.newIds().stream().map(id -> id == outgoingId ? incomingId : id).toList();
-        incomingId = -1;
+        List<Integer> newIds = stagedMove.applyTo(voters.newIds()).orElseThrow();
+        stagedMove = null;
         return new Voters(voters.newIds(), newIds);
       }
     } else if (isConfigurationCommitted() && voters.isJoint()) {
@@ -114,6 +116,7 @@ final class SimulatedLeader {
       long entryIndex = entry.getIndex();
       if (replica.getVoters().hasMajority(id -> matchIndexes.get(id).get() >= entryIndex)) {
         replica.history.recordCommit(replica.term, entry);
+        replica.checkZones(entry.voters);
         replica.applyEntries(entry);
         replica.heardAtNs = replica.network.getNowNs();
       }

@@ -121,6 +121,10 @@ final class SimulatedNetwork {
     blockedLinks = 0;
   }
 
+  void resumeFaults() {
+    reliable = false;
+  }
+
   void endFaults() {
     unblockLinks();
     reliable = true;

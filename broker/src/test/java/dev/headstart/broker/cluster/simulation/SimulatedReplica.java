@@ -82,6 +82,12 @@ final class SimulatedReplica {
     return new Disk(term, votedFor, synced, snapshot, initialized);
   }
 
+  void checkZones(Voters voters) {
+    broker.simulation.checkInvariant(
+        "NoZoneHoldsAMajority",
+        !broker.simulation.deployment.hasMajorityInOneZone(voters.newIds()));
+  }
+
   boolean hasRejoined() {
     return getGuard().hasRejoined();
   }

@@ -49,7 +49,7 @@ class TopologyTest {
             .boxed()
             .collect(Collectors.toMap(id -> id, id -> "machine-" + id % machineCount));
 
-    assertThat(InitialPlacement.placeGroups(machineIds, shardCount, 0))
+    assertThat(TestSites.placeGroups(machineIds, shardCount, 0))
         .hasSize(shardCount + 1)
         .allSatisfy(
             placement ->
@@ -59,7 +59,7 @@ class TopologyTest {
 
   @Test
   void refusesToFormOnTwoMachines() {
-    assertThatThrownBy(() -> InitialPlacement.placeGroups(Map.of(0, "a", 1, "a", 2, "b"), 3, 0))
+    assertThatThrownBy(() -> TestSites.placeGroups(Map.of(0, "a", 1, "a", 2, "b"), 3, 0))
         .hasMessageContaining("at least 3 machines");
   }
 
@@ -143,7 +143,7 @@ class TopologyTest {
     return new Topology(
         "cluster",
         List.of(),
-        InitialPlacement.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), 1, 0),
+        TestSites.placeGroups(Map.of(0, "a", 1, "b", 2, "c"), 1, 0),
         List.of());
   }
 

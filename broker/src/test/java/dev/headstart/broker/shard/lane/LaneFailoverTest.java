@@ -20,10 +20,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,7 @@ class LaneFailoverTest implements LaneNetwork, LaneDirectory {
   private static final long NEVER_MS = 1_000_000;
   private static final byte[] FRAME = {1, 2, 3};
 
+  private final Set<Integer> otherZoneIds = new HashSet<>();
   private final SimulatedTime time = new SimulatedTime(1);
   private final SlowBrokers slowBrokers = new SlowBrokers(time::getNowNs);
   private final LaneMeters meters = LaneMeters.registerMeters(new SimpleMeterRegistry());
@@ -99,6 +102,24 @@ class LaneFailoverTest implements LaneNetwork, LaneDirectory {
     assertThat(loader.listHolderIds(reference)).endsWith(1);
     time.runFor(NANOSECONDS.toMillis(SlowBrokers.PENALTY_NS));
     assertThat(loader.listHolderIds(reference)).startsWith(1);
+  }
+
+  @Test
+  void readsFromItsOwnZoneUnlessThatIsSlowButScoresAtTheWriter() {
+    framesById.remove(0);
+    otherZoneIds.add(1);
+    assertThat(loader.listHolderIds(reference)).startsWith(1);
+    CompletableFuture<Optional<byte[]>> load = loader.loadChunk(reference);
+    time.runFor(20);
+    assertThat(load.getNow(Optional.empty())).contains(FRAME);
+    assertThat(calledIds).containsExactly(0, 2);
+
+    delaysMs[2] = NEVER_MS;
+    load = loader.loadChunk(reference);
+    time.runFor(220);
+    assertThat(load.getNow(Optional.empty())).contains(FRAME);
+    assertThat(List.of(meters.sameZoneBytes().count(), meters.crossZoneBytes().count()))
+        .containsExactly(3.0, 3.0);
   }
 
   @Test
@@ -176,6 +197,11 @@ class LaneFailoverTest implements LaneNetwork, LaneDirectory {
   @Override
   public boolean isReachable(int brokerId) {
     return true;
+  }
+
+  @Override
+  public boolean sharesZone(int brokerId) {
+    return !otherZoneIds.contains(brokerId);
   }
 
   @Override

@@ -93,6 +93,11 @@ final class SimulatedLaneBroker implements LaneNetwork, LaneDirectory, Referring
   }
 
   @Override
+  public boolean sharesZone(int brokerId) {
+    return brokerId % 3 == getSelfId() % 3;
+  }
+
+  @Override
   public LaneDirectory getDirectory() {
     return this;
   }
