@@ -271,6 +271,34 @@ paths:
         "503": {$ref: "#/components/responses/RetryLater"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/matches/{match}/topics:
+    get:
+      operationId: getTopics
+      summary: Get the terms that are rising in a match's texts
+      description: They are users' unmoderated words, so a series token gets 403. Without a controller the answer is 503.
+      security: [{consume: []}]
+      parameters:
+        - {name: match, in: path, required: true, schema: {type: string}, example: m1}
+      responses:
+        "200":
+          description: Up to 20 terms, the strongest rise first. The list is empty if none is rising, or the match is not live.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [topics]
+                properties:
+                  topics:
+                    type: array
+                    items:
+                      type: object
+                      required: [term, share, baseline_share]
+                      properties:
+                        term: {type: string, description: "A word, a score or an emoji, in lower case."}
+                        share: {type: number, description: The fraction of the recent texts that contain it.}
+                        baseline_share: {type: number, description: The same fraction before the rise.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/matches/{match}:
     get:
       operationId: getMatch
@@ -1348,6 +1376,7 @@ components:
         offered_rate: {type: number}
         signals: {type: object, additionalProperties: {type: number}}
         alert: {type: boolean}
+        terms: {type: array, items: {type: string}, description: The terms of a text alert. The history omits them.}
     NotePage:
       type: object
       required: [notes, next, complete]
@@ -1413,6 +1442,7 @@ components:
               inputs: {type: object, additionalProperties: {type: number}}
               limits: {type: array, items: {type: string}}
               reason: {type: string}
+              terms: {type: object, additionalProperties: {type: array, items: {type: string}}, description: The terms of the text alerts of up to five matches.}
     Settings:
       type: object
       required: [ceiling, fixtures]

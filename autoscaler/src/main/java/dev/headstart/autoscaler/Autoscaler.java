@@ -19,6 +19,7 @@ import dev.headstart.autoscaler.pool.PoolPlanner;
 import dev.headstart.autoscaler.pool.PoolState;
 import dev.headstart.autoscaler.pool.PoolTarget;
 import dev.headstart.autoscaler.pool.ReserveHolds;
+import dev.headstart.autoscaler.signal.TopicTable;
 import dev.headstart.core.config.AutoscalerConfig;
 import dev.headstart.core.config.HeadstartConfig;
 import dev.headstart.core.config.Tenants;
@@ -69,6 +70,11 @@ public final class Autoscaler {
 
   /** Continues from {@code state}, which is {@link AutoscalerState#INITIAL} in a new cluster. */
   public Autoscaler(HeadstartConfig headstart, AutoscalerState state) {
+    this(headstart, state, new TopicTable());
+  }
+
+  /** Also keeps {@code topics} current, which may outlive this instance. */
+  public Autoscaler(HeadstartConfig headstart, AutoscalerState state, TopicTable topics) {
     AutoscalerConfig config = headstart.autoscaler();
     this.headstart = headstart;
     configuredTenants = Tenants.of(headstart.tenants());
@@ -78,7 +84,7 @@ public final class Autoscaler {
     workerRates = new WorkerRateEstimator(config.workerRate().perSecond());
     loadedRate = new LoadedRateLimit(config.workerRate().perSecond());
     delays = new DelayEstimator(headstart, LearnedValues.fromConfig(headstart));
-    forecaster = new Forecaster(config, statistics, ramp);
+    forecaster = new Forecaster(config, statistics, ramp, topics);
     holds = new ReserveHolds(config.idleTimeout().toMillis());
     policy = new CapacityPolicy(headstart, holds);
     planner = new PoolPlanner(headstart);

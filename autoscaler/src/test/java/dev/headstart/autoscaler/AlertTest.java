@@ -29,11 +29,15 @@ class AlertTest {
     assertThat(driver.decision.reason())
         .isEqualTo("alert on m1 (keyword): hedge against the steepest ramp");
     driver.sendWarningText(0.25, 6);
-    assertThat(driver.decision.matches().get(0).signals().keywords()).contains("zork");
+    assertThat(driver.decision.matches().get(0).alertTerms())
+        .containsExactlyInAnyOrderElementsOf(driver.warningWords);
     assertThat(driver.runSeconds(73)).isEqualTo(Phase.ALERT);
+    assertThat(driver.decision.matches().get(0).alertTerms())
+        .containsExactlyInAnyOrderElementsOf(driver.warningWords);
     assertThat(driver.countWorkers(PoolState.HOT)).isBetween(470L, 500L);
     assertThat(driver.runSeconds(6)).isEqualTo(Phase.QUIET);
     assertThat(driver.countWorkers(PoolState.HOT)).isLessThan(56);
+    assertThat(driver.decision.matches().get(0).alertTerms()).isEmpty();
     assertThat(driver.launchCount).isEqualTo(630);
   }
 

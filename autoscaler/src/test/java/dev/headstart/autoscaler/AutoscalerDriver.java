@@ -29,7 +29,7 @@ final class AutoscalerDriver {
   private static final int LINES_PER_INTERVAL = 25;
 
   private final Random random = new Random(17);
-  private final TrafficSampler sampler = new TrafficSampler("b1");
+  private final TrafficSampler sampler = new TrafficSampler("b1", true);
   private final Map<String, PoolWorker> workers = new LinkedHashMap<>();
   private final List<MatchEvent> events = new ArrayList<>();
   private final List<PastEvent> handledEvents = new ArrayList<>();

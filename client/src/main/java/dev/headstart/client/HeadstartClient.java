@@ -1,5 +1,8 @@
 package dev.headstart.client;
 
+import dev.headstart.core.Json;
+import dev.headstart.core.control.RisingTerm;
+import dev.headstart.core.control.TopicList;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -186,6 +189,16 @@ public final class HeadstartClient implements AutoCloseable {
   public SeriesConsumer openSeries(SeriesSubscription subscription) {
     return new SeriesConsumer(
         transport, subscription, new Affinity(nextAffinity.getAndIncrement(), List.of()));
+  }
+
+  /**
+   * Returns the terms that have risen in {@code match} in the last seconds, the strongest first.
+   * They are users' unmoderated words. It needs the consume role.
+   */
+  public List<RisingTerm> fetchTopics(String match) throws IOException {
+    return Json.decode(
+            getJson("/v1/matches/" + Request.encodeComponent(match) + "/topics"), TopicList.class)
+        .topics();
   }
 
   /** Returns the offset that each shard's next scored message will have. */

@@ -4,6 +4,7 @@ import dev.headstart.autoscaler.feedback.RampEstimator;
 import dev.headstart.autoscaler.feedback.SignalStatistics;
 import dev.headstart.autoscaler.signal.DigestMerger;
 import dev.headstart.autoscaler.signal.DigestMerger.MatchTraffic;
+import dev.headstart.autoscaler.signal.TopicTable;
 import dev.headstart.autoscaler.signal.TrafficDigest;
 import dev.headstart.autoscaler.signal.TrafficSampler;
 import dev.headstart.core.config.AutoscalerConfig;
@@ -55,6 +56,7 @@ public final class Forecaster {
   private final RampEstimator ramp;
   private final SmallMatchPool pool;
   private final RateMeter meter = new RateMeter();
+  private final TopicTable topics;
   private final Map<String, EventRouter> routersByTenant = new HashMap<>();
   private final DigestMerger merger = new DigestMerger();
   private final Map<String, MatchForecaster> matches = new TreeMap<>();
@@ -65,6 +67,13 @@ public final class Forecaster {
   private long nextIntervalMs = Long.MIN_VALUE;
 
   public Forecaster(AutoscalerConfig config, SignalStatistics statistics, RampEstimator ramp) {
+    this(config, statistics, ramp, new TopicTable());
+  }
+
+  /** Feeds {@code topics}, which only names the terms of the alerts. */
+  public Forecaster(
+      AutoscalerConfig config, SignalStatistics statistics, RampEstimator ramp, TopicTable topics) {
+    this.topics = topics;
     this.config = config;
     this.statistics = statistics;
     this.ramp = ramp;
@@ -109,6 +118,7 @@ public final class Forecaster {
         entry ->
             trafficByMatch.merge(
                 getMatch(entry.getKey(), nowMs), entry.getValue(), MatchTraffic::addRates));
+    topics.addDigests(pendingDigests, nowMs);
     pendingDigests.clear();
     if (merger.hasFreshDigest(nowMs)) {
       meter.addRate(offered.values().stream().mapToDouble(MatchTraffic::rate).sum());
@@ -157,7 +167,12 @@ public final class Forecaster {
       boolean isPooled = pool.containsMatch(entry.getKey());
       MatchForecast forecast =
           match.updateForecast(entry.getKey(), isPooled, ceiling, horizonMs, nowMs);
-      forecasts.add(forecast);
+      forecasts.add(
+          forecast.withAlertTerms(
+              topics.updateAlertTerms(
+                  entry.getKey(),
+                  forecast.alertSignals(),
+                  !forecast.signals().firings().isEmpty())));
       double expectedPeak =
           expectedPeaksByMatch.getOrDefault(entry.getKey(), Double.POSITIVE_INFINITY);
       reaches.add(

@@ -53,7 +53,7 @@ final class CopyFilter {
       count -= continued != null && sample.hash() == continued.hash() ? 1 : 0;
       List<String> tokens = sample.tokens();
       boolean advertisement = tokens.size() > 3 && tokens.contains(Tokenizer.LINK_TOKEN);
-      if (!isRepost(tokens) || (!advertisement && features.hasKeyword(tokens))) {
+      if (!isRepost(sample) || (!advertisement && features.hasKeyword(tokens))) {
         observations.addAll(Collections.nCopies((int) count, sample));
       }
     }
@@ -61,9 +61,8 @@ final class CopyFilter {
     return observations;
   }
 
-  private boolean isRepost(List<String> tokens) {
+  private boolean isRepost(TextSample sample) {
     sampleIndex++;
-    boolean copied = tokens.contains(Tokenizer.LINK_TOKEN) || tokens.indexOf("rt") == 0;
-    return copied && sampleIndexesByRepost.put(tokens, sampleIndex) != null;
+    return sample.isCopyable() && sampleIndexesByRepost.put(sample.tokens(), sampleIndex) != null;
   }
 }

@@ -13,7 +13,6 @@ import java.util.List;
  * @param keywordStrength strength of the strongest test over the tokens
  * @param keywordShare share of recent messages that a new topic has replaced
  * @param firings the text signals that fire
- * @param keywords the tokens that surge most; this is users' text, to be escaped on display
  */
 public record SignalReading(
     double rate,
@@ -23,20 +22,11 @@ public record SignalReading(
     double sentimentStrength,
     double keywordStrength,
     double keywordShare,
-    List<TextFiring> firings,
-    List<String> keywords) {
+    List<TextFiring> firings) {
   /** Returns the reading of a match that has had no sampled text. */
   public static SignalReading ofRates(RateDetector rates) {
     return new SignalReading(
-        rates.getRate(1),
-        rates.getSlope(),
-        rates.getBaselineRate(),
-        0,
-        0,
-        0,
-        0,
-        List.of(),
-        List.of());
+        rates.getRate(1), rates.getSlope(), rates.getBaselineRate(), 0, 0, 0, 0, List.of());
   }
 
   /** Returns this reading with other firings, and with at least the given strengths. */
@@ -50,7 +40,6 @@ public record SignalReading(
         Math.max(sentimentStrength, minSentimentStrength),
         Math.max(keywordStrength, minKeywordStrength),
         keywordShare,
-        otherFirings,
-        keywords);
+        otherFirings);
   }
 }

@@ -69,7 +69,7 @@ final class TextReservoir {
   }
 
   /** Scores and tokenizes at most {@code maxSampleCount} distinct texts. */
-  MatchDigest createDigest(String match, int maxSampleCount, Lexicon lexicon) {
+  MatchDigest createDigest(String match, int maxSampleCount, Lexicon lexicon, boolean listsTerms) {
     if (maxSampleCount == 0) {
       return new MatchDigest(match, messageCount, List.of());
     }
@@ -83,13 +83,20 @@ final class TextReservoir {
           (hash, sample) ->
               sample != null
                   ? sample.addWeight(slot.weight)
-                  : new TextSample(
-                      hash,
-                      slot.weight,
-                      lexicon.score(slot.text, 0, slot.text.length),
-                      Tokenizer.splitTokens(new String(slot.text, StandardCharsets.UTF_8))));
+                  : createSample(hash, slot, lexicon, listsTerms));
     }
     return new MatchDigest(match, messageCount, List.copyOf(samplesByHash.values()));
+  }
+
+  private static TextSample createSample(int hash, Slot slot, Lexicon lexicon, boolean listsTerms) {
+    String text = new String(slot.text, StandardCharsets.UTF_8);
+    TextSample sample =
+        new TextSample(
+            hash,
+            slot.weight,
+            lexicon.score(slot.text, 0, slot.text.length),
+            Tokenizer.splitTokens(text));
+    return listsTerms ? sample.withTerms(TermSplitter.splitTerms(text)) : sample;
   }
 
   /** Adds {@code weight} to the slot, and returns whether the added text replaces the slot's. */

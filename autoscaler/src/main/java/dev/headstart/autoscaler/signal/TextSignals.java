@@ -8,7 +8,6 @@ import dev.headstart.autoscaler.signal.TopicModel.Reference;
 import dev.headstart.core.config.SignalsConfig;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +34,6 @@ public final class TextSignals {
   private static final double MIN_DILUTION = 0.15;
   // A token counts from its second occurrence, so a topic of rare tokens shows only in part.
   private static final double DIFFUSE_TOPIC_COVERAGE = 0.6;
-  private static final int REPORTED_KEYWORD_COUNT = 5;
 
   private final SignalsConfig config;
   private final long maxFiringIntervals;
@@ -48,7 +46,7 @@ public final class TextSignals {
   private final MovingAverage sentiment = new MovingAverage(500);
   private final MovingAverage topicShare = new MovingAverage(SETTLING_INTERVALS);
   private final MovingAverage unseenShare = new MovingAverage(SETTLING_INTERVALS);
-  private List<String> keywords = List.of();
+
   private boolean explained;
   private int topicIntervalCount;
   private int ordinaryIntervalCount;
@@ -95,7 +93,7 @@ public final class TextSignals {
       incidentStartMs =
           streamFirings().mapToLong(TextFiring::startMs).reduce(incidentStartMs, Math::max);
     }
-    keywords = listKeywords(samples);
+
     boolean ordinary = updateState(ordinaryShare, burstRising);
     // A baseline that still lacks an explained topic shows no ordinary share.
     if (ordinary || !explained) {
@@ -117,8 +115,7 @@ public final class TextSignals {
         findMax(SignalKind.KEYWORD, TopicDetector::getShare),
         streamFirings()
             .filter(firing -> firing.signal() != SignalKind.KEYWORD || config.keywordVelocity())
-            .toList(),
-        keywords);
+            .toList());
   }
 
   private Map<Subset, TopicDetector> selectDetectors() {
@@ -228,21 +225,5 @@ public final class TextSignals {
             || (topicIntervalCount > 2 * SETTLING_INTERVALS
                 && Math.min(1 - ordinaryShare, topicShare.getMean()) < config.warningShare());
     return !confirmed && (!explained || tailEnded);
-  }
-
-  private List<String> listKeywords(List<TextSample> samples) {
-    TopicDetector detector = getTokenDetector(selectDetectors());
-    if (detector.getFiring().isEmpty()) {
-      return List.of();
-    }
-    ToDoubleFunction<String> excess =
-        token -> detector.model.getExcessCount(TopicFeatures.hashToken(token));
-    return Stream.concat(
-            keywords.stream(), samples.stream().flatMap(sample -> sample.tokens().stream()))
-        .filter(token -> excess.applyAsDouble(token) > 1)
-        .distinct()
-        .sorted(Comparator.comparingDouble(excess).reversed())
-        .limit(REPORTED_KEYWORD_COUNT)
-        .toList();
   }
 }

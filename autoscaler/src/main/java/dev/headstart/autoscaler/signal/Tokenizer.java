@@ -49,12 +49,12 @@ final class Tokenizer {
     return tokenizer.tokens;
   }
 
-  private static boolean startsLink(String text, int index) {
+  static boolean startsLink(String text, int index) {
     return text.startsWith("http://", index) || text.startsWith("https://", index);
   }
 
   /** Returns the end of the link or mention at {@code startIndex}. Both are ASCII. */
-  private static int findAddressEnd(String text, int startIndex) {
+  static int findAddressEnd(String text, int startIndex) {
     boolean link = text.charAt(startIndex) != '@';
     int index = startIndex + 1;
     for (; index < text.length(); index++) {
@@ -103,7 +103,7 @@ final class Tokenizer {
     return codePoint >= 'a' && codePoint <= 'z';
   }
 
-  private static boolean isUnspacedScript(int codePoint) {
+  static boolean isUnspacedScript(int codePoint) {
     if (codePoint < FIRST_THAI_CODE_POINT) {
       return false;
     }

@@ -56,7 +56,7 @@ final class TopicFeatures {
     config.keywords().forEach(keyword -> keywords.addAll(Tokenizer.splitTokens(keyword)));
   }
 
-  static char hashToken(String token) {
+  private static char hashToken(String token) {
     return hashFeature(token, FIRST_TOKEN_FEATURE, FEATURE_COUNT);
   }
 

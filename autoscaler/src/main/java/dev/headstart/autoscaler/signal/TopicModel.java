@@ -96,12 +96,6 @@ final class TopicModel {
         : share;
   }
 
-  /** Returns how many of the latest texts have {@code feature} beyond the expected number. */
-  double getExcessCount(int feature) {
-    double weight = computeWeight(feature, 0);
-    return history.shortWindow.getCount(feature) * weight / (1 + weight);
-  }
-
   private double sampleTopicShare(List<char[]> texts) {
     int count = 0;
     for (int index = 0; index < REFERENCE_SAMPLE_COUNT; index++) {

@@ -37,6 +37,7 @@ public final class TrafficSampler {
   private static final double MIN_SCREENED_RATE = 8;
 
   private final String brokerId;
+  private final boolean listsTerms;
   private final Lexicon lexicon = Lexicon.getDefault();
   private final SplittableRandom random;
   private final MatchRanking ranking = new MatchRanking();
@@ -48,7 +49,14 @@ public final class TrafficSampler {
   private record Interval(
       Map<String, TextReservoir> reservoirs, Map<String, Double> countsByTenant, Tenants tenants) {}
 
+  /** Creates a sampler for the detectors alone, whose samples have no terms. */
   public TrafficSampler(String brokerId) {
+    this(brokerId, false);
+  }
+
+  /** With {@code listsTerms}, the samples also have the terms that {@link TopicTable} reads. */
+  public TrafficSampler(String brokerId, boolean listsTerms) {
+    this.listsTerms = listsTerms;
     this.brokerId = brokerId;
     this.random = new SplittableRandom(brokerId.hashCode());
   }
@@ -92,7 +100,7 @@ public final class TrafficSampler {
       if (sampleCount == null) {
         overflowCount += reservoir.getMessageCount();
       } else {
-        matches.add(reservoir.createDigest(match, sampleCount, lexicon));
+        matches.add(reservoir.createDigest(match, sampleCount, lexicon, listsTerms));
       }
     }
     // A mixture of changing matches has no baseline to test its texts against.

@@ -9,6 +9,7 @@ import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.broker.shard.RetentionOverride;
 import dev.headstart.broker.shard.SettingVersion;
 import dev.headstart.core.control.MatchStatusPage;
+import dev.headstart.core.control.TopicList;
 import dev.headstart.replication.GroupId;
 import dev.headstart.replication.Replication;
 import java.time.Duration;
@@ -56,6 +57,10 @@ final class ControlClient implements AutoCloseable {
 
   CompletableFuture<MatchStatusPage> listMatches(MatchQuery query) {
     return callLeader(ControlMethods.LIST_MATCHES, query);
+  }
+
+  CompletableFuture<TopicList> listTopics(String match) {
+    return callLeader(ControlMethods.LIST_TOPICS, match);
   }
 
   @Override

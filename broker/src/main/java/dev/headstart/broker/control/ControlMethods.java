@@ -10,6 +10,7 @@ import dev.headstart.broker.control.state.ControlEntry.VersionedRequest;
 import dev.headstart.broker.dispatch.FunctionReport;
 import dev.headstart.broker.rpc.RpcMethod;
 import dev.headstart.core.control.MatchStatusPage;
+import dev.headstart.core.control.TopicList;
 
 /** The control plane's calls between brokers. */
 final class ControlMethods {
@@ -41,6 +42,10 @@ final class ControlMethods {
 
   static final RpcMethod<MatchQuery, MatchStatusPage> LIST_MATCHES =
       RpcMethod.ofJson(416, "list matches", CONTROL, MatchQuery.class, MatchStatusPage.class);
+
+  /** The request is a match. */
+  static final RpcMethod<String, TopicList> LIST_TOPICS =
+      RpcMethod.ofJson(417, "list topics", CONTROL, String.class, TopicList.class);
 
   private ControlMethods() {}
 }

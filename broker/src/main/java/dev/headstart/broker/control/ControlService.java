@@ -103,7 +103,7 @@ public final class ControlService implements AutoCloseable {
     fence =
         new EpochFence(
             config.node().dataDirectory().resolve("controller-epoch"), diskTimer::executeTask);
-    TrafficSampler sampler = new TrafficSampler(Integer.toString(brokerId));
+    TrafficSampler sampler = new TrafficSampler(Integer.toString(brokerId), true);
     long nowMs = IntervalTimer.getNowMs();
     admission = new AdmissionGate(Integer.toString(brokerId), config, nowMs);
     ceilingOverride =
@@ -313,6 +313,9 @@ public final class ControlService implements AutoCloseable {
           List<MatchForecast> matches = getLeadingRunner().getMatches();
           return CompletableFuture.supplyAsync(() -> query.selectPage(matches, getTenants()));
         });
+    rpc.registerHandler(
+        ControlMethods.LIST_TOPICS,
+        (sender, match) -> CompletableFuture.completedFuture(getLeadingRunner().getTopics(match)));
     rpc.registerHandler(
         ControlMethods.READ_VIEW,
         (sender, decisionCount) -> getLeadingRunner().readView(decisionCount));

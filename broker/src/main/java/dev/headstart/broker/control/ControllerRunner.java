@@ -18,6 +18,7 @@ import dev.headstart.core.control.AgentCommand;
 import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.DrainRequest;
 import dev.headstart.core.control.LogPosition;
+import dev.headstart.core.control.TopicList;
 import dev.headstart.core.io.CorruptDataException;
 import dev.headstart.replication.NotLeaderException;
 import dev.headstart.replication.ReplicatedGroup;
@@ -127,6 +128,10 @@ final class ControllerRunner implements ReplicatedStateMachine, ControllerOutput
 
   List<MatchForecast> getMatches() {
     return controller.getMatches();
+  }
+
+  TopicList getTopics(String match) {
+    return new TopicList(controller.getTopics(match));
   }
 
   boolean isLeader() {

@@ -16,7 +16,10 @@ import dev.headstart.core.message.Identifiers;
 import java.util.List;
 import java.util.Map;
 
-/** {@code GET /v1/status} and its matches, {@code /v1/brokers} and {@code /v1/decisions}. */
+/**
+ * {@code GET /v1/status} and its matches, their topics, {@code /v1/brokers} and {@code
+ * /v1/decisions}.
+ */
 final class StatusRoutes {
   private static final int DEFAULT_PAGE_SIZE = 100;
   private static final int MAX_PAGE_SIZE = 1000;
@@ -56,6 +59,15 @@ final class StatusRoutes {
         "/v1/status/matches?search&alerts_only&after&limit",
         AccessRole.CONSUME,
         request -> client.listMatches(parseMatchQuery(request)).thenApply(ApiResponse::ofJson));
+    // Terms are users' words, which a series token may not read.
+    router.addTenantRoute(
+        "GET",
+        "/v1/matches/{match}/topics",
+        AccessRole.CONSUME,
+        request ->
+            client
+                .listTopics(Identifiers.normalize(request.getPathParameter("match")))
+                .thenApply(ApiResponse::ofJson));
     router.addTenantRoute(
         "GET",
         "/v1/brokers",

@@ -235,7 +235,11 @@ public final class HistoryRecorder {
               .filter(event -> !event.stale())
               .map(RecordedEvent::toStatus)
               .toList();
-      decisions = listNewItems(state.decisions(), notedDecisionCount, ScalingDecision::timeMs);
+      // Reports are built from the notes and passed on, so those hold no word of a user.
+      decisions =
+          listNewItems(state.decisions(), notedDecisionCount, ScalingDecision::timeMs).stream()
+              .map(ScalingDecision::withoutTerms)
+              .toList();
     }
     notedEventCount = state == null ? -1 : state.events().totalCount();
     notedDecisionCount = state == null ? -1 : state.decisions().totalCount();

@@ -58,6 +58,10 @@ export function fetchLiveMatches(search, after, limit) {
 /** A browser removes these two names from a URL's path, even if they are percent-encoded. */
 export const isAddressable = (match) => match !== "." && match !== "..";
 
+export async function fetchTopics(match) {
+  return (await fetchJson(`v1/matches/${encodeURIComponent(match)}/topics`)).topics.map((topic) => ({ ...topic, match }));
+}
+
 export function selectTopPlayers(players, count) {
   return players.sort((left, right) => right.count - left.count).slice(0, count);
 }

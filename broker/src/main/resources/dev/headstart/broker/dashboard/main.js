@@ -1,17 +1,18 @@
 // Polls the broker, and sets the page's state: live, stale or unauthorized.
 import {
-  downloadReport, fetchJson, fetchLiveMatches, fetchMatchNames, fetchSeries, fetchTopPlayers, getToken, isAddressable, removeToken,
-  selectTopPlayers, setToken,
+  downloadReport, fetchJson, fetchLiveMatches, fetchMatchNames, fetchSeries, fetchTopics, fetchTopPlayers, getToken, isAddressable,
+  removeToken, selectTopPlayers, setToken,
 } from "./api.js";
 import { renderCharts, renderSentiment } from "./charts.js";
 import { formatName, formatTime } from "./format.js";
-import { OTHER_MATCHES, renderDecisions, renderMatches, renderPlayers, renderStatus } from "./panels.js";
+import { OTHER_MATCHES, renderDecisions, renderMatches, renderPlayers, renderStatus, renderTopics } from "./panels.js";
 
 const MAX_STATUS_AGE_MS = 3000;
 const MAX_SAMPLES = 900;
 const DECISION_COUNT = 1000;
 const CURVE_COUNT = 6;
 const TOP_PLAYER_COUNT = 5;
+const TOPICS_PER_MATCH = 5;
 const MAX_REPORT_MS = 12 * 3_600_000;
 /** A match's refusals can lie before its first scored message, and after its last one. */
 const REPORT_MARGIN_MS = 3_600_000;
@@ -144,6 +145,15 @@ async function refreshDecisions() {
   renderDecisions((await fetchJson(`v1/decisions?limit=${DECISION_COUNT}`)).decisions);
 }
 
+/** Shows the topics of the selected match, or the strongest of each of the busiest matches. */
+async function refreshTopics() {
+  const selected = getElement("match").value;
+  const matches = (selected ? [selected] : listLiveMatches().slice(0, CURVE_COUNT).sort()).filter(isAddressable);
+  const lists = await Promise.all(matches.map(fetchTopics));
+  if (selected !== getElement("match").value) return;
+  renderTopics(lists.flatMap((topics) => topics.slice(0, selected ? undefined : TOPICS_PER_MATCH)), "No term is rising.");
+}
+
 /** Shows the live matches, or the selected one. A match that has ended is shown whole. */
 async function refreshSentiment() {
   const selected = getElement("match").value;
@@ -224,6 +234,7 @@ for (const id of ["time-window", "match"]) {
     renderMatchTable();
     renderHistory();
     refreshSentiment().catch(console.error);
+    refreshTopics().catch(console.error);
   });
 }
 getElement("matches").addEventListener("click", ({ target }) => {
@@ -241,4 +252,5 @@ startPolling(refreshStatus, 1000);
 startPanelPolling("#load-chart, #signal-chart, #pool-chart, #latency-chart", refreshHistory, 1000);
 startPanelPolling("#match-count", refreshMatches, 2000);
 startPanelPolling("#decisions", refreshDecisions, 2000);
+startPanelPolling("#topics", refreshTopics, 2000);
 startPanelPolling("#players, #sentiment-chart", refreshSentiment, 5000);

@@ -58,6 +58,11 @@ function createNameColumn(heading, field) {
   return [heading, (row) => createElement("bdi", {}, row[field] ?? UNKNOWN), "name"];
 }
 
+/** Users' words, each isolated from the direction of its neighbours. */
+function createTerms(terms = []) {
+  return createElement("span", { className: "terms" }, ...terms.flatMap((term) => [createElement("bdi", {}, term), " "]));
+}
+
 function renderTiles({ tenant, age_ms, load, workers, cost, ceiling, parameters, readiness }) {
   const renderTile = (id, value, detail, isFailed = false) => {
     const tile = document.getElementById(id);
@@ -96,7 +101,7 @@ export function renderMatches(matches, events, selectedMatch, emptyText) {
   const sortedMatches = [...matches].sort((left, right) =>
     right.alert - left.alert || getLastEventMs(right) - getLastEventMs(left) || getMagnitude(right) - getMagnitude(left));
   renderTable("matches", sortedMatches, emptyText, [
-    createNameColumn("Match", "match"),
+    ["Match", ({ match, terms }) => createElement("span", {}, createElement("bdi", {}, match), createTerms(terms)), "name"],
     ["", ({ alert, signals }) => (alert ? createBadge(signals.event >= 1 ? "alert: event" : "alert", "alert") : "")],
     ["Load", (match) => formatRate(match.offered_rate), "number"],
     ...["Sentiment", "Keyword"].map(createSignalColumn),
@@ -176,7 +181,7 @@ function groupDecisions(decisions) {
     const group = groups.at(-1);
     if (group?.kind === describeKind(decision) && decision.time_ms - group.lastMs < MAX_GROUP_GAP_MS) {
       listVerbs(decision).forEach((verb) => { group.actions[verb] += decision.actions[verb]; });
-      Object.assign(group, { stepCount: group.stepCount + 1, lastMs: decision.time_ms });
+      Object.assign(group, { stepCount: group.stepCount + 1, lastMs: decision.time_ms, terms: { ...group.terms, ...decision.terms } });
     } else {
       groups.push({ ...structuredClone(decision), kind: describeKind(decision), stepCount: 1, lastMs: decision.time_ms });
     }
@@ -187,8 +192,10 @@ function groupDecisions(decisions) {
 export function renderDecisions(decisions) {
   const formatActions = (group) => listVerbs(group).map((verb) => `${verb} ${group.actions[verb]}`).join(", ")
     + (group.stepCount > 1 ? ` in ${group.stepCount} steps` : "");
-  const createReason = ({ reason, limits, inputs, epoch, index }) => createElement("details", { id: `decision-${index}` },
-    createElement("summary", {}, limits.length === 0 ? reason : `${reason} (limits: ${limits.map(formatName).join(", ")})`),
+  const createReason = ({ reason, limits, inputs, epoch, index, terms = {} }) => createElement("details", { id: `decision-${index}` },
+    createElement("summary", {}, limits.length === 0 ? reason : `${reason} (limits: ${limits.map(formatName).join(", ")})`,
+      ...Object.entries(terms).map(([match, words]) => createElement("small", { className: "alert-terms" },
+        createElement("bdi", {}, match), ": ", createTerms(words)))),
     ...limits.map((limit) => createElement("p", {}, `${formatName(limit)}: ${LIMIT_EXPLANATIONS[limit] ?? "see docs/autoscaling.md"}`)),
     createElement("p", {}, Object.entries({ epoch, ...inputs })
       .map(([name, value]) => `${formatName(name)} ${formatNumber(value)}`).join(" · ")));
@@ -198,6 +205,16 @@ export function renderDecisions(decisions) {
     ["Action", (group) => createElement("b", {}, formatActions(group))],
     ["Offered", ({ inputs }) => formatRate(inputs.offered_rate), "number"],
     ["Reason", createReason, "prose"],
+  ]);
+}
+
+export function renderTopics(topics, emptyText) {
+  const createShareColumn = (heading, field) => [heading, (topic) => `${formatNumber(100 * topic[field], 1)}%`, "number"];
+  renderTable("topics", topics, emptyText, [
+    createNameColumn("Term", "term"),
+    createNameColumn("Match", "match"),
+    createShareColumn("Now", "share"),
+    createShareColumn("Before", "baseline_share"),
   ]);
 }
 

@@ -113,8 +113,12 @@ public final class StatusCommand implements Callable<Integer> {
   private void printMatch(MatchStatus match) {
     printRow(
         "Match",
-        "%s: %,.0f/s%s"
-            .formatted(match.match(), match.offeredRate(), match.alert() ? ", alert" : ""));
+        "%s: %,.0f/s%s%s"
+            .formatted(
+                match.match(),
+                match.offeredRate(),
+                match.alert() ? ", alert" : "",
+                match.terms().isEmpty() ? "" : " (" + String.join(", ", match.terms()) + ")"));
   }
 
   private void printCluster(ClusterStatus status) {

@@ -127,7 +127,7 @@ public record HistoryNote(
           status.workers(),
           status.load(),
           status.cost().coreSeconds(),
-          status.matches(),
+          status.matches().stream().map(MatchStatus::withoutTerms).toList(),
           status.cost(),
           status.fleet().tiers(),
           status.fleet().coldStarts(),

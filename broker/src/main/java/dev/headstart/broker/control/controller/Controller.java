@@ -7,6 +7,7 @@ import dev.headstart.autoscaler.Observation;
 import dev.headstart.autoscaler.admission.AdmissionGate;
 import dev.headstart.autoscaler.forecast.MatchForecast;
 import dev.headstart.autoscaler.function.FunctionReading;
+import dev.headstart.autoscaler.signal.TopicTable;
 import dev.headstart.broker.control.state.ControlState;
 import dev.headstart.broker.control.state.ControllerCheckpoint;
 import dev.headstart.broker.dispatch.FunctionAllowance;
@@ -20,6 +21,7 @@ import dev.headstart.core.control.AgentReport;
 import dev.headstart.core.control.FleetStatus;
 import dev.headstart.core.control.LoadStatus;
 import dev.headstart.core.control.Refusal;
+import dev.headstart.core.control.RisingTerm;
 import dev.headstart.core.control.TierSettings;
 import dev.headstart.core.message.MatchEvent;
 import java.util.ArrayList;
@@ -62,6 +64,7 @@ public final class Controller {
   private final DrainPlanner drains;
   private final WorkerHealth workerHealth = new WorkerHealth();
   private final LoadMeter load = new LoadMeter();
+  private final TopicTable topics = new TopicTable();
   private final TenantRateMeter tenantRates = new TenantRateMeter();
   private final List<LoadReport> newReports = new ArrayList<>();
   private volatile List<MatchForecast> matches = List.of();
@@ -94,7 +97,7 @@ public final class Controller {
     shardCount = config.cluster().shards();
     maxWorkers = config.autoscaler().maxWorkers();
     fleetTracker = new FleetTracker(agents, maxWorkers);
-    autoscaler = new Autoscaler(config, AutoscalerState.INITIAL);
+    autoscaler = new Autoscaler(config, AutoscalerState.INITIAL, topics);
     maxWaitMs = AdmissionGate.getMaxWaitMs(config.admission());
     tiers = config.listWarmTiers();
     drains =
@@ -191,6 +194,11 @@ public final class Controller {
   /** Returns every match of the latest decision, in the order of their names. Thread-safe. */
   public List<MatchForecast> getMatches() {
     return matches;
+  }
+
+  /** Returns the terms that have risen in {@code match}. Thread-safe. */
+  public List<RisingTerm> getTopics(String match) {
+    return topics.getTopics(match);
   }
 
   /** Makes one decision. Call it at least every {@link TrafficDigest#INTERVAL_MS}. */
@@ -298,7 +306,7 @@ public final class Controller {
     HeadstartConfig calibrated = CalibrationFormat.applyCalibration(next, config);
     policy = calibrated.autoscaler().policy();
     AutoscalerState saved = autoscaler.getState(nowMs);
-    autoscaler = new Autoscaler(calibrated, saved);
+    autoscaler = new Autoscaler(calibrated, saved, topics);
     long handledCount = eventCursor.getHandledCount();
     eventCursor = new EventCursor(calibrated.autoscaler().signals());
     autoscaler.adoptState(saved, eventCursor.resumeAfter(handledCount, state), nowMs);

@@ -21,6 +21,8 @@ import java.util.function.Supplier;
 
 /** Turns one autoscaler decision and the failed workers into a fleet change with its reasons. */
 final class ProposalBuilder {
+  private static final int MAX_MATCHES_WITH_TERMS = 5;
+
   private final long epoch;
   private final Decision decision;
   private final boolean isDraining;
@@ -222,6 +224,18 @@ final class ProposalBuilder {
             actions,
             inputs,
             decision.limits(),
-            reason));
+            reason,
+            listAlertTerms()));
+  }
+
+  /** The matches that the reason names come first. */
+  private Map<String, List<String>> listAlertTerms() {
+    Map<String, List<String>> termsByMatch = new LinkedHashMap<>();
+    decision.matches().stream()
+        .filter(match -> !match.alertTerms().isEmpty())
+        .sorted(Comparator.comparing(match -> match.phase() != decision.phase()))
+        .limit(MAX_MATCHES_WITH_TERMS)
+        .forEach(match -> termsByMatch.put(match.match(), match.alertTerms()));
+    return termsByMatch;
   }
 }

@@ -124,7 +124,8 @@ public final class StatusCalculator {
         match.match(),
         match.measuredRate(),
         getSignalStrengths(match),
-        !match.alertSignals().isEmpty());
+        !match.alertSignals().isEmpty(),
+        match.alertTerms());
   }
 
   static List<ClusterStatus.Event> describeEvents(ControlState state) {
